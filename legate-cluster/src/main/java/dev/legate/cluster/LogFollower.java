@@ -83,8 +83,8 @@ public final class LogFollower {
             "project " + projectId,
             () -> {
               try (var _ = job.startTask()) {
-                if (cluster.isLeader(shardId)
-                    && reader.readBatch(catalog, shard.project(projectId))) {
+                // The records of a snapshot arrive before the state that they refer to.
+ if (cluster.isLeader(shardId) && shard.project(projectId).log().state().getNextSnapshotChunk() == 0 && reader.readBatch(catalog, shard.project(projectId))) {
                   unfinishedIds.remove(projectId);
                 }
               }

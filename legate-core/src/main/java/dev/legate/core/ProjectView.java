@@ -1,5 +1,6 @@
 package dev.legate.core;
 
+import dev.legate.core.stream.EarlyRecords;
 import dev.legate.core.kv.Key;
 import dev.legate.core.kv.KeyValueReader;
 import dev.legate.core.kv.ScanOrder;
@@ -119,7 +120,7 @@ public final class ProjectView {
         || !origin.equals(site)
         || sequence
             <= VersionVectors.getSequence(log().getOutbox(primary).getAcknowledged(), origin)
-        || EarlyAcknowledgements.contains(tables(), sequence);
+        || EarlyAcknowledgements.contains(tables(), sequence) || EarlyRecords.isRecovered(this, sequence);
   }
 
   /** Returns the rules that protect the fully qualified {@code refName}. */

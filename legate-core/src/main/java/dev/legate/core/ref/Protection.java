@@ -105,6 +105,10 @@ public final class Protection {
   public static void protectDefaultBranch(CommandContext context, String branch) {
     String refName = RefNames.BRANCH_PREFIX + branch;
     RefView refs = context.view().refs();
+    String missingBranch = context.command().getMissingDefaultBranch();
+    if (!missingBranch.isEmpty() && refs.find(RefNames.BRANCH_PREFIX + missingBranch).isPresent()) {
+      throw new RefusedException(Code.ALREADY_EXISTS, "the default branch exists: " + missingBranch);
+    }
     if (refs.find(refName).isEmpty()
         && !refs.listNames(RefNames.BRANCH_PREFIX, _ -> true, 1).isEmpty()) {
       throw new RefusedException(Code.INVALID, "default_branch does not exist: " + branch);

@@ -1,5 +1,9 @@
 package dev.legate.core.site;
 
+import dev.legate.core.kv.MutableTables;
+import dev.legate.core.kv.Key;
+import dev.legate.core.proto.Command;
+import dev.legate.core.kv.Table;
 import static dev.legate.core.InvariantViolationException.checkInvariant;
 
 import dev.legate.core.ChangeContext;
@@ -24,7 +28,21 @@ import java.util.Optional;
 
 /** The sites of a project: joining, incarnations and closing. */
 public final class Membership {
+  /** Site-local: the highest {@code lifecycle_version} that has closed or reopened the project. */
+  private static final Table<Long> LIFECYCLE_VERSIONS = Table.ofLongs(0xc8);
+
   private Membership() {}
+
+  /** Returns false if a later change of the lifecycle has overtaken {@code command}. */
+  public static boolean admitLifecycleVersion(MutableTables tables, Command command) {
+    // A restore can take the catalog back to an earlier version.
+    Key key = Key.of(command.getIncarnation());
+    if (command.getLifecycleVersion() < tables.find(LIFECYCLE_VERSIONS, key).orElse(0L)) {
+      return false;
+    }
+    tables.put(LIFECYCLE_VERSIONS, key, command.getLifecycleVersion());
+    return true;
+  }
 
   /** Writes the project's first change, if this site is the primary and the project is new. */
   public static void createIfMissing(CommandContext context, JoinSites join) {

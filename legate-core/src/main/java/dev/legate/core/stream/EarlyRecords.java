@@ -1,5 +1,6 @@
 package dev.legate.core.stream;
 
+import java.util.ArrayList;
 import com.google.protobuf.ByteString;
 import dev.legate.core.ChangeContext;
 import dev.legate.core.CommandContext;
@@ -88,6 +89,24 @@ public final class EarlyRecords {
               return pending.size() < count;
             });
     return pending;
+  }
+
+  /**
+   * Returns {@code record}, and the records in it that their stream has not delivered. A stream whose origin was restored never does.
+   */
+  public static List<ProjectRecord> listWithUndelivered(ProjectView view, ProjectRecord record) {
+    List<ProjectRecord> records = new ArrayList<>(List.of(record));
+    for (Change change : record.getChangesList()) {
+      if (change.hasEarlyRecord() && view.tables().find(APPLIED_EARLY, createKey(change.getEarlyRecord())).isPresent()) {
+        records.addAll(listWithUndelivered(view, LoggedRecord.decode(change.getEarlyRecord())));
+      }
+    }
+    return records;
+  }
+
+  /** Returns whether a record that this site's stream lost has returned inside another record. */
+  public static boolean isRecovered(ProjectView view, long sequence) {
+    return sequence > view.log().getAppliedSequence(view.site()) && view.tables().list(APPLIED_EARLY, Key.EMPTY).contains(sequence);
   }
 
   /** Returns the changes that remain to be applied when a record's stream reaches it. */

@@ -1,5 +1,7 @@
 package dev.legate.core.stream;
 
+import dev.legate.core.proto.VersionVector;
+import dev.legate.core.proto.HistoryPart;
 import static dev.legate.core.InvariantViolationException.checkInvariant;
 
 import com.google.common.primitives.Bytes;
@@ -29,10 +31,9 @@ public final class ProjectSnapshots {
 
   /**
    * Reads the chunk after {@code previous}, or the first one. All chunks must come from the same
-   * consistent {@code view}.
+   * consistent {@code view}. They start with the retained records that {@code peerApplied} lacks.
    */
-  public static ProjectSnapshotChunk readChunk(
-      ProjectView view, @Nullable ProjectSnapshotChunk previous, int maxBytes) {
+  public static ProjectSnapshotChunk readChunk(ProjectView view, VersionVector peerApplied, @Nullable ProjectSnapshotChunk previous, int maxBytes) {
     LogState log = view.log().state();
     ProjectSnapshotChunk.Builder chunk =
         ProjectSnapshotChunk.newBuilder()
@@ -40,8 +41,15 @@ public final class ProjectSnapshots {
             .setApplied(log.getApplied())
             .setLogicalTime(log.getLogicalTime())
             .setLast(true);
+    if (previous == null || previous.getHistoryCount() > 0) {
+      HistoryPart previousPart = previous == null ? HistoryPart.getDefaultInstance() : previous.getHistoryList().getLast();
+      chunk.addAllHistory(SnapshotHistory.readParts(view.log(), peerApplied, previousPart, maxBytes));
+      if (chunk.getHistoryCount() > 0) {
+        return chunk.setLast(false).build();
+      }
+    }
     byte[] startKey =
-        previous == null
+        previous == null || previous.getHistoryCount() > 0
             ? Table.encodeBound(view.projectId(), 0)
             : Bytes.concat(previous.getEntriesList().getLast().getKey().toByteArray(), new byte[1]);
     AtomicLong byteCount = new AtomicLong();
@@ -85,7 +93,8 @@ public final class ProjectSnapshots {
         throw new RefusedException(
             Code.CONFLICT, "%s has all records of the snapshot".formatted(site));
       }
-      buffer.delete(Table.encodeBound(projectId, Table.FIRST_LOCAL_ID - 1));
+      SnapshotHistory.removeParts(tables);
+ buffer.delete(Table.encodeBound(projectId, Table.FIRST_LOCAL_ID - 1));
       while (!buffer.deleteRangeStart(startKey, endKey)) {
         if (!chunk.getLast()) {
           // The next chunk is refused, so the sender starts again until all old rows are gone.
@@ -106,6 +115,8 @@ public final class ProjectSnapshots {
       // The sender repeats chunks whose reply was lost.
       return;
     }
+    chunk.getHistoryList().forEach(part -> SnapshotHistory.installPart(tables, site, part));
+ log = new LogView(tables).state();
     for (SnapshotEntry entry : chunk.getEntriesList()) {
       byte[] key = entry.getKey().toByteArray();
       checkInvariant(

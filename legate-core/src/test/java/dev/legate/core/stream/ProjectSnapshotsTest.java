@@ -31,7 +31,6 @@ class ProjectSnapshotsTest extends TwoSiteFixture {
   }
 
   @Test
-  @ExpectedFailure(journal = "bug-snapshot-drops-history.md", message = "logged records")
   void bringsEachRetainedRecordOnceEvenIfItStartsAgain() {
     frankfurt.accept(frankfurt.buildPush("topic", 2));
     CommandResult result = frankfurt.accept(frankfurt.buildPush("topic", 3).setRequestId("second"));
@@ -67,7 +66,7 @@ class ProjectSnapshotsTest extends TwoSiteFixture {
     List<ProjectSnapshotChunk> chunks = new ArrayList<>();
     ProjectSnapshotChunk chunk = null;
     while (chunk == null || !chunk.getLast()) {
-      chunk = ProjectSnapshots.readChunk(frankfurt.view(), chunk, CHUNK_BYTES);
+      chunk = ProjectSnapshots.readChunk(frankfurt.view(), bangalore.view().log().getApplied(), chunk, CHUNK_BYTES);
       chunks.add(chunk);
     }
     return chunks;

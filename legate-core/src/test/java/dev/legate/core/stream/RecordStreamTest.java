@@ -129,7 +129,7 @@ class RecordStreamTest extends TwoSiteFixture {
     bangalore.accept(
         Command.newBuilder()
             .setInstallSnapshot(
-                ProjectSnapshots.readChunk(frankfurt.view(), null, 1 << 20).toBuilder()
+                ProjectSnapshots.readChunk(frankfurt.view(), frankfurt.view().log().getApplied(), null, 1 << 20).toBuilder()
                     .setMayRespond(true)));
     bangalore.deliverTo(frankfurt);
 
@@ -140,18 +140,18 @@ class RecordStreamTest extends TwoSiteFixture {
   void refusesSnapshotThatAddsNothing() {
     bangalore.expectRefusal(
         Command.newBuilder()
-            .setInstallSnapshot(ProjectSnapshots.readChunk(frankfurt.view(), null, 1)),
+            .setInstallSnapshot(ProjectSnapshots.readChunk(frankfurt.view(), frankfurt.view().log().getApplied(), null, 1)),
         Code.CONFLICT);
   }
 
   @Test
   void snapshotContinuesAfterRepeatedChunksButNotWithThoseOfAnotherTransfer() {
     frankfurt.accept(frankfurt.buildPush("a", 2));
-    ProjectSnapshotChunk chunk = ProjectSnapshots.readChunk(frankfurt.view(), null, 1);
+    ProjectSnapshotChunk chunk = ProjectSnapshots.readChunk(frankfurt.view(), frankfurt.view().log().getApplied(), null, 1);
     while (!chunk.getLast()) {
       bangalore.accept(Command.newBuilder().setInstallSnapshot(chunk));
       bangalore.accept(Command.newBuilder().setInstallSnapshot(chunk));
-      chunk = ProjectSnapshots.readChunk(frankfurt.view(), chunk, 1);
+      chunk = ProjectSnapshots.readChunk(frankfurt.view(), frankfurt.view().log().getApplied(), chunk, 1);
       bangalore.expectRefusal(
           Command.newBuilder().setInstallSnapshot(chunk.toBuilder().setTransferId(1)),
           Code.STREAM_GAP);
@@ -209,7 +209,6 @@ class RecordStreamTest extends TwoSiteFixture {
   }
 
   @Test
-  @ExpectedFailure(journal = "bug-early-record-after-restore.md", message = "final after the restore")
   void recordThatOnlyOvertookItsStreamIsFinalAfterARestore() {
     MemoryStore backup = bangalore.store.copy();
     bangalore.accept(bangalore.buildPush("bangalore/backlog", 2));
@@ -223,6 +222,11 @@ class RecordStreamTest extends TwoSiteFixture {
     frankfurt.deliverTo(bangalore);
 
     assertThat(bangalore.view().isFinal("bangalore", sequence)).as("final after the restore").isTrue();
+    for (TestSite site : List.of(frankfurt, bangalore)) {
+      LogView log = site.view().log();
+      assertThat(EarlyRecords.listWithUndelivered(site.view(), log.find(log.state().getPosition()).orElseThrow().record()))
+          .extracting(ProjectRecord::getOrigin).containsExactly("frankfurt", "bangalore");
+    }
     bangalore.accept(bangalore.buildPush("bangalore/later", 4));
     assertThat(bangalore.accept(bangalore.buildPush("bangalore/later", 5)).getSequence()).isEqualTo(sequence);
     assertThat(bangalore.view().isFinal("bangalore", sequence)).isFalse();

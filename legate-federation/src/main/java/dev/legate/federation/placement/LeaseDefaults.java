@@ -1,5 +1,7 @@
 package dev.legate.federation.placement;
 
+import java.util.ArrayList;
+import dev.legate.core.catalog.CatalogView;
 import static dev.legate.core.ProjectView.CATALOG_ID;
 import static dev.legate.core.RefusedException.requireAccepted;
 
@@ -140,37 +142,51 @@ public final class LeaseDefaults {
     if (!site.isCoordinator() || !site.topology().isPrimary()) {
       return false;
     }
-    List<LeaseDefault> unfinished =
-        readDefaults(cluster.catalog(), "").stream()
-            .filter(stored ->
-                site.catalog().streamProjectsById(stored.getLastProjectId()).findAny().isPresent())
-            .toList();
-    unfinished.stream()
-        .filter(leaseDefault -> links.isReachable(leaseDefault.getSite()))
-        .forEach(this::applyToNextProjects);
-    return !unfinished.isEmpty();
+    boolean unfinished = false;
+    for (LeaseDefault leaseDefault : readDefaults(cluster.catalog(), "")) {
+      unfinished |= applyToNextProjects(leaseDefault);
+    }
+    return unfinished;
   }
 
-  private void applyToNextProjects(LeaseDefault leaseDefault) {
-    List<Project> projects =
-        site.catalog()
-            .streamProjectsById(leaseDefault.getLastProjectId())
-            .limit(PROJECTS_PER_BATCH)
-            .toList();
-    List<Project> ownedProjects =
-        projects.stream()
-            .filter(project -> project.getOwnerId() == leaseDefault.getOrganizationId())
-            .filter(project -> project.getLifecycle() == Project.Lifecycle.ACTIVE)
-            .toList();
-    if (projects.isEmpty()
-        || Parallel.mapAll(ownedProjects, project -> tryApply(leaseDefault, project))
-            .contains(false)) {
-      return;
+  /** Returns whether any project was due. */
+  private boolean applyToNextProjects(LeaseDefault leaseDefault) {
+    LeaseDefault.Builder next = leaseDefault.toBuilder().clearInactiveProjectIds();
+    List<Project> activeProjects = new ArrayList<>();
+    for (Project project : advanceCursor(leaseDefault, next)) {
+      if (project.getLifecycle() == Project.Lifecycle.ACTIVE) {
+        activeProjects.add(project);
+      } else if (!project.getPurged()) {
+        next.addInactiveProjectIds(project.getId());
+      }
     }
-    LeaseDefault advanced =
-        leaseDefault.toBuilder().setLastProjectId(projects.getLast().getId()).build();
-    site.writeLocal(
-        CATALOG_ID, LocalEntries.putMessage(CURSOR_PREFIX + toKey(leaseDefault), advanced));
+    if (next.build().equals(leaseDefault)) {
+      return false;
+    }
+    if (links.isReachable(leaseDefault.getSite())
+        && !Parallel.mapAll(activeProjects, project -> tryApply(leaseDefault, project)).contains(false)) {
+      site.writeLocal(CATALOG_ID, LocalEntries.putMessage(CURSOR_PREFIX + toKey(leaseDefault), next.build()));
+    }
+    return true;
+  }
+
+  /** Returns projects of the organization that lack the default, and moves {@code next} past them. */
+  private List<Project> advanceCursor(LeaseDefault cursor, LeaseDefault.Builder next) {
+    CatalogView catalog = site.catalog();
+    next.setLastTransferVersion(catalog.getVersion());
+    List<Project> projects = new ArrayList<>();
+    cursor.getInactiveProjectIdsList().forEach(id -> catalog.findProject(id).ifPresent(projects::add));
+    if (cursor.getLastTransferVersion() > 0 && cursor.getLastTransferVersion() < next.getLastTransferVersion()) {
+      catalog.streamProjectsById(CATALOG_ID)
+          .takeWhile(project -> project.getId() <= cursor.getLastProjectId())
+          .filter(project -> project.getTransferVersion() > cursor.getLastTransferVersion())
+          .forEach(projects::add);
+    }
+    catalog.streamProjectsById(cursor.getLastProjectId()).limit(PROJECTS_PER_BATCH).forEach(project -> {
+          projects.add(project);
+          next.setLastProjectId(project.getId());
+        });
+    return projects.stream().filter(project -> project.getOwnerId() == cursor.getOrganizationId()).distinct().toList();
   }
 
   /** Returns false if a later attempt can succeed where this one failed. */
@@ -219,7 +235,7 @@ public final class LeaseDefaults {
           toKey(stored),
           stored,
           (cursor, setting) ->
-              cursor.toBuilder().clearLastProjectId().build().equals(setting) ? cursor : setting);
+              cursor.toBuilder().clearLastProjectId().clearLastTransferVersion().clearInactiveProjectIds().build().equals(setting) ? cursor : setting);
     }
     return defaults.values().stream().filter(stored -> !stored.getSite().isEmpty()).toList();
   }

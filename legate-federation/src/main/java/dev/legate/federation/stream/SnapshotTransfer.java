@@ -1,5 +1,10 @@
 package dev.legate.federation.stream;
 
+import java.io.UncheckedIOException;
+import java.io.IOException;
+import dev.legate.storage.pack.RawIds;
+import java.util.stream.Stream;
+import dev.legate.core.stream.Records;
 import com.google.common.base.Suppliers;
 import dev.legate.cluster.ProjectHandle;
 import dev.legate.cluster.SiteLog;
@@ -42,6 +47,7 @@ final class SnapshotTransfer implements AutoCloseable {
   private final Supplier<ObjectPayload> gitObjects = Suppliers.memoize(this::buildClosure);
   private final long transferId = ThreadLocalRandom.current().nextLong();
   private @Nullable ProjectSnapshotChunk installedChunk;
+ private VersionVector peerApplied = VersionVector.getDefaultInstance();
 
   SnapshotTransfer(SiteLog cluster, Scheduler scheduler, long projectId) {
     this.cluster = cluster;
@@ -53,7 +59,8 @@ final class SnapshotTransfer implements AutoCloseable {
     return project.view().log().getApplied();
   }
 
-  void send(Route route, LongFunction<Permit> window, ProgressListener progress) {
+  void send(Route route, VersionVector peerApplied, LongFunction<Permit> window, ProgressListener progress) {
+ this.peerApplied = peerApplied;
     while (installedChunk == null || !installedChunk.getLast()) {
       SnapshotBatch batch =
           SnapshotBatch.encode(
@@ -82,7 +89,7 @@ final class SnapshotTransfer implements AutoCloseable {
 
   private SnapshotDelivery readDelivery(@Nullable ProjectSnapshotChunk previous) {
     ProjectSnapshotChunk chunk =
-        ProjectSnapshots.readChunk(project.view(), previous, MAX_CHUNK_BYTES);
+        ProjectSnapshots.readChunk(project.view(), peerApplied, previous, MAX_CHUNK_BYTES);
     return SnapshotDelivery.newBuilder()
         .setChunk(chunk.toBuilder().setTransferId(transferId))
         .setObjects(selectObjects(chunk))
@@ -113,6 +120,24 @@ final class SnapshotTransfer implements AutoCloseable {
         };
     project.view().refs().scan("", collector);
     project.view().refs().scanReviewRefs("", collector);
+    tips.addAll(listHistoryTips());
     return Payloads.buildClosure(project.objects(), tips, List.of());
+  }
+
+  /** Returns the objects that the snapshot's records name, except those that were purged. */
+  private Set<ObjectId> listHistoryTips() {
+    Set<ObjectId> tips = new LinkedHashSet<>();
+    project.view().log().scanMissing(peerApplied, logged -> {
+          Stream.concat(Records.listTipIds(logged.record()).stream(), logged.record().getChangesList().stream().map(change -> change.getRef().getOldId()))
+              .filter(id -> !id.isEmpty())
+              .forEach(id -> tips.add(ObjectId.fromString(id)));
+          return true;
+        });
+    try {
+      project.objects().findMissing(tips.stream().map(RawIds::encode).toList()).forEach(tips::remove);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return tips;
   }
 }

@@ -66,7 +66,7 @@ final class AuditEvents {
                   .put("path", change.getLfsLock().getPath())
                   .put("owner", change.getLfsLock().getOwner().getLogin()));
       case REVIEW -> describeReview(change.getReview());
-      // An early record is listed when its own stream delivers it.
+      // An early record has an entry of its own.
       case NUMBERS, LFS_OBJECT, EARLY_RECORD, KIND_NOT_SET -> Stream.empty();
     };
   }

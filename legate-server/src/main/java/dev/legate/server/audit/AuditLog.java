@@ -1,5 +1,6 @@
 package dev.legate.server.audit;
 
+import dev.legate.core.stream.EarlyRecords;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.legate.cluster.ProjectHandle;
 import dev.legate.cluster.SiteLog;
@@ -80,7 +81,8 @@ public final class AuditLog {
 
   private static final class PageReader {
     private final long projectId;
-    private final String primary;
+    private final ProjectView project;
+ private final String primary;
     private final Query query;
     private final LogCursor ownLog;
     private final LogCursor catalogLog;
@@ -94,6 +96,7 @@ public final class AuditLog {
     PageReader(ProjectView project, ProjectView catalog, Query query) {
       CatalogView view = new CatalogView(catalog);
       this.projectId = project.projectId();
+ this.project = project;
       this.primary = catalog.state().getPrimary();
       this.query = query;
       this.ownLog = new LogCursor(project.log(), query.start().before());
@@ -124,10 +127,11 @@ public final class AuditLog {
     private void addEntry(
         LoggedRecord logged, Function<ProjectRecord, Optional<ObjectNode>> renderer) {
       scannedBytes += logged.encoded().size();
-      String actor = logged.record().getActor().getLogin();
-      if (query.actor().isEmpty() || query.actor().equalsIgnoreCase(actor)) {
-        renderer
-            .apply(logged.record())
+      for (ProjectRecord record : EarlyRecords.listWithUndelivered(project, logged.record()).reversed()) {
+        if (!query.actor().isEmpty() && !query.actor().equalsIgnoreCase(record.getActor().getLogin())) {
+          continue;
+        }
+        renderer.apply(record)
             .filter(entry -> !entry.path("events").isEmpty())
             .ifPresent(entry -> {
               entries.add(entry.put("position", ownLog.before()));

@@ -1,5 +1,6 @@
 package dev.legate.server.catalog;
 
+import dev.legate.core.proto.CommandResult;
 import static dev.legate.core.RefusedException.requireAccepted;
 
 import com.google.common.base.Splitter;
@@ -49,9 +50,15 @@ public final class DefaultBranches {
       if (branch.isEmpty()) {
         return List.of();
       }
-      UpdateProject.Builder update =
-          UpdateProject.newBuilder().setId(access.projectId()).setDefaultBranch(branch.get());
-      executeUpdate(access, access.toCatalogActor(), update, /* requestId= */ "");
+      checkName(branch.get());
+ UpdateProject.Builder update = UpdateProject.newBuilder().setId(access.projectId()).setDefaultBranch(branch.get());
+      // This site may lack a default branch that the primary already has.
+      CommandResult protection = federation.execute(access.newCommand("").setProtectDefaultBranch(branch.get()).setMissingDefaultBranch(access.project().getDefaultBranch()).build());
+      if (protection.getRefusal().getCode() == Code.ALREADY_EXISTS) {
+        return List.of();
+      }
+      boolean addedRule = requireAccepted(protection).getSequence() != 0;
+      commitUpdate(access, access.toCatalogActor(), update, /* requestId= */ "", addedRule);
       return List.of("%s is now the default branch, and is protected.".formatted(branch.get()));
     } catch (RefusedException | OutcomeUnknownException e) {
       return List.of("Select the default branch in the project's settings: " + e.getMessage());
@@ -66,6 +73,11 @@ public final class DefaultBranches {
         update.hasDefaultBranch()
             && !branch.equals(access.project().getDefaultBranch())
             && protectBranch(access, branch);
+    commitUpdate(access, actor, update, requestId, addedRule);
+  }
+
+  private void commitUpdate(ProjectAccess access, Actor actor, UpdateProject.Builder update, String requestId, boolean addedRule) {
+    String branch = update.getDefaultBranch();
     try {
       catalog.execute(actor, CatalogCommand.newBuilder().setUpdateProject(update), requestId);
     } catch (RefusedException e) {

@@ -1,5 +1,7 @@
 package dev.legate.server.catalog;
 
+import dev.legate.core.proto.CommandResult;
+import dev.legate.core.catalog.CatalogView;
 import static dev.legate.core.RefusedException.requireAccepted;
 
 import com.google.common.util.concurrent.Uninterruptibles;
@@ -40,6 +42,8 @@ final class ProjectCloser {
   private static final Duration AWAIT_TIMEOUT = Duration.ofSeconds(5);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
 
+  private record ProjectVersion(Project project, long catalogVersion) {}
+
   private final Catalog catalog;
   private final SiteCluster cluster;
   private final Federation federation;
@@ -62,6 +66,26 @@ final class ProjectCloser {
       Uninterruptibles.sleepUninterruptibly(POLL_INTERVAL);
     }
     return catalog.syncView().requireProject(project.getId());
+  }
+
+  /** Reopens the project of {@code command}, unless it was archived or deleted again. */
+  CommandResult reopenProject(Command.Builder command) {
+    ProjectVersion current = readProject(command.getProjectId());
+    return current.project().getLifecycle() == Project.Lifecycle.ACTIVE
+        ? federation.execute(command.setLifecycleVersion(current.catalogVersion()).setSetClosed(false).build())
+        : CommandResult.getDefaultInstance();
+  }
+
+  /** The catalog is not a snapshot, so this reads until its version is stable. */
+  private ProjectVersion readProject(long projectId) {
+    CatalogView view = catalog.syncView();
+    while (true) {
+      long version = view.getVersion();
+      Project project = view.requireProject(projectId);
+      if (view.getVersion() == version) {
+        return new ProjectVersion(project, version);
+      }
+    }
   }
 
   /** Continues the closings that a cut, a crash or a restore has interrupted. */
@@ -118,7 +142,8 @@ final class ProjectCloser {
    * Runs at the primary, on a node that holds the project. Returns whether nothing is left to do.
    */
   private boolean advanceClosing(long projectId) {
-    Project project = catalog.syncView().requireProject(projectId);
+ ProjectVersion current = readProject(projectId);
+ Project project = current.project();
     boolean deleting = project.getLifecycle() == Project.Lifecycle.DELETING;
     if (!deleting && project.getLifecycle() != Project.Lifecycle.ARCHIVING) {
       return true;
@@ -130,7 +155,7 @@ final class ProjectCloser {
             Command.newBuilder()
                 .setProjectId(projectId)
                 .setRequestId(requestId)
-                .setSetClosed(true)
+                .setLifecycleVersion(current.catalogVersion()).setSetClosed(true)
                 .build()));
     List<RescueNotice> notices;
     try (ProjectHandle handle = cluster.read(projectId)) {

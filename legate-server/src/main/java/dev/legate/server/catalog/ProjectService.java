@@ -122,7 +122,7 @@ public final class ProjectService {
     Project project =
         executeUpdate(access, update.setLifecycle(Project.Lifecycle.ACTIVE), requestId);
     CommandResult result =
-        federation.execute(access.newCommand(requestId).setSetClosed(false).build());
+        closer.reopenProject(access.newCommand(requestId));
     if (result.hasRefusal()) {
       throw new OutcomeUnknownException(
           "the project is still read-only; repeat the request: "

@@ -243,7 +243,7 @@ final class Installation {
   private void installSnapshot(SimulatedSite sender, SimulatedSite receiver) {
     ProjectSnapshotChunk chunk = null;
     while (chunk == null || !chunk.getLast()) {
-      chunk = ProjectSnapshots.readChunk(sender.view(), chunk, 4096);
+      chunk = ProjectSnapshots.readChunk(sender.view(), receiver.getApplied(), chunk, 4096);
       RefusedException.requireAccepted(
           execute(
                   receiver,

@@ -5,7 +5,6 @@ import dev.legate.testing.cluster.TestCluster;
 import dev.legate.testing.cluster.TestUser;
 import org.junit.jupiter.api.Test;
 import dev.legate.testing.benchmark.federation.TrackedBranch;
-import dev.legate.testsupport.ExpectedFailure;
 import java.util.concurrent.CompletableFuture;
 import java.time.Duration;
 import java.util.Map;
@@ -19,7 +18,6 @@ class ProjectSettingsAcrossSitesTest {
   private final RestClient api = cluster.primary().api(user);
 
   @Test
-  @ExpectedFailure(journal = "bug-default-branch-behind-backlog.md", message = "default branch")
   void branchThatOvertakesMainDoesNotBecomeTheDefault() {
     TestProject project = cluster.createProject(user);
     cluster.setBandwidth(4_000_000);
@@ -32,7 +30,6 @@ class ProjectSettingsAcrossSitesTest {
   }
 
   @Test
-  @ExpectedFailure(journal = "bug-archived-project-accepts-pushes.md", message = "push to the archived project")
   void lateReopeningLeavesAnArchivedProjectClosed() {
     TestProject project = cluster.createProjectWithMain(user);
     String path = project.apiPath("");
@@ -52,7 +49,6 @@ class ProjectSettingsAcrossSitesTest {
   }
 
   @Test
-  @ExpectedFailure(journal = "bug-lease-default-skips-projects.md", message = "owner in the transferred project")
   void leaseDefaultReachesATransferredProject() {
     RestClient admin = cluster.primary().api(cluster.admin());
     TestProject project = cluster.createProjectWithMain(user);
@@ -63,6 +59,8 @@ class ProjectSettingsAcrossSitesTest {
 
     String name = api.post(project.apiPath("/transfer"), Map.of("new_owner", organization)).path("full_name").asText();
     createProjectAndAwaitDefault(organization, "second");
+ // The second project may have shared a batch with the transferred one.
+ createProjectAndAwaitDefault(organization, "third");
 
     assertThat(getTeamOwner(name)).as("owner in the transferred project").isEqualTo("bangalore");
   }
