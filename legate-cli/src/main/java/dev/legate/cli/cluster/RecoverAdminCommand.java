@@ -1,5 +1,7 @@
 package dev.legate.cli.cluster;
 
+import dev.legate.federation.admin.SiteRecovery;
+import com.google.protobuf.Int32Value;
 import static java.util.Objects.requireNonNull;
 
 import dev.legate.cli.CommandException;
@@ -42,15 +44,20 @@ final class RecoverAdminCommand implements Callable<Integer> {
       description = "Days until the token expires. Default: 90.")
   private int days = 90;
 
+  @Option(names = "--restores-since-backup", paramLabel = "COUNT", description = "At a restored site, first ends the recovery as `legate site recover` does.")
+  private @Nullable Integer restoreCount;
+
   @Override
-  public Integer call() throws IOException {
+  public Integer call() throws IOException, InterruptedException {
     NodeSettings node = configOption.load().toNodeSettings();
     AdminRecoveryRequest request =
         AdminRecoveryRequest.newBuilder().setLogin(login).setLifetimeDays(days).build();
     try (RpcClient client = new RpcClient(node.identity().site(), node.tls())) {
-      String secret =
-          client
-              .getChannel(node.identity(), node.self().host(), node.self().rpcPort(), "catalog")
+      var channel = client.getChannel(node.identity(), node.self().host(), node.self().rpcPort(), "catalog");
+      while (restoreCount != null && channel.call(SiteRecovery.DECLARE_RESTORE_COUNT, Int32Value.of(restoreCount), TIMEOUT).getValue()) {
+        Thread.sleep(Duration.ofSeconds(1));
+      }
+      String secret = channel
               .call(AdminRecovery.CREATE_TOKEN, request, TIMEOUT)
               .getValue();
       requireNonNull(spec).commandLine().getOut().println(secret);

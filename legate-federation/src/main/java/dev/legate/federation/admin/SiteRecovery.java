@@ -1,5 +1,8 @@
 package dev.legate.federation.admin;
 
+import dev.legate.cluster.rpc.RpcMethod;
+import com.google.protobuf.BoolValue;
+import com.google.protobuf.Int32Value;
 import dev.legate.core.stream.VersionVectors;
 import dev.legate.core.LocalEntries;
 import dev.legate.core.proto.LocalMutation;
@@ -25,6 +28,10 @@ import java.util.Optional;
 
 /** Starts the {@link Recovery} of a restored site, and takes its administrator's decisions. */
 public final class SiteRecovery {
+  /** Takes the restore count from the holder of a node's private key, who may have no token. Returns whether the site is still recovering. */
+  public static final RpcMethod<Int32Value, BoolValue> DECLARE_RESTORE_COUNT =
+      RpcMethod.unary("Federation/DeclareRestoreCount", Int32Value.getDefaultInstance(), BoolValue.getDefaultInstance());
+
 
   private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
   private static final String ROLLBACK_PREFIX = "federation/rollback/";
@@ -47,6 +54,13 @@ public final class SiteRecovery {
     this.scheduler = scheduler;
     this.driver = new RecoveryDriver(site, cluster, transport, digests);
     Gauge.builder("legate.site.recovering", () -> readOnly ? 1 : 0).register(meters);
+    cluster.rpcServer().register(DECLARE_RESTORE_COUNT, (_, count) -> {
+      RestoreMarker marker = readMarker();
+      if (marker.getPhase() == RestoreMarker.Phase.ANNOUNCED) {
+        site.writeLocal(CATALOG_ID, marker.planReplacement(createCountMarker(count.getValue())));
+      }
+      return BoolValue.of(site.isRecovering());
+    });
   }
 
   public void start() {

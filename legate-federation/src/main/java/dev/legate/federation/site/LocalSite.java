@@ -185,7 +185,7 @@ public final class LocalSite {
       requireReadable();
       throw new RefusedException(
           Code.UNAVAILABLE,
-          "%s was restored from a backup or rolled back, and is read-only until an administrator has run `legate site recover --restores-since-backup COUNT`"
+          "%s was restored from a backup or rolled back, and is read-only until an administrator has run `legate site recover --restores-since-backup COUNT`; without a token, pass that option to `legate node recover-admin`"
               .formatted(name()));
     }
     if (isRetired()) {

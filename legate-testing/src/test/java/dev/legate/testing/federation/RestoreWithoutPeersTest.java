@@ -7,11 +7,9 @@ import dev.legate.testing.cluster.TestSite;
 import org.junit.jupiter.api.Test;
 import java.nio.file.Path;
 import static org.assertj.core.api.Assertions.assertThat;
-import dev.legate.testsupport.ExpectedFailure;
 
 class RestoreWithoutPeersTest {
   @Test
-  @ExpectedFailure(journal = "bug-recover-admin-after-restore.md", message = "read-only until")
   void administratorWithoutATokenCanEndTheRecovery(@TempDir Path backup) {
     try (TestCluster cluster = TestCluster.builder().sites("frankfurt").nodesPerSite(1).start()) {
       TestSite site = cluster.primary();
@@ -21,9 +19,10 @@ class RestoreWithoutPeersTest {
       cluster.startSite(site);
       Path config = cluster.local().getDirectory().configFile(site.node(0).name());
 
-      var result = site.runCli(admin, "node", "recover-admin", "--config=" + config, admin.login());
+      var result = site.runCli(admin, "node", "recover-admin", "--config=" + config, "--restores-since-backup=0", admin.login());
 
       assertThat(result.exitCode()).as(result.stderr()).isZero();
+ cluster.createProjectWithMain(admin);
     }
   }
 }
