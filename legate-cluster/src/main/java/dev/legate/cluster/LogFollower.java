@@ -84,7 +84,9 @@ public final class LogFollower {
             () -> {
               try (var _ = job.startTask()) {
                 // The records of a snapshot arrive before the state that they refer to.
- if (cluster.isLeader(shardId) && shard.project(projectId).log().state().getNextSnapshotChunk() == 0 && reader.readBatch(catalog, shard.project(projectId))) {
+                if (cluster.isLeader(shardId)
+                    && shard.project(projectId).log().state().getNextSnapshotChunk() == 0
+                    && reader.readBatch(catalog, shard.project(projectId))) {
                   unfinishedIds.remove(projectId);
                 }
               }

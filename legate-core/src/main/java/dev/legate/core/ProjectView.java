@@ -1,6 +1,5 @@
 package dev.legate.core;
 
-import dev.legate.core.stream.EarlyRecords;
 import dev.legate.core.kv.Key;
 import dev.legate.core.kv.KeyValueReader;
 import dev.legate.core.kv.ScanOrder;
@@ -16,6 +15,7 @@ import dev.legate.core.ref.BranchPattern;
 import dev.legate.core.ref.RefView;
 import dev.legate.core.request.RequestView;
 import dev.legate.core.stream.EarlyAcknowledgements;
+import dev.legate.core.stream.EarlyRecords;
 import dev.legate.core.stream.LogView;
 import dev.legate.core.stream.VersionVectors;
 import java.util.List;
@@ -120,7 +120,8 @@ public final class ProjectView {
         || !origin.equals(site)
         || sequence
             <= VersionVectors.getSequence(log().getOutbox(primary).getAcknowledged(), origin)
-        || EarlyAcknowledgements.contains(tables(), sequence) || EarlyRecords.isRecovered(this, sequence);
+        || EarlyAcknowledgements.contains(tables(), sequence)
+        || EarlyRecords.isRecovered(this, sequence);
   }
 
   /** Returns the rules that protect the fully qualified {@code refName}. */

@@ -153,9 +153,9 @@ public final class ShardStateMachine {
     Authorizations.requireUnrevoked(new ProjectView(tables, site), command.getActor());
     requireCurrentPruneEpoch(log, command.getObjects());
     RecordParts.requireDeliverable(command.getObjects());
- if (command.getLifecycleVersion() > 0 && !Membership.admitLifecycleVersion(tables, command)) {
- return accept(List.of(), false);
-}
+    if (command.getLifecycleVersion() > 0 && !Membership.admitLifecycleVersion(tables, command)) {
+      return accept(List.of(), false);
+    }
     return runHandler(tables, command, CommandHandlers::handle);
   }
 

@@ -18,7 +18,11 @@ class SiteSettingsTest extends TwoSiteFixture {
     bangalore.accept(
         Command.newBuilder()
             .setInstallSnapshot(
-                ProjectSnapshots.readChunk(frankfurt.view(), frankfurt.view().log().getApplied(), null, Integer.MAX_VALUE)));
+                ProjectSnapshots.readChunk(
+                    frankfurt.view(),
+                    frankfurt.view().log().getApplied(),
+                    null,
+                    Integer.MAX_VALUE)));
 
     SiteSettings settings = new SiteSettings(bangalore.view());
     assertThat(settings.listAtAllSites("purge/")).hasSize(1);

@@ -1,6 +1,5 @@
 package dev.legate.federation;
 
-import dev.legate.federation.admin.StartupCheck;
 import com.google.common.base.Stopwatch;
 import com.google.protobuf.Message;
 import dev.legate.cluster.SiteCluster;
@@ -16,6 +15,7 @@ import dev.legate.federation.admin.SiteMembership;
 import dev.legate.federation.admin.SiteMonitor;
 import dev.legate.federation.admin.SiteRecovery;
 import dev.legate.federation.admin.SiteVerifier;
+import dev.legate.federation.admin.StartupCheck;
 import dev.legate.federation.admin.StreamResumer;
 import dev.legate.federation.link.CreditIssuer;
 import dev.legate.federation.link.Links;
@@ -65,7 +65,7 @@ public final class FederationNode implements Federation, AutoCloseable {
   private final SiteVerifier verifier;
   private final ContentVerifier contentVerifier;
   private final SiteRecovery recovery;
- private final StartupCheck startupCheck;
+  private final StartupCheck startupCheck;
   private final SiteMembership membership;
 
   public FederationNode(
@@ -131,7 +131,7 @@ public final class FederationNode implements Federation, AutoCloseable {
     DigestExchange digests = new DigestExchange(site, cluster, config, transport, monitor);
     contentVerifier = new ContentVerifier(site, cluster, scheduler, transport, digests);
     recovery = new SiteRecovery(site, cluster, scheduler, transport, digests, meters);
- verifier = new SiteVerifier(site, scheduler, links, digests, monitor, recovery, meters);
+    verifier = new SiteVerifier(site, scheduler, links, digests, monitor, recovery, meters);
     startupCheck = new StartupCheck(site, cluster, config, links, verifier);
     membership =
         new SiteMembership(
@@ -146,7 +146,7 @@ public final class FederationNode implements Federation, AutoCloseable {
   /** Starts the background work, after the cluster has started. */
   public void start() {
     links.start();
- startupCheck.start(scheduler);
+    startupCheck.start(scheduler);
     streams.start();
     handoffs.start();
     initializer.start();

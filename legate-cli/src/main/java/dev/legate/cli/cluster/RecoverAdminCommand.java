@@ -1,14 +1,14 @@
 package dev.legate.cli.cluster;
 
-import dev.legate.federation.admin.SiteRecovery;
-import com.google.protobuf.Int32Value;
 import static java.util.Objects.requireNonNull;
 
+import com.google.protobuf.Int32Value;
 import dev.legate.cli.CommandException;
 import dev.legate.cluster.NodeSettings;
 import dev.legate.cluster.rpc.RpcClient;
 import dev.legate.cluster.rpc.RpcException;
 import dev.legate.core.RefusedException;
+import dev.legate.federation.admin.SiteRecovery;
 import dev.legate.server.auth.proto.AdminRecoveryRequest;
 import dev.legate.server.catalog.AdminRecovery;
 import java.io.IOException;
@@ -44,7 +44,10 @@ final class RecoverAdminCommand implements Callable<Integer> {
       description = "Days until the token expires. Default: 90.")
   private int days = 90;
 
-  @Option(names = "--restores-since-backup", paramLabel = "COUNT", description = "At a restored site, first ends the recovery as `legate site recover` does.")
+  @Option(
+      names = "--restores-since-backup",
+      paramLabel = "COUNT",
+      description = "At a restored site, first ends the recovery as `legate site recover` does.")
   private @Nullable Integer restoreCount;
 
   @Override
@@ -53,13 +56,15 @@ final class RecoverAdminCommand implements Callable<Integer> {
     AdminRecoveryRequest request =
         AdminRecoveryRequest.newBuilder().setLogin(login).setLifetimeDays(days).build();
     try (RpcClient client = new RpcClient(node.identity().site(), node.tls())) {
-      var channel = client.getChannel(node.identity(), node.self().host(), node.self().rpcPort(), "catalog");
-      while (restoreCount != null && channel.call(SiteRecovery.DECLARE_RESTORE_COUNT, Int32Value.of(restoreCount), TIMEOUT).getValue()) {
+      var channel =
+          client.getChannel(node.identity(), node.self().host(), node.self().rpcPort(), "catalog");
+      while (restoreCount != null
+          && channel
+              .call(SiteRecovery.DECLARE_RESTORE_COUNT, Int32Value.of(restoreCount), TIMEOUT)
+              .getValue()) {
         Thread.sleep(Duration.ofSeconds(1));
       }
-      String secret = channel
-              .call(AdminRecovery.CREATE_TOKEN, request, TIMEOUT)
-              .getValue();
+      String secret = channel.call(AdminRecovery.CREATE_TOKEN, request, TIMEOUT).getValue();
       requireNonNull(spec).commandLine().getOut().println(secret);
       return 0;
     } catch (RefusedException e) {

@@ -1,6 +1,5 @@
 package dev.legate.cli.site;
 
-import com.google.common.base.Stopwatch;
 import static dev.legate.cli.client.RestClient.encode;
 import static java.util.Objects.requireNonNullElse;
 
@@ -8,6 +7,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.base.Stopwatch;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
@@ -78,8 +78,10 @@ public final class SiteCommand {
             "RATE", peer -> DrainProgress.formatBytes(peer.path("bytesPerSecond").asLong()) + "/s"),
         new Column("REMAINING", DrainProgress::formatRemaining));
     if (status.hasNonNull("recoveryWaitReason")) {
- options.getOut().println("The recovery is waiting: " + status.path("recoveryWaitReason").asText());
- }
+      options
+          .getOut()
+          .println("The recovery is waiting: " + status.path("recoveryWaitReason").asText());
+    }
     for (JsonNode stream : status.path("stoppedStreams")) {
       options.getOut().println(describeStoppedStream(stream));
     }
@@ -226,11 +228,18 @@ public final class SiteCommand {
     options.getErr().println("The site is unavailable until it has the records of all its peers.");
     Stopwatch disconnected = Stopwatch.createStarted();
     JsonNode result =
-        pollUntil(options, STATUS_PATH, status -> {
-              if (status.path("peers").valueStream().allMatch(peer -> peer.path("connected").asBoolean())) {
+        pollUntil(
+            options,
+            STATUS_PATH,
+            status -> {
+              if (status
+                  .path("peers")
+                  .valueStream()
+                  .allMatch(peer -> peer.path("connected").asBoolean())) {
                 disconnected.reset().start();
               }
-              return !status.path("recovering").asBoolean() || disconnected.elapsed().compareTo(RECONNECTION_TIMEOUT) > 0;
+              return !status.path("recovering").asBoolean()
+                  || disconnected.elapsed().compareTo(RECONNECTION_TIMEOUT) > 0;
             });
     options.printResult(
         result,

@@ -107,7 +107,8 @@ public final class Protection {
     RefView refs = context.view().refs();
     String missingBranch = context.command().getMissingDefaultBranch();
     if (!missingBranch.isEmpty() && refs.find(RefNames.BRANCH_PREFIX + missingBranch).isPresent()) {
-      throw new RefusedException(Code.ALREADY_EXISTS, "the default branch exists: " + missingBranch);
+      throw new RefusedException(
+          Code.ALREADY_EXISTS, "the default branch exists: " + missingBranch);
     }
     if (refs.find(refName).isEmpty()
         && !refs.listNames(RefNames.BRANCH_PREFIX, _ -> true, 1).isEmpty()) {

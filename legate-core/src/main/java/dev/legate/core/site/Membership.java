@@ -1,9 +1,5 @@
 package dev.legate.core.site;
 
-import dev.legate.core.kv.MutableTables;
-import dev.legate.core.kv.Key;
-import dev.legate.core.proto.Command;
-import dev.legate.core.kv.Table;
 import static dev.legate.core.InvariantViolationException.checkInvariant;
 
 import dev.legate.core.ChangeContext;
@@ -11,6 +7,9 @@ import dev.legate.core.CommandContext;
 import dev.legate.core.InvariantViolationException;
 import dev.legate.core.ProjectView;
 import dev.legate.core.RefusedException;
+import dev.legate.core.kv.Key;
+import dev.legate.core.kv.MutableTables;
+import dev.legate.core.kv.Table;
 import dev.legate.core.lease.Leases;
 import dev.legate.core.lease.Placement;
 import dev.legate.core.lease.ScopeQueries;
@@ -18,6 +17,7 @@ import dev.legate.core.lease.Scopes;
 import dev.legate.core.number.ReviewNumbers;
 import dev.legate.core.number.UniqueIds;
 import dev.legate.core.proto.Change;
+import dev.legate.core.proto.Command;
 import dev.legate.core.proto.JoinSites;
 import dev.legate.core.proto.LeasePin;
 import dev.legate.core.proto.Refusal.Code;
@@ -47,7 +47,7 @@ public final class Membership {
   /** Writes the project's first change, if this site is the primary and the project is new. */
   public static void createIfMissing(CommandContext context, JoinSites join) {
     if (context.view().state().getSitesCount() > 0 || join.getExistingOnly()) {
- return;
+      return;
     }
     if (!join.getSites(0).equals(context.site())) {
       throw RefusedException.forOtherOwner("project creation", join.getSites(0));

@@ -1,6 +1,5 @@
 package dev.legate.core.stream;
 
-import java.util.ArrayList;
 import com.google.protobuf.ByteString;
 import dev.legate.core.ChangeContext;
 import dev.legate.core.CommandContext;
@@ -15,6 +14,7 @@ import dev.legate.core.proto.Change;
 import dev.legate.core.proto.ProjectRecord;
 import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.proto.VersionVector;
+import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -92,12 +92,14 @@ public final class EarlyRecords {
   }
 
   /**
-   * Returns {@code record}, and the records in it that their stream has not delivered. A stream whose origin was restored never does.
+   * Returns {@code record}, and the records in it that their stream has not delivered. A stream
+   * whose origin was restored never does.
    */
   public static List<ProjectRecord> listWithUndelivered(ProjectView view, ProjectRecord record) {
     List<ProjectRecord> records = new ArrayList<>(List.of(record));
     for (Change change : record.getChangesList()) {
-      if (change.hasEarlyRecord() && view.tables().find(APPLIED_EARLY, createKey(change.getEarlyRecord())).isPresent()) {
+      if (change.hasEarlyRecord()
+          && view.tables().find(APPLIED_EARLY, createKey(change.getEarlyRecord())).isPresent()) {
         records.addAll(listWithUndelivered(view, LoggedRecord.decode(change.getEarlyRecord())));
       }
     }
@@ -106,7 +108,8 @@ public final class EarlyRecords {
 
   /** Returns whether a record that this site's stream lost has returned inside another record. */
   public static boolean isRecovered(ProjectView view, long sequence) {
-    return sequence > view.log().getAppliedSequence(view.site()) && view.tables().list(APPLIED_EARLY, Key.EMPTY).contains(sequence);
+    return sequence > view.log().getAppliedSequence(view.site())
+        && view.tables().list(APPLIED_EARLY, Key.EMPTY).contains(sequence);
   }
 
   /** Returns the changes that remain to be applied when a record's stream reaches it. */

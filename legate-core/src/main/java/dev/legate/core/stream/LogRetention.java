@@ -1,6 +1,5 @@
 package dev.legate.core.stream;
 
-import dev.legate.core.proto.Command;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.legate.core.ProjectView;
 import dev.legate.core.RefusedException;
@@ -9,6 +8,7 @@ import dev.legate.core.kv.Key;
 import dev.legate.core.kv.MutableTables;
 import dev.legate.core.kv.Table;
 import dev.legate.core.kv.WriteBuffer;
+import dev.legate.core.proto.Command;
 import dev.legate.core.proto.LogState;
 import dev.legate.core.proto.OutboxState;
 import dev.legate.core.proto.ProjectRecord;
@@ -81,13 +81,13 @@ public final class LogRetention {
 
   /** Erases a bounded part of a deleted project. The caller repeats this until nothing is left. */
   public static void purge(WriteBuffer buffer, String site, Command command) {
- long projectId = command.getProjectId();
- MutableTables tables = new MutableTables(buffer, projectId);
+    long projectId = command.getProjectId();
+    MutableTables tables = new MutableTables(buffer, projectId);
     if (new ProjectView(tables, site).state().getSitesCount() > 0) {
       // A restored copy never learns of the closing, because its peers have erased those records.
- if (command.getCatalogVersion() == 0) {
-requireDelivered(new ProjectView(tables, site));
-}
+      if (command.getCatalogVersion() == 0) {
+        requireDelivered(new ProjectView(tables, site));
+      }
       setIndexed(tables, false);
       ReviewShardIndexes.setIndexed(tables, false);
       // From here on the project does not exist, however many of its keys remain.

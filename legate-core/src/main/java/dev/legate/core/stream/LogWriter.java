@@ -149,7 +149,10 @@ public final class LogWriter {
   void recountOutboxes() {
     LogState.Builder state = log.state().toBuilder();
     for (String peer : listPeers()) {
-      putOutbox(state, peer, countPending(log.getOutbox(peer).getAcknowledged(), state.getApplied()).build());
+      putOutbox(
+          state,
+          peer,
+          countPending(log.getOutbox(peer).getAcknowledged(), state.getApplied()).build());
     }
     putState(state);
   }
@@ -226,12 +229,14 @@ public final class LogWriter {
     OutboxState.Builder delivered = countPending(outbox.getAcknowledged(), applied);
     return outbox
         .setAcknowledged(VersionVectors.merge(outbox.getAcknowledged(), applied))
-        .setPendingRecords(VersionVectors.countUncovered(outbox.getAcknowledged(), log.getApplied()))
+        .setPendingRecords(
+            VersionVectors.countUncovered(outbox.getAcknowledged(), log.getApplied()))
         .setPendingBytes(outbox.getPendingBytes() - delivered.getPendingBytes());
   }
 
   /**
-   * Totals the records that {@code through} covers and {@code acknowledged} does not. Those that were trimmed, or arrived in a snapshot, have no size.
+   * Totals the records that {@code through} covers and {@code acknowledged} does not. Those that
+   * were trimmed, or arrived in a snapshot, have no size.
    */
   private OutboxState.Builder countPending(VersionVector acknowledged, VersionVector through) {
     OutboxState.Builder outbox = OutboxState.newBuilder().setAcknowledged(acknowledged);
@@ -245,8 +250,7 @@ public final class LogWriter {
                 Key.of(origin).add(head.getSequence()),
                 ScanOrder.ASCENDING,
                 entry -> {
- outbox
-                      .setPendingBytes(outbox.getPendingBytes() + entry.getTransferBytes());
+                  outbox.setPendingBytes(outbox.getPendingBytes() + entry.getTransferBytes());
                   return true;
                 }));
     return outbox;

@@ -1,7 +1,5 @@
 package dev.legate.core.stream;
 
-import dev.legate.core.proto.VersionVector;
-import dev.legate.core.proto.HistoryPart;
 import static dev.legate.core.InvariantViolationException.checkInvariant;
 
 import com.google.common.primitives.Bytes;
@@ -15,10 +13,12 @@ import dev.legate.core.kv.Table;
 import dev.legate.core.kv.WriteBuffer;
 import dev.legate.core.proto.Acknowledge;
 import dev.legate.core.proto.Command;
+import dev.legate.core.proto.HistoryPart;
 import dev.legate.core.proto.LogState;
 import dev.legate.core.proto.ProjectSnapshotChunk;
 import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.proto.SnapshotEntry;
+import dev.legate.core.proto.VersionVector;
 import dev.legate.core.review.ReviewFeed;
 import dev.legate.core.review.ReviewStateMachine;
 import java.util.Arrays;
@@ -33,7 +33,11 @@ public final class ProjectSnapshots {
    * Reads the chunk after {@code previous}, or the first one. All chunks must come from the same
    * consistent {@code view}. They start with the retained records that {@code peerApplied} lacks.
    */
-  public static ProjectSnapshotChunk readChunk(ProjectView view, VersionVector peerApplied, @Nullable ProjectSnapshotChunk previous, int maxBytes) {
+  public static ProjectSnapshotChunk readChunk(
+      ProjectView view,
+      VersionVector peerApplied,
+      @Nullable ProjectSnapshotChunk previous,
+      int maxBytes) {
     LogState log = view.log().state();
     ProjectSnapshotChunk.Builder chunk =
         ProjectSnapshotChunk.newBuilder()
@@ -42,8 +46,10 @@ public final class ProjectSnapshots {
             .setLogicalTime(log.getLogicalTime())
             .setLast(true);
     if (previous == null || previous.getHistoryCount() > 0) {
-      HistoryPart previousPart = previous == null ? HistoryPart.getDefaultInstance() : previous.getHistoryList().getLast();
-      chunk.addAllHistory(SnapshotHistory.readParts(view.log(), peerApplied, previousPart, maxBytes));
+      HistoryPart previousPart =
+          previous == null ? HistoryPart.getDefaultInstance() : previous.getHistoryList().getLast();
+      chunk.addAllHistory(
+          SnapshotHistory.readParts(view.log(), peerApplied, previousPart, maxBytes));
       if (chunk.getHistoryCount() > 0) {
         return chunk.setLast(false).build();
       }
@@ -94,7 +100,7 @@ public final class ProjectSnapshots {
             Code.CONFLICT, "%s has all records of the snapshot".formatted(site));
       }
       SnapshotHistory.removeParts(tables);
- buffer.delete(Table.encodeBound(projectId, Table.FIRST_LOCAL_ID - 1));
+      buffer.delete(Table.encodeBound(projectId, Table.FIRST_LOCAL_ID - 1));
       while (!buffer.deleteRangeStart(startKey, endKey)) {
         if (!chunk.getLast()) {
           // The next chunk is refused, so the sender starts again until all old rows are gone.
@@ -116,7 +122,7 @@ public final class ProjectSnapshots {
       return;
     }
     chunk.getHistoryList().forEach(part -> SnapshotHistory.installPart(tables, site, part));
- log = new LogView(tables).state();
+    log = new LogView(tables).state();
     for (SnapshotEntry entry : chunk.getEntriesList()) {
       byte[] key = entry.getKey().toByteArray();
       checkInvariant(

@@ -1,23 +1,25 @@
 package dev.legate.core.stream;
 
-import dev.legate.core.kv.MutableTables;
-import dev.legate.core.proto.LogEntry;
-import dev.legate.core.proto.StreamHead;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
-import dev.legate.core.kv.Key;
-import java.util.ArrayList;
-import dev.legate.core.request.RequestTable;
 import com.google.protobuf.ByteString;
-import dev.legate.core.proto.ProjectRecord;
+import dev.legate.core.kv.Key;
+import dev.legate.core.kv.MutableTables;
+import dev.legate.core.kv.Table;
+import dev.legate.core.proto.HistoryPart;
+import dev.legate.core.proto.LogEntry;
 import dev.legate.core.proto.LogState;
+import dev.legate.core.proto.ProjectRecord;
+import dev.legate.core.proto.StreamHead;
+import dev.legate.core.proto.VersionVector;
+import dev.legate.core.request.RequestTable;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
-import dev.legate.core.proto.VersionVector;
-import dev.legate.core.proto.HistoryPart;
-import dev.legate.core.kv.Table;
 
 /**
- * The retained records that precede the rows of a snapshot. The receiver logs them without applying them, for its audit log, its repeated requests and the roots of its pruning. They stay out of the stream index, so it never sends them on as a stream.
+ * The retained records that precede the rows of a snapshot. The receiver logs them without applying
+ * them, for its audit log, its repeated requests and the roots of its pruning. They stay out of the
+ * stream index, so it never sends them on as a stream.
  */
 final class SnapshotHistory {
   /** The parts of one incomplete record, keyed by offset. */
@@ -26,7 +28,8 @@ final class SnapshotHistory {
   private SnapshotHistory() {}
 
   /** Reads up to {@code maxBytes} after {@code previous} of what {@code peerApplied} lacks. */
-  static List<HistoryPart> readParts(LogView log, VersionVector peerApplied, HistoryPart previous, int maxBytes) {
+  static List<HistoryPart> readParts(
+      LogView log, VersionVector peerApplied, HistoryPart previous, int maxBytes) {
     List<HistoryPart> parts = new ArrayList<>();
     AtomicInteger remainingBytes = new AtomicInteger(maxBytes);
     log.scan(
@@ -36,9 +39,18 @@ final class SnapshotHistory {
             return true;
           }
           ByteString encoded = logged.encoded();
-          int start = logged.position() == previous.getPosition() ? previous.getOffset() + previous.getData().size() : 0;
+          int start =
+              logged.position() == previous.getPosition()
+                  ? previous.getOffset() + previous.getData().size()
+                  : 0;
           int end = Math.min(encoded.size(), start + remainingBytes.get());
-          parts.add(HistoryPart.newBuilder().setPosition(logged.position()).setOffset(start).setData(encoded.substring(start, end)).setLast(end == encoded.size()).build());
+          parts.add(
+              HistoryPart.newBuilder()
+                  .setPosition(logged.position())
+                  .setOffset(start)
+                  .setData(encoded.substring(start, end))
+                  .setLast(end == encoded.size())
+                  .build());
           return remainingBytes.addAndGet(start - end) > 0;
         });
     return parts;
@@ -65,14 +77,26 @@ final class SnapshotHistory {
     LogState state = new LogView(tables).state();
     ProjectRecord record = LoggedRecord.decode(encoded);
     // A snapshot that starts again repeats its records.
-    if (VersionVectors.covers(state.getSnapshotHistory(), record) || VersionVectors.covers(state.getApplied(), record)) {
+    if (VersionVectors.covers(state.getSnapshotHistory(), record)
+        || VersionVectors.covers(state.getApplied(), record)) {
       return;
     }
     long position = state.getPosition() + 1;
-    tables.put(LogView.ENTRIES, Key.of(position), LogEntry.newBuilder().setPosition(position).setEncodedRecord(encoded).build());
-    Records.flatten(record).forEach(inner -> new RequestTable(tables, site).addRecord(inner, position));
+    tables.put(
+        LogView.ENTRIES,
+        Key.of(position),
+        LogEntry.newBuilder().setPosition(position).setEncodedRecord(encoded).build());
+    Records.flatten(record)
+        .forEach(inner -> new RequestTable(tables, site).addRecord(inner, position));
     LogRetention.indexIfOldest(tables, state, record);
     StreamHead head = StreamHead.newBuilder().setSequence(record.getSequence()).build();
-    tables.put(LogView.STATE, Key.EMPTY, state.toBuilder().setPosition(position).setSnapshotHistory(VersionVectors.advance(state.getSnapshotHistory(), record.getOrigin(), head)).build());
+    tables.put(
+        LogView.STATE,
+        Key.EMPTY,
+        state.toBuilder()
+            .setPosition(position)
+            .setSnapshotHistory(
+                VersionVectors.advance(state.getSnapshotHistory(), record.getOrigin(), head))
+            .build());
   }
 }

@@ -1,6 +1,5 @@
 package dev.legate.core.lease;
 
-import dev.legate.testsupport.ExpectedFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.legate.core.ProjectView;
@@ -17,6 +16,7 @@ import dev.legate.core.proto.DelegationList;
 import dev.legate.core.proto.LeasePin;
 import dev.legate.core.proto.ProtectionRule;
 import dev.legate.core.proto.Refusal.Code;
+import dev.legate.testsupport.ExpectedFailure;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -89,9 +89,13 @@ class DelegationsTest extends TwoSiteFixture {
   }
 
   @Test
-  @ExpectedFailure(journal = "bug-pinned-scope-has-no-writer.md", message = "claims that the pinned site needs")
+  @ExpectedFailure(
+      journal = "bug-pinned-scope-has-no-writer.md",
+      message = "claims that the pinned site needs")
   void pinnedSiteCreatesADelegatedNameWithoutTheDelegate() {
-    frankfurt.accept(Command.newBuilder().setPinLease(LeasePin.newBuilder().setScope("refs/heads").setSite("frankfurt")));
+    frankfurt.accept(
+        Command.newBuilder()
+            .setPinLease(LeasePin.newBuilder().setScope("refs/heads").setSite("frankfurt")));
     frankfurt.reconcileLeases(bangalore);
 
     assertThat(listUnclaimedScopes("refs/heads/PAY-*", frankfurt.buildPush("PAY-9", 2)))

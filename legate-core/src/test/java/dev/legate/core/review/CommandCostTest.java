@@ -97,10 +97,14 @@ class CommandCostTest extends TwoSiteFixture {
     writeSetting.getWriteSettingBuilder().setKey("webhook/1");
     frankfurt.accept(writeSetting);
 
-    ProjectSnapshotChunk first = ProjectSnapshots.readChunk(frankfurt.view(), frankfurt.view().log().getApplied(), null, 100);
+    ProjectSnapshotChunk first =
+        ProjectSnapshots.readChunk(
+            frankfurt.view(), frankfurt.view().log().getApplied(), null, 100);
     Command.Builder second =
         Command.newBuilder()
-            .setInstallSnapshot(ProjectSnapshots.readChunk(frankfurt.view(), frankfurt.view().log().getApplied(), first, 100));
+            .setInstallSnapshot(
+                ProjectSnapshots.readChunk(
+                    frankfurt.view(), frankfurt.view().log().getApplied(), first, 100));
     int attemptCount = 0;
     do {
       bangalore.accept(Command.newBuilder().setInstallSnapshot(first));
@@ -110,7 +114,9 @@ class CommandCostTest extends TwoSiteFixture {
     assertThat(new ReviewView(bangalore.view()).listNumbers()).isEmpty();
     ProjectSnapshotChunk chunk = second.getInstallSnapshot();
     while (!chunk.getLast()) {
-      chunk = ProjectSnapshots.readChunk(frankfurt.view(), frankfurt.view().log().getApplied(), chunk, 256 * 1024);
+      chunk =
+          ProjectSnapshots.readChunk(
+              frankfurt.view(), frankfurt.view().log().getApplied(), chunk, 256 * 1024);
       bangalore.accept(Command.newBuilder().setInstallSnapshot(chunk));
     }
     frankfurt.accept(bangalore.buildAcknowledgement());

@@ -1,27 +1,38 @@
 package dev.legate.core.review;
 
-import java.util.ArrayList;
-import dev.legate.core.TwoSiteFixture;
-import dev.legate.core.proto.ReviewChange;
-import org.junit.jupiter.api.Test;
-import dev.legate.testsupport.ExpectedFailure;
 import static org.assertj.core.api.Assertions.assertThat;
-import java.util.List;
-import dev.legate.core.proto.Change;
-import dev.legate.core.proto.Comment;
+
 import dev.legate.core.TestSite;
+import dev.legate.core.TwoSiteFixture;
+import dev.legate.core.proto.Change;
 import dev.legate.core.proto.Command;
+import dev.legate.core.proto.Comment;
+import dev.legate.core.proto.ReviewChange;
+import dev.legate.testsupport.ExpectedFailure;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
 
 class ReviewRescueTest extends TwoSiteFixture {
   @Test
-  @ExpectedFailure(journal = "bug-rescued-comment-revision.md", message = "revision of the rescued comment")
+  @ExpectedFailure(
+      journal = "bug-rescued-comment-revision.md",
+      message = "revision of the rescued comment")
   void rescuedCommentNamesARevisionOfItsReview() {
     int number = bangalore.accept(buildRevision(2)).getReviews(0).getNumber();
     bangalore.deliverTo(frankfurt);
     bangalore.accept(buildRevision(3));
     Command.Builder publish = Command.newBuilder().setActor(TestSite.ADMIN);
-    publish.getReviewBuilder().setNumber(number).getPublishBuilder().addCommentsBuilder().setBody("Text")
-        .getAnchorBuilder().setPath("file").setStartLine(1).setLine(1);
+    publish
+        .getReviewBuilder()
+        .setNumber(number)
+        .getPublishBuilder()
+        .addCommentsBuilder()
+        .setBody("Text")
+        .getAnchorBuilder()
+        .setPath("file")
+        .setStartLine(1)
+        .setLine(1);
     bangalore.accept(publish);
     frankfurt.accept(Command.newBuilder().setRetireSite("bangalore"));
 
@@ -29,16 +40,29 @@ class ReviewRescueTest extends TwoSiteFixture {
 
     List<Change> changes = new ArrayList<>();
     frankfurt.view().log().scan(1, logged -> changes.addAll(logged.record().getChangesList()));
-    Comment rescued = changes.stream().map(Change::getReview).filter(ReviewChange::hasComment).findFirst().orElseThrow().getComment();
+    Comment rescued =
+        changes.stream()
+            .map(Change::getReview)
+            .filter(ReviewChange::hasComment)
+            .findFirst()
+            .orElseThrow()
+            .getComment();
     assertThat(rescued.getRevision())
         .as("revision of the rescued comment")
-        .isLessThanOrEqualTo(new ReviewView(frankfurt.view()).getReview(number).getCurrentRevision().getNumber());
+        .isLessThanOrEqualTo(
+            new ReviewView(frankfurt.view()).getReview(number).getCurrentRevision().getNumber());
   }
 
   private Command.Builder buildRevision(int commit) {
     Command.Builder push = bangalore.buildPush("bangalore/topic", commit);
-    push.getPushBuilder().getUpdatesBuilder(0).getReviewUploadBuilder().setCreate(true).setTargetBranch("main")
-        .addCommitsBuilder().setId(TestSite.formatId(commit)).setSubject("Subject");
+    push.getPushBuilder()
+        .getUpdatesBuilder(0)
+        .getReviewUploadBuilder()
+        .setCreate(true)
+        .setTargetBranch("main")
+        .addCommitsBuilder()
+        .setId(TestSite.formatId(commit))
+        .setSubject("Subject");
     return push;
   }
 }

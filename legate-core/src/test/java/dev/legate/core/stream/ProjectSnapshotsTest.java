@@ -1,17 +1,18 @@
 package dev.legate.core.stream;
 
-import dev.legate.core.proto.ProjectRecord;
-import dev.legate.core.proto.CommandResult;
-import dev.legate.testsupport.ExpectedFailure;
-import java.util.List;
-import dev.legate.core.proto.ProjectSnapshotChunk;
 import static org.assertj.core.api.Assertions.assertThat;
-import dev.legate.core.TwoSiteFixture;
-import org.junit.jupiter.api.Test;
+
 import dev.legate.core.ShardView;
-import java.util.ArrayList;
 import dev.legate.core.TestSite;
+import dev.legate.core.TwoSiteFixture;
 import dev.legate.core.proto.Command;
+import dev.legate.core.proto.CommandResult;
+import dev.legate.core.proto.ProjectRecord;
+import dev.legate.core.proto.ProjectSnapshotChunk;
+import dev.legate.testsupport.ExpectedFailure;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
 
 class ProjectSnapshotsTest extends TwoSiteFixture {
   private static final int CHUNK_BYTES = 200;
@@ -53,7 +54,9 @@ class ProjectSnapshotsTest extends TwoSiteFixture {
 
     installChunk(chunks.getFirst().toBuilder().setTransferId(2).build());
 
-    assertThat(bangalore.view().log().state().getNextSnapshotChunk()).as("installed chunks").isEqualTo(2);
+    assertThat(bangalore.view().log().state().getNextSnapshotChunk())
+        .as("installed chunks")
+        .isEqualTo(2);
   }
 
   private static List<ProjectRecord> listRecords(TestSite site) {
@@ -66,7 +69,9 @@ class ProjectSnapshotsTest extends TwoSiteFixture {
     List<ProjectSnapshotChunk> chunks = new ArrayList<>();
     ProjectSnapshotChunk chunk = null;
     while (chunk == null || !chunk.getLast()) {
-      chunk = ProjectSnapshots.readChunk(frankfurt.view(), bangalore.view().log().getApplied(), chunk, CHUNK_BYTES);
+      chunk =
+          ProjectSnapshots.readChunk(
+              frankfurt.view(), bangalore.view().log().getApplied(), chunk, CHUNK_BYTES);
       chunks.add(chunk);
     }
     return chunks;

@@ -1,6 +1,5 @@
 package dev.legate.core.stream;
 
-import dev.legate.testsupport.ExpectedFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.legate.core.ShardView;
@@ -15,6 +14,7 @@ import dev.legate.core.proto.RefHistoryEntry;
 import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.proto.TrimLog;
 import dev.legate.core.proto.VersionVector;
+import dev.legate.testsupport.ExpectedFailure;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -129,7 +129,9 @@ class RecordStreamTest extends TwoSiteFixture {
     bangalore.accept(
         Command.newBuilder()
             .setInstallSnapshot(
-                ProjectSnapshots.readChunk(frankfurt.view(), frankfurt.view().log().getApplied(), null, 1 << 20).toBuilder()
+                ProjectSnapshots.readChunk(
+                        frankfurt.view(), frankfurt.view().log().getApplied(), null, 1 << 20)
+                    .toBuilder()
                     .setMayRespond(true)));
     bangalore.deliverTo(frankfurt);
 
@@ -140,18 +142,23 @@ class RecordStreamTest extends TwoSiteFixture {
   void refusesSnapshotThatAddsNothing() {
     bangalore.expectRefusal(
         Command.newBuilder()
-            .setInstallSnapshot(ProjectSnapshots.readChunk(frankfurt.view(), frankfurt.view().log().getApplied(), null, 1)),
+            .setInstallSnapshot(
+                ProjectSnapshots.readChunk(
+                    frankfurt.view(), frankfurt.view().log().getApplied(), null, 1)),
         Code.CONFLICT);
   }
 
   @Test
   void snapshotContinuesAfterRepeatedChunksButNotWithThoseOfAnotherTransfer() {
     frankfurt.accept(frankfurt.buildPush("a", 2));
-    ProjectSnapshotChunk chunk = ProjectSnapshots.readChunk(frankfurt.view(), frankfurt.view().log().getApplied(), null, 1);
+    ProjectSnapshotChunk chunk =
+        ProjectSnapshots.readChunk(frankfurt.view(), frankfurt.view().log().getApplied(), null, 1);
     while (!chunk.getLast()) {
       bangalore.accept(Command.newBuilder().setInstallSnapshot(chunk));
       bangalore.accept(Command.newBuilder().setInstallSnapshot(chunk));
-      chunk = ProjectSnapshots.readChunk(frankfurt.view(), frankfurt.view().log().getApplied(), chunk, 1);
+      chunk =
+          ProjectSnapshots.readChunk(
+              frankfurt.view(), frankfurt.view().log().getApplied(), chunk, 1);
       bangalore.expectRefusal(
           Command.newBuilder().setInstallSnapshot(chunk.toBuilder().setTransferId(1)),
           Code.STREAM_GAP);
@@ -215,20 +222,29 @@ class RecordStreamTest extends TwoSiteFixture {
     long sequence = bangalore.accept(bangalore.buildPush("bangalore/urgent", 3)).getSequence();
     Command.Builder early = Command.newBuilder();
     early.getForwardingBuilder().setSite("bangalore");
-    early.getApplyEarlyBuilder().addEncodedRecords(bangalore.buildDeliveries(frankfurt).getLast().getApplyRecord().getEncodedRecord());
+    early
+        .getApplyEarlyBuilder()
+        .addEncodedRecords(
+            bangalore.buildDeliveries(frankfurt).getLast().getApplyRecord().getEncodedRecord());
     frankfurt.accept(early);
 
     bangalore.store = backup;
     frankfurt.deliverTo(bangalore);
 
-    assertThat(bangalore.view().isFinal("bangalore", sequence)).as("final after the restore").isTrue();
+    assertThat(bangalore.view().isFinal("bangalore", sequence))
+        .as("final after the restore")
+        .isTrue();
     for (TestSite site : List.of(frankfurt, bangalore)) {
       LogView log = site.view().log();
-      assertThat(EarlyRecords.listWithUndelivered(site.view(), log.find(log.state().getPosition()).orElseThrow().record()))
-          .extracting(ProjectRecord::getOrigin).containsExactly("frankfurt", "bangalore");
+      assertThat(
+              EarlyRecords.listWithUndelivered(
+                  site.view(), log.find(log.state().getPosition()).orElseThrow().record()))
+          .extracting(ProjectRecord::getOrigin)
+          .containsExactly("frankfurt", "bangalore");
     }
     bangalore.accept(bangalore.buildPush("bangalore/later", 4));
-    assertThat(bangalore.accept(bangalore.buildPush("bangalore/later", 5)).getSequence()).isEqualTo(sequence);
+    assertThat(bangalore.accept(bangalore.buildPush("bangalore/later", 5)).getSequence())
+        .isEqualTo(sequence);
     assertThat(bangalore.view().isFinal("bangalore", sequence)).isFalse();
   }
 

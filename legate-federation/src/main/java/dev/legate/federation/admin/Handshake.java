@@ -1,6 +1,5 @@
 package dev.legate.federation.admin;
 
-import dev.legate.core.proto.OutboxState;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.hash.Hasher;
@@ -9,6 +8,7 @@ import com.google.protobuf.ByteString;
 import dev.legate.core.ProjectView;
 import dev.legate.core.proto.Acknowledge;
 import dev.legate.core.proto.LogState;
+import dev.legate.core.proto.OutboxState;
 import dev.legate.core.proto.RefState;
 import dev.legate.core.proto.SiteState;
 import dev.legate.core.proto.VersionVector;
@@ -72,7 +72,8 @@ public final class Handshake {
         .setApplied(log.getApplied())
         .setAcknowledged(view.log().getOutbox(request.getPeer()).getAcknowledged())
         .setIncarnation(view.findSite(view.site()).map(SiteState::getIncarnation).orElse(0))
-        .setStreamFault(log.getStreamFault()).setRolledBack(log.getRolledBack())
+        .setStreamFault(log.getStreamFault())
+        .setRolledBack(log.getRolledBack())
         .setSnapshotIncomplete(log.getNextSnapshotChunk() > 0)
         .setRefChecksum(
             request.getScanRefs() ? hashRefs(view.refs()) : view.state().getRefChecksum())

@@ -94,7 +94,9 @@ public final class Recovery {
       if (incompleteIdsByPeer.isEmpty()) {
         phase = advancePhase();
       } else {
-        effects.add(new RecoveryEffect.Pause(incompleteIdsByPeer.entries().stream().map(Map.Entry::copyOf).toList()));
+        effects.add(
+            new RecoveryEffect.Pause(
+                incompleteIdsByPeer.entries().stream().map(Map.Entry::copyOf).toList()));
         incompleteIdsByPeer.asMap().forEach((peer, ids) -> requestRecords(peer, List.copyOf(ids)));
         incompleteIdsByPeer.clear();
       }
@@ -108,17 +110,19 @@ public final class Recovery {
         for (String peer : environment.listRequiredPeers()) {
           effects.add(
               new RecoveryEffect.AnnounceIncarnation(
-                  peer, 0, reply -> {
- incarnation = Math.max(incarnation, reply.getHighest());
- confirmedByPeer |= !reply.getIncomplete();
-}));
+                  peer,
+                  0,
+                  reply -> {
+                    incarnation = Math.max(incarnation, reply.getHighest());
+                    confirmedByPeer |= !reply.getIncomplete();
+                  }));
         }
         yield Phase.TAKING_INCARNATION;
       }
       case TAKING_INCARNATION -> {
- if (!confirmedByPeer) {
- effects.add(new RecoveryEffect.RequireRestoreCount());
-}
+        if (!confirmedByPeer) {
+          effects.add(new RecoveryEffect.RequireRestoreCount());
+        }
         effects.add(new RecoveryEffect.StoreIncarnation(++incarnation));
         yield Phase.FENCING;
       }

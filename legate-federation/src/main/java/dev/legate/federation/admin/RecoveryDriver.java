@@ -1,27 +1,26 @@
 package dev.legate.federation.admin;
 
-import com.google.protobuf.StringValue;
-import dev.legate.federation.proto.IncarnationReply;
-import dev.legate.core.Messages;
-import java.util.Map;
-import dev.legate.core.proto.LocalMutation;
-import java.util.function.Consumer;
-import dev.legate.core.catalog.CatalogNames;
 import static dev.legate.core.ProjectView.CATALOG_ID;
 
 import com.google.protobuf.BoolValue;
 import com.google.protobuf.Int32Value;
+import com.google.protobuf.StringValue;
 import dev.legate.cluster.SiteLog;
 import dev.legate.core.LocalEntries;
+import dev.legate.core.Messages;
+import dev.legate.core.catalog.CatalogNames;
 import dev.legate.core.proto.Command;
+import dev.legate.core.proto.LocalMutation;
 import dev.legate.federation.SiteMethod;
 import dev.legate.federation.link.SiteTransport;
 import dev.legate.federation.proto.DigestRequest;
+import dev.legate.federation.proto.IncarnationReply;
 import dev.legate.federation.site.Blocking;
 import dev.legate.federation.site.LocalSite;
 import java.time.Duration;
 import java.util.List;
-import java.util.function.IntConsumer;
+import java.util.Map;
+import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -76,7 +75,13 @@ final class RecoveryDriver implements Recovery.Environment {
     List<String> names =
         incomplete.stream()
             .limit(MAX_NAMED_PROJECT_COUNT)
-            .map(entry -> site.catalog().findProject(entry.getValue()).map(CatalogNames::formatFullName).orElse("(catalog)") + " from " + entry.getKey())
+            .map(entry ->
+                site.catalog()
+                        .findProject(entry.getValue())
+                        .map(CatalogNames::formatFullName)
+                        .orElse("(catalog)")
+                    + " from "
+                    + entry.getKey())
             .toList();
     return "%d streams have yet to deliver records, among them %s; `legate site status` at the sender reports any that is stalled"
         .formatted(incomplete.size(), String.join(", ", names));
@@ -150,7 +155,10 @@ final class RecoveryDriver implements Recovery.Environment {
   }
 
   private void finishRecovery(boolean writable) {
-    site.writeLocal(CATALOG_ID, RestoreMarker.ADOPTED.planDeletion(), LocalMutation.newBuilder().setKey(WAIT_REASON_KEY));
+    site.writeLocal(
+        CATALOG_ID,
+        RestoreMarker.ADOPTED.planDeletion(),
+        LocalMutation.newBuilder().setKey(WAIT_REASON_KEY));
     if (writable) {
       logger.info("Site {} has recovered, and accepts writes again", site.name());
     } else {
@@ -171,6 +179,9 @@ final class RecoveryDriver implements Recovery.Environment {
     if (incarnation > known) {
       site.writeLocal(CATALOG_ID, LocalSite.putIncarnation(peer, incarnation));
     }
-    return IncarnationReply.newBuilder().setHighest(Math.max(known, incarnation)).setIncomplete(incomplete).build();
+    return IncarnationReply.newBuilder()
+        .setHighest(Math.max(known, incarnation))
+        .setIncomplete(incomplete)
+        .build();
   }
 }

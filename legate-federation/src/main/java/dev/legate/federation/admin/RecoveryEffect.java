@@ -1,12 +1,11 @@
 package dev.legate.federation.admin;
 
-import dev.legate.federation.proto.IncarnationReply;
-import java.util.Map;
 import dev.legate.core.proto.Command;
 import dev.legate.federation.proto.DigestRequest;
+import dev.legate.federation.proto.IncarnationReply;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
-import java.util.function.IntConsumer;
 
 /**
  * I/O that a {@link Recovery} asks of its driver, which passes any answer to {@code completion}.

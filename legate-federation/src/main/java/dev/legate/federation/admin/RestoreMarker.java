@@ -1,10 +1,10 @@
 package dev.legate.federation.admin;
 
-import dev.legate.core.RefusedException;
-import dev.legate.core.proto.Refusal.Code;
 import com.google.protobuf.ByteString;
 import dev.legate.core.ProjectView;
+import dev.legate.core.RefusedException;
 import dev.legate.core.proto.LocalMutation;
+import dev.legate.core.proto.Refusal.Code;
 import dev.legate.federation.site.LocalSite;
 
 /** The stored progress of a site's recovery. */
@@ -48,13 +48,13 @@ record RestoreMarker(ByteString value) {
   }
 
   void requireRestoreCount(String site) {
- if (getPhase() == Phase.ANNOUNCED) {
+    if (getPhase() == Phase.ANNOUNCED) {
       throw new RefusedException(
           Code.INVALID,
           "no peer can tell %s which review numbers and IDs it has used; run `legate site recover` with --restores-since-backup (restoresSinceBackup), the number of earlier restores and recoveries since the backup was taken"
               .formatted(site));
-}
-}
+    }
+  }
 
   /** Returns the operator's count, or 0. */
   int getRestoreCount() {

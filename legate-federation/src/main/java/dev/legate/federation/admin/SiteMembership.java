@@ -68,7 +68,10 @@ public final class SiteMembership {
     return initializer.countOutdatedProjects();
   }
 
-  /** Adds a replica, or replaces the addresses of one that was added before. At a recovering primary, it names a replica that joined after the backup. */
+  /**
+   * Adds a replica, or replaces the addresses of one that was added before. At a recovering
+   * primary, it names a replica that joined after the backup.
+   */
   public void addSite(Actor actor, String name, Map<String, String> addressesByNode) {
     Topology topology = requirePrimary();
     requireValidAddresses(name, addressesByNode);
@@ -84,7 +87,11 @@ public final class SiteMembership {
       site.addLaterPeer(name);
       return;
     }
-    commitToCatalog(site.newCommand(CATALOG_ID).setActor(actor).setWriteSetting(LocalEntries.putMessage(Links.formatAddressesSetting(name), addresses)));
+    commitToCatalog(
+        site.newCommand(CATALOG_ID)
+            .setActor(actor)
+            .setWriteSetting(
+                LocalEntries.putMessage(Links.formatAddressesSetting(name), addresses)));
     if (!topology.listPeers().contains(name)) {
       delegator.revokeForSite(name);
       commitToCatalog(

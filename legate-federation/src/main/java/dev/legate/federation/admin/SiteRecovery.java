@@ -1,37 +1,42 @@
 package dev.legate.federation.admin;
 
-import dev.legate.cluster.rpc.RpcMethod;
-import com.google.protobuf.BoolValue;
-import com.google.protobuf.Int32Value;
-import dev.legate.core.stream.VersionVectors;
-import dev.legate.core.LocalEntries;
-import dev.legate.core.proto.LocalMutation;
-import com.google.common.collect.Lists;
-import java.util.ArrayList;
-import dev.legate.core.proto.StreamHead;
-import com.google.protobuf.ByteString;
 import static dev.legate.core.ProjectView.CATALOG_ID;
 
+import com.google.common.collect.Lists;
+import com.google.protobuf.BoolValue;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.Int32Value;
 import dev.legate.cluster.SiteCluster;
+import dev.legate.cluster.rpc.RpcMethod;
+import dev.legate.core.LocalEntries;
 import dev.legate.core.RefusedException;
 import dev.legate.core.number.ReviewNumbers;
+import dev.legate.core.proto.LocalMutation;
 import dev.legate.core.proto.Refusal.Code;
+import dev.legate.core.proto.StreamHead;
 import dev.legate.core.site.Membership;
+import dev.legate.core.stream.VersionVectors;
 import dev.legate.federation.link.SiteTransport;
 import dev.legate.federation.site.LocalSite;
 import dev.legate.storage.scheduler.Scheduler;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 
 /** Starts the {@link Recovery} of a restored site, and takes its administrator's decisions. */
 public final class SiteRecovery {
-  /** Takes the restore count from the holder of a node's private key, who may have no token. Returns whether the site is still recovering. */
+  /**
+   * Takes the restore count from the holder of a node's private key, who may have no token. Returns
+   * whether the site is still recovering.
+   */
   public static final RpcMethod<Int32Value, BoolValue> DECLARE_RESTORE_COUNT =
-      RpcMethod.unary("Federation/DeclareRestoreCount", Int32Value.getDefaultInstance(), BoolValue.getDefaultInstance());
-
+      RpcMethod.unary(
+          "Federation/DeclareRestoreCount",
+          Int32Value.getDefaultInstance(),
+          BoolValue.getDefaultInstance());
 
   private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
   private static final String ROLLBACK_PREFIX = "federation/rollback/";
@@ -54,13 +59,18 @@ public final class SiteRecovery {
     this.scheduler = scheduler;
     this.driver = new RecoveryDriver(site, cluster, transport, digests);
     Gauge.builder("legate.site.recovering", () -> readOnly ? 1 : 0).register(meters);
-    cluster.rpcServer().register(DECLARE_RESTORE_COUNT, (_, count) -> {
-      RestoreMarker marker = readMarker();
-      if (marker.getPhase() == RestoreMarker.Phase.ANNOUNCED) {
-        site.writeLocal(CATALOG_ID, marker.planReplacement(createCountMarker(count.getValue())));
-      }
-      return BoolValue.of(site.isRecovering());
-    });
+    cluster
+        .rpcServer()
+        .register(
+            DECLARE_RESTORE_COUNT,
+            (_, count) -> {
+              RestoreMarker marker = readMarker();
+              if (marker.getPhase() == RestoreMarker.Phase.ANNOUNCED) {
+                site.writeLocal(
+                    CATALOG_ID, marker.planReplacement(createCountMarker(count.getValue())));
+              }
+              return BoolValue.of(site.isRecovering());
+            });
   }
 
   public void start() {
@@ -91,8 +101,8 @@ public final class SiteRecovery {
 
   /** Returns what the recovery in progress waits for, or the empty string. */
   public String getWaitReason() {
- return site.isRecovering() ? driver.getWaitReason() : "";
- }
+    return site.isRecovering() ? driver.getWaitReason() : "";
+  }
 
   /** Lets a recovering primary finish without {@code peer}, which it then retires. */
   void abandonPeer(String peer, Optional<Integer> restoresSinceBackup) {
@@ -104,7 +114,8 @@ public final class SiteRecovery {
   }
 
   /**
-   * Starts a recovery, because all projects may have lost writes that no peer has. A project with two histories stays stopped afterwards, and must not start another one.
+   * Starts a recovery, because all projects may have lost writes that no peer has. A project with
+   * two histories stays stopped afterwards, and must not start another one.
    */
   void announceRollback(String peer, List<DigestPair> rolledBack) {
     List<LocalMutation.Builder> evidence = new ArrayList<>();
@@ -116,7 +127,8 @@ public final class SiteRecovery {
         evidence.add(LocalEntries.putMessage(key, head).setExpectedValue(stored));
       }
     }
-    for (List<LocalMutation.Builder> page : Lists.partition(evidence, DigestExchange.PROJECTS_PER_PAGE)) {
+    for (List<LocalMutation.Builder> page :
+        Lists.partition(evidence, DigestExchange.PROJECTS_PER_PAGE)) {
       List<LocalMutation.Builder> mutations = new ArrayList<>(page);
       RestoreMarker marker = readMarker();
       if (marker.getPhase() == RestoreMarker.Phase.NONE) {
@@ -153,16 +165,16 @@ public final class SiteRecovery {
     if (cluster.dataLossMarker().isPresent()) {
       announceDataLoss();
     }
-    if (!recovering || !site.isCoordinator()) {
+    if (!recovering || !site.isCoordinator() || !site.isStartupCheckComplete()) {
       return;
     }
     RestoreMarker marker = readMarker();
     try {
- driver.runRecovery(marker);
- } catch (RefusedException e) {
- driver.storeWaitReason(e.getRefusal().getMessage());
- throw e;
- }
+      driver.runRecovery(marker);
+    } catch (RefusedException e) {
+      driver.storeWaitReason(e.getRefusal().getMessage());
+      throw e;
+    }
   }
 
   /** The lost writes may have used numbers and released leases, as those after a backup have. */

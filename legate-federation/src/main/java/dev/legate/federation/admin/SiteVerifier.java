@@ -56,7 +56,7 @@ public final class SiteVerifier {
   private final Links links;
   private final DigestExchange digests;
   private final SiteMonitor monitor;
- private final SiteRecovery recovery;
+  private final SiteRecovery recovery;
   private final Counter rollbackCounter;
   private final Map<String, Handshake> handshakesByPeer = new HashMap<>();
   private final Set<Map.Entry<String, Long>> differentProjects = ConcurrentHashMap.newKeySet();
@@ -67,14 +67,14 @@ public final class SiteVerifier {
       Links links,
       DigestExchange digests,
       SiteMonitor monitor,
- SiteRecovery recovery,
- MeterRegistry meters) {
+      SiteRecovery recovery,
+      MeterRegistry meters) {
     this.site = site;
     this.scheduler = scheduler;
     this.links = links;
     this.digests = digests;
     this.monitor = monitor;
- this.recovery = recovery;
+    this.recovery = recovery;
     this.rollbackCounter = meters.counter("legate.verify.rollbacks");
     Gauge.builder("legate.verify.different.projects", differentProjects::size).register(meters);
   }
@@ -94,7 +94,9 @@ public final class SiteVerifier {
     }
     List<Long> projectIds =
         digests.streamProjectIds(afterId).limit(DigestExchange.PROJECTS_PER_PAGE).boxed().toList();
-    return projectIds.isEmpty() ? List.of() : verifyProjects(peer, digests.compare(peer, projectIds, true), true);
+    return projectIds.isEmpty()
+        ? List.of()
+        : verifyProjects(peer, digests.compare(peer, projectIds, true), true);
   }
 
   /** Compares all projects, and starts a recovery if this site has lost records of its own. */

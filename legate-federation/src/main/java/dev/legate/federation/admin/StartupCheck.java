@@ -1,30 +1,34 @@
 package dev.legate.federation.admin;
 
-import java.util.function.BooleanSupplier;
-import dev.legate.cluster.SiteCluster;
-import dev.legate.federation.site.LocalSite;
-import org.slf4j.Logger;
-import dev.legate.storage.scheduler.Scheduler;
-import dev.legate.federation.site.Blocking;
-import dev.legate.cluster.concurrent.Deadline;
 import com.google.protobuf.BoolValue;
-import dev.legate.cluster.rpc.RpcMethod;
-import org.jspecify.annotations.Nullable;
-import dev.legate.federation.FederationConfig;
-import dev.legate.federation.link.Links;
-import dev.legate.cluster.rpc.RpcException;
-import java.time.Duration;
-import org.slf4j.LoggerFactory;
 import com.google.protobuf.Empty;
 import dev.legate.cluster.NodeAddress;
+import dev.legate.cluster.SiteCluster;
+import dev.legate.cluster.concurrent.Deadline;
+import dev.legate.cluster.rpc.RpcException;
+import dev.legate.cluster.rpc.RpcMethod;
+import dev.legate.federation.FederationConfig;
+import dev.legate.federation.link.Links;
 import dev.legate.federation.link.PeerLink;
+import dev.legate.federation.site.Blocking;
+import dev.legate.federation.site.LocalSite;
+import dev.legate.storage.scheduler.Scheduler;
+import java.time.Duration;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
- * Keeps a starting node from serving users while its site may have gone back in time. Another node that is serving rules that out. Otherwise each peer that is reachable is asked.
+ * Keeps a starting node from serving users while its site may have gone back in time. Another node
+ * that is serving rules that out. Otherwise each peer that is reachable is asked.
  */
 public final class StartupCheck {
   private static final RpcMethod<Empty, BoolValue> IS_COMPLETE =
-      RpcMethod.unary("Federation/IsStartupCheckComplete", Empty.getDefaultInstance(), BoolValue.getDefaultInstance());
+      RpcMethod.unary(
+          "Federation/IsStartupCheckComplete",
+          Empty.getDefaultInstance(),
+          BoolValue.getDefaultInstance());
   private static final Logger logger = LoggerFactory.getLogger(StartupCheck.class);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
 
@@ -37,17 +41,26 @@ public final class StartupCheck {
   /** Starts when the catalog is first readable. */
   private @Nullable Deadline peerDeadline;
 
-  public StartupCheck(LocalSite site, SiteCluster cluster, FederationConfig config, Links links, SiteVerifier verifier) {
+  public StartupCheck(
+      LocalSite site,
+      SiteCluster cluster,
+      FederationConfig config,
+      Links links,
+      SiteVerifier verifier) {
     this.site = site;
     this.cluster = cluster;
     this.config = config;
     this.links = links;
     this.verifier = verifier;
-    cluster.rpcServer().register(IS_COMPLETE, (_, _) -> BoolValue.of(site.isStartupCheckComplete()));
+    cluster
+        .rpcServer()
+        .register(IS_COMPLETE, (_, _) -> BoolValue.of(site.isStartupCheckComplete()));
   }
 
   public void start(Scheduler scheduler) {
-    scheduler.start("ask other nodes for the startup check", () -> repeatCheck(scheduler, this::isCompleteAtOtherNode));
+    scheduler.start(
+        "ask other nodes for the startup check",
+        () -> repeatCheck(scheduler, this::isCompleteAtOtherNode));
     scheduler.start("run the startup check", () -> repeatCheck(scheduler, this::checkPeers));
   }
 
@@ -75,7 +88,10 @@ public final class StartupCheck {
 
   private boolean isCompleteAt(String node) {
     try {
-      return cluster.getChannel(node, "federation").call(IS_COMPLETE, Empty.getDefaultInstance(), Duration.ofSeconds(1)).getValue();
+      return cluster
+          .getChannel(node, "federation")
+          .call(IS_COMPLETE, Empty.getDefaultInstance(), Duration.ofSeconds(1))
+          .getValue();
     } catch (RpcException e) {
       return false;
     }

@@ -1,16 +1,17 @@
 package dev.legate.federation.link;
 
-import dev.legate.core.SiteSettings;
 import static dev.legate.core.ProjectView.CATALOG_ID;
-import dev.legate.core.LocalEntries;
+
 import com.google.common.collect.Lists;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.legate.cluster.NodeAddress;
 import dev.legate.cluster.SiteCluster;
 import dev.legate.cluster.tls.NodeIdentity;
+import dev.legate.core.LocalEntries;
 import dev.legate.core.Messages;
 import dev.legate.core.ProjectView;
 import dev.legate.core.RefusedException;
+import dev.legate.core.SiteSettings;
 import dev.legate.core.proto.Refusal;
 import dev.legate.core.proto.Refusal.Code;
 import dev.legate.federation.FederationConfig;
@@ -142,7 +143,7 @@ public final class Links {
 
   /** Opens links to sites that joined, and closes those to sites that were retired. */
   public void followTopology() {
- adoptUnknownReplicas();
+    adoptUnknownReplicas();
     updateLinks(cluster.catalog());
     if (list().stream().anyMatch(PeerLink::reportsRetirement) && !site.topology().isPrimary()) {
       site.markRetired();
@@ -166,14 +167,16 @@ public final class Links {
   }
 
   private boolean isUnknownReplica(String name) {
-    return site.topology().isPrimary() && site.topology().members().stream().noneMatch(member -> member.getName().equals(name));
+    return site.topology().isPrimary()
+        && site.topology().members().stream().noneMatch(member -> member.getName().equals(name));
   }
 
   private static SiteAddresses readAddressesSetting(ProjectView catalog, String replica) {
-    return new SiteSettings(catalog).listAtAllSites(formatAddressesSetting(replica)).stream()
-        .findFirst()
-        .map(value -> Messages.parse(SiteAddresses.parser(), value))
-        .orElse(SiteAddresses.getDefaultInstance());
+    return new SiteSettings(catalog)
+        .listAtAllSites(formatAddressesSetting(replica)).stream()
+            .findFirst()
+            .map(value -> Messages.parse(SiteAddresses.parser(), value))
+            .orElse(SiteAddresses.getDefaultInstance());
   }
 
   private synchronized void updateLinks(ProjectView catalog) {
@@ -198,8 +201,9 @@ public final class Links {
   private Map<String, String> getAddresses(ProjectView catalog, String peer) {
     SiteAddresses added =
         Messages.readLocal(catalog, ADDRESSES_PREFIX + peer, SiteAddresses.parser());
-    SiteAddresses stored = added.getAddressesByNodeCount() > 0 ? added : readAddressesSetting(catalog, peer);
- return config.addresses().getOrDefault(peer, stored.getAddressesByNodeMap());
+    SiteAddresses stored =
+        added.getAddressesByNodeCount() > 0 ? added : readAddressesSetting(catalog, peer);
+    return config.addresses().getOrDefault(peer, stored.getAddressesByNodeMap());
   }
 
   private void openLink(String peer, Map<String, String> addresses) {
@@ -244,10 +248,10 @@ public final class Links {
   }
 
   private HeartbeatReply answerHeartbeat(NodeIdentity caller, Heartbeat heartbeat) {
- if (heartbeat.hasMembership() && isUnknownReplica(caller.site())) {
- addressesByUnknownReplica.put(caller.site(), heartbeat.getMembership());
-}
- NodeIdentity sender =
+    if (heartbeat.hasMembership() && isUnknownReplica(caller.site())) {
+      addressesByUnknownReplica.put(caller.site(), heartbeat.getMembership());
+    }
+    NodeIdentity sender =
         heartbeat.getNode().isEmpty()
             ? caller
             : new NodeIdentity(caller.site(), heartbeat.getNode());

@@ -1,6 +1,5 @@
 package dev.legate.federation.link;
 
-import dev.legate.federation.proto.SiteAddresses;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.collect.Comparators;
@@ -16,6 +15,7 @@ import dev.legate.federation.PeerState;
 import dev.legate.federation.link.PeerNode.Contact;
 import dev.legate.federation.proto.Heartbeat;
 import dev.legate.federation.proto.HeartbeatReply;
+import dev.legate.federation.proto.SiteAddresses;
 import dev.legate.federation.site.Blocking;
 import dev.legate.storage.scheduler.Scheduler;
 import java.time.Clock;
@@ -160,8 +160,8 @@ public final class PeerLink {
   }
 
   void announceMembership(SiteAddresses ownAddresses) {
- heartbeatTemplate = Heartbeat.newBuilder().setMembership(ownAddresses).build();
-}
+    heartbeatTemplate = Heartbeat.newBuilder().setMembership(ownAddresses).build();
+  }
 
   boolean isRelayed() {
     return relayed;
@@ -270,7 +270,8 @@ public final class PeerLink {
   }
 
   private Heartbeat createHeartbeat() {
-    return heartbeatTemplate.toBuilder().setNode(cluster.nodeName())
+    return heartbeatTemplate.toBuilder()
+        .setNode(cluster.nodeName())
         .setSendingBulk(flowControl.isSendingBulk())
         .setBacklogBytesPerSecond(flowControl.getBacklogBytesPerSecond())
         .build();

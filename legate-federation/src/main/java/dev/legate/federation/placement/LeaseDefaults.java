@@ -1,7 +1,5 @@
 package dev.legate.federation.placement;
 
-import java.util.ArrayList;
-import dev.legate.core.catalog.CatalogView;
 import static dev.legate.core.ProjectView.CATALOG_ID;
 import static dev.legate.core.RefusedException.requireAccepted;
 
@@ -17,6 +15,7 @@ import dev.legate.core.Messages;
 import dev.legate.core.ProjectView;
 import dev.legate.core.RefusedException;
 import dev.legate.core.SiteSettings;
+import dev.legate.core.catalog.CatalogView;
 import dev.legate.core.lease.Scopes;
 import dev.legate.core.proto.Actor;
 import dev.legate.core.proto.Command;
@@ -35,6 +34,7 @@ import dev.legate.federation.write.SiteCalls;
 import dev.legate.storage.scheduler.PeriodicTask;
 import dev.legate.storage.scheduler.Scheduler;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -164,29 +164,43 @@ public final class LeaseDefaults {
       return false;
     }
     if (links.isReachable(leaseDefault.getSite())
-        && !Parallel.mapAll(activeProjects, project -> tryApply(leaseDefault, project)).contains(false)) {
-      site.writeLocal(CATALOG_ID, LocalEntries.putMessage(CURSOR_PREFIX + toKey(leaseDefault), next.build()));
+        && !Parallel.mapAll(activeProjects, project -> tryApply(leaseDefault, project))
+            .contains(false)) {
+      site.writeLocal(
+          CATALOG_ID, LocalEntries.putMessage(CURSOR_PREFIX + toKey(leaseDefault), next.build()));
     }
     return true;
   }
 
-  /** Returns projects of the organization that lack the default, and moves {@code next} past them. */
+  /**
+   * Returns projects of the organization that lack the default, and moves {@code next} past them.
+   */
   private List<Project> advanceCursor(LeaseDefault cursor, LeaseDefault.Builder next) {
     CatalogView catalog = site.catalog();
     next.setLastTransferVersion(catalog.getVersion());
     List<Project> projects = new ArrayList<>();
-    cursor.getInactiveProjectIdsList().forEach(id -> catalog.findProject(id).ifPresent(projects::add));
-    if (cursor.getLastTransferVersion() > 0 && cursor.getLastTransferVersion() < next.getLastTransferVersion()) {
-      catalog.streamProjectsById(CATALOG_ID)
+    cursor
+        .getInactiveProjectIdsList()
+        .forEach(id -> catalog.findProject(id).ifPresent(projects::add));
+    if (cursor.getLastTransferVersion() > 0
+        && cursor.getLastTransferVersion() < next.getLastTransferVersion()) {
+      catalog
+          .streamProjectsById(CATALOG_ID)
           .takeWhile(project -> project.getId() <= cursor.getLastProjectId())
           .filter(project -> project.getTransferVersion() > cursor.getLastTransferVersion())
           .forEach(projects::add);
     }
-    catalog.streamProjectsById(cursor.getLastProjectId()).limit(PROJECTS_PER_BATCH).forEach(project -> {
+    catalog
+        .streamProjectsById(cursor.getLastProjectId())
+        .limit(PROJECTS_PER_BATCH)
+        .forEach(project -> {
           projects.add(project);
           next.setLastProjectId(project.getId());
         });
-    return projects.stream().filter(project -> project.getOwnerId() == cursor.getOrganizationId()).distinct().toList();
+    return projects.stream()
+        .filter(project -> project.getOwnerId() == cursor.getOrganizationId())
+        .distinct()
+        .toList();
   }
 
   /** Returns false if a later attempt can succeed where this one failed. */
@@ -235,7 +249,14 @@ public final class LeaseDefaults {
           toKey(stored),
           stored,
           (cursor, setting) ->
-              cursor.toBuilder().clearLastProjectId().clearLastTransferVersion().clearInactiveProjectIds().build().equals(setting) ? cursor : setting);
+              cursor.toBuilder()
+                      .clearLastProjectId()
+                      .clearLastTransferVersion()
+                      .clearInactiveProjectIds()
+                      .build()
+                      .equals(setting)
+                  ? cursor
+                  : setting);
     }
     return defaults.values().stream().filter(stored -> !stored.getSite().isEmpty()).toList();
   }

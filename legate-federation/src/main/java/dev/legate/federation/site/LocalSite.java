@@ -1,13 +1,10 @@
 package dev.legate.federation.site;
 
-import java.util.concurrent.CountDownLatch;
-import java.util.ArrayList;
-import java.time.Duration;
-import com.google.common.util.concurrent.Uninterruptibles;
 import static dev.legate.core.ProjectView.CATALOG_ID;
 import static dev.legate.core.RefusedException.requireAccepted;
 
 import com.google.common.collect.Streams;
+import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.BoolValue;
 import com.google.protobuf.Int32Value;
@@ -26,10 +23,13 @@ import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.proto.SiteState;
 import dev.legate.federation.FederationConfig;
 import java.time.Clock;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.CountDownLatch;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -57,7 +57,7 @@ public final class LocalSite {
     this.cluster = cluster;
 
     this.clock = clock;
- this.startupTimeout = config.progressTimeout();
+    this.startupTimeout = config.progressTimeout();
 
     this.topology = Topology.ofConfiguredSites(cluster.site(), config.sites());
   }
@@ -95,7 +95,10 @@ public final class LocalSite {
 
   /** Makes a recovering primary wait for a replica that joined after its backup. */
   public void addLaterPeer(String peer) {
-    writeLocal(CATALOG_ID, LocalEntries.putMessage(LATER_PEER_PREFIX + peer, SiteState.newBuilder().setName(peer).build()));
+    writeLocal(
+        CATALOG_ID,
+        LocalEntries.putMessage(
+            LATER_PEER_PREFIX + peer, SiteState.newBuilder().setName(peer).build()));
     loadTopology(cluster.syncCatalog());
   }
 
@@ -113,7 +116,9 @@ public final class LocalSite {
     if (!isStartupCheckComplete()
         && cluster.catalog().exists()
         && !Uninterruptibles.awaitUninterruptibly(startupCheck, startupTimeout)) {
-      throw new RefusedException(Code.UNAVAILABLE, name() + " has restarted, and is comparing its records with those of its peers");
+      throw new RefusedException(
+          Code.UNAVAILABLE,
+          name() + " has restarted, and is comparing its records with those of its peers");
     }
   }
 
@@ -160,7 +165,7 @@ public final class LocalSite {
 
   /** Refuses while this site lacks writes that it acknowledged and that its peers still hold. */
   public void requireReadable() {
- awaitStartupCheck();
+    awaitStartupCheck();
     if (isRecovering() && !loadTopology().listPeers().isEmpty()) {
       throw new RefusedException(
           Code.UNAVAILABLE,
@@ -170,9 +175,9 @@ public final class LocalSite {
   }
 
   public boolean isReadable() {
- if (!isStartupCheckComplete()) {
- return false;
-}
+    if (!isStartupCheckComplete()) {
+      return false;
+    }
     ProjectView catalog = cluster.staleCatalog();
     return (!cluster.dataLossMarker().isPresent() && catalog.local().find(RESTORED_KEY).isEmpty())
         || loadTopology(catalog).listPeers().isEmpty();
@@ -180,7 +185,7 @@ public final class LocalSite {
 
   /** Refuses unless this site may append to its own streams. */
   public void requireWritable() {
- awaitStartupCheck();
+    awaitStartupCheck();
     if (isRecovering()) {
       requireReadable();
       throw new RefusedException(

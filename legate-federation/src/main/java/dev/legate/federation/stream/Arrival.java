@@ -106,9 +106,12 @@ final class Arrival {
     return new Arrival(
         sender,
         ofDelivery(sender, delivery).steps.stream()
-            .filter(step -> step.header().map(RecordHeader::getOrigin).orElse(sender).equals(sender))
+            .filter(
+                step -> step.header().map(RecordHeader::getOrigin).orElse(sender).equals(sender))
             .toList(),
-        VersionVector.newBuilder().putHeads(sender, VersionVectors.getHead(delivery.getAfter(), sender)).build(),
+        VersionVector.newBuilder()
+            .putHeads(sender, VersionVectors.getHead(delivery.getAfter(), sender))
+            .build(),
         /* catalogVersion= */ 0);
   }
 

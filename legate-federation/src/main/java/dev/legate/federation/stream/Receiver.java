@@ -1,6 +1,5 @@
 package dev.legate.federation.stream;
 
-import dev.legate.core.stream.VersionVectors;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Lists;
@@ -14,6 +13,7 @@ import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.proto.StoredFile;
 import dev.legate.core.proto.VersionVector;
 import dev.legate.core.stream.Divergence;
+import dev.legate.core.stream.VersionVectors;
 import dev.legate.federation.proto.Delivery;
 import dev.legate.federation.proto.DeliveryResult;
 import dev.legate.federation.proto.MissingContent;
@@ -77,7 +77,9 @@ public final class Receiver {
   public CompletableFuture<DeliveryResult> receiveDelivery(
       String sender, long projectId, Delivery delivery) {
     try {
-      return environment.isRetired(sender) ? admitForRescue(sender, projectId, delivery) : checkHistory(sender, projectId, delivery);
+      return environment.isRetired(sender)
+          ? admitForRescue(sender, projectId, delivery)
+          : checkHistory(sender, projectId, delivery);
     } catch (RuntimeException e) {
       return CompletableFuture.failedFuture(e);
     }
@@ -159,11 +161,21 @@ public final class Receiver {
   }
 
   /**
-   * A retired site may hold records and catalog versions that a restored primary gave up with it. So only its own stream is awaited and answered.
+   * A retired site may hold records and catalog versions that a restored primary gave up with it.
+   * So only its own stream is awaited and answered.
    */
-  private CompletableFuture<DeliveryResult> admitForRescue(String sender, long projectId, Delivery delivery) {
-    return admitArrival(new QueueKey(projectId, delivery.getBacklog()), Arrival.ofRescue(sender, delivery), delivery.getFilesInFlightList())
-        .thenApply(result -> result.toBuilder().setApplied(delivery.getSenderApplied().toBuilder().putHeads(sender, VersionVectors.getHead(result.getApplied(), sender))).build());
+  private CompletableFuture<DeliveryResult> admitForRescue(
+      String sender, long projectId, Delivery delivery) {
+    return admitArrival(
+            new QueueKey(projectId, delivery.getBacklog()),
+            Arrival.ofRescue(sender, delivery),
+            delivery.getFilesInFlightList())
+        .thenApply(result ->
+            result.toBuilder()
+                .setApplied(
+                    delivery.getSenderApplied().toBuilder()
+                        .putHeads(sender, VersionVectors.getHead(result.getApplied(), sender)))
+                .build());
   }
 
   private CompletableFuture<DeliveryResult> admitArrival(

@@ -128,11 +128,11 @@ final class ReceiverDriver implements ReceiverEnvironment {
 
   @Override
   public boolean isRetired(String peer) {
- return site.topology().listRetiredSites().contains(peer);
-}
+    return site.topology().listRetiredSites().contains(peer);
+  }
 
-@Override
-public boolean isPurged(long projectId) {
+  @Override
+  public boolean isPurged(long projectId) {
     return site.isPurged(projectId);
   }
 

@@ -1,10 +1,5 @@
 package dev.legate.federation.stream;
 
-import java.io.UncheckedIOException;
-import java.io.IOException;
-import dev.legate.storage.pack.RawIds;
-import java.util.stream.Stream;
-import dev.legate.core.stream.Records;
 import com.google.common.base.Suppliers;
 import dev.legate.cluster.ProjectHandle;
 import dev.legate.cluster.SiteLog;
@@ -17,13 +12,17 @@ import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.proto.SnapshotEntry;
 import dev.legate.core.proto.VersionVector;
 import dev.legate.core.stream.ProjectSnapshots;
+import dev.legate.core.stream.Records;
 import dev.legate.federation.link.Route;
 import dev.legate.federation.link.SendWindow.Permit;
 import dev.legate.federation.proto.SnapshotDelivery;
 import dev.legate.federation.site.Blocking;
 import dev.legate.storage.Closures;
 import dev.legate.storage.FileStore;
+import dev.legate.storage.pack.RawIds;
 import dev.legate.storage.scheduler.Scheduler;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -31,6 +30,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.LongFunction;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.eclipse.jgit.lib.ObjectId;
 import org.jspecify.annotations.Nullable;
 
@@ -47,7 +47,7 @@ final class SnapshotTransfer implements AutoCloseable {
   private final Supplier<ObjectPayload> gitObjects = Suppliers.memoize(this::buildClosure);
   private final long transferId = ThreadLocalRandom.current().nextLong();
   private @Nullable ProjectSnapshotChunk installedChunk;
- private VersionVector peerApplied = VersionVector.getDefaultInstance();
+  private VersionVector peerApplied = VersionVector.getDefaultInstance();
 
   SnapshotTransfer(SiteLog cluster, Scheduler scheduler, long projectId) {
     this.cluster = cluster;
@@ -59,8 +59,12 @@ final class SnapshotTransfer implements AutoCloseable {
     return project.view().log().getApplied();
   }
 
-  void send(Route route, VersionVector peerApplied, LongFunction<Permit> window, ProgressListener progress) {
- this.peerApplied = peerApplied;
+  void send(
+      Route route,
+      VersionVector peerApplied,
+      LongFunction<Permit> window,
+      ProgressListener progress) {
+    this.peerApplied = peerApplied;
     while (installedChunk == null || !installedChunk.getLast()) {
       SnapshotBatch batch =
           SnapshotBatch.encode(
@@ -127,14 +131,25 @@ final class SnapshotTransfer implements AutoCloseable {
   /** Returns the objects that the snapshot's records name, except those that were purged. */
   private Set<ObjectId> listHistoryTips() {
     Set<ObjectId> tips = new LinkedHashSet<>();
-    project.view().log().scanMissing(peerApplied, logged -> {
-          Stream.concat(Records.listTipIds(logged.record()).stream(), logged.record().getChangesList().stream().map(change -> change.getRef().getOldId()))
-              .filter(id -> !id.isEmpty())
-              .forEach(id -> tips.add(ObjectId.fromString(id)));
-          return true;
-        });
+    project
+        .view()
+        .log()
+        .scanMissing(
+            peerApplied,
+            logged -> {
+              Stream.concat(
+                      Records.listTipIds(logged.record()).stream(),
+                      logged.record().getChangesList().stream()
+                          .map(change -> change.getRef().getOldId()))
+                  .filter(id -> !id.isEmpty())
+                  .forEach(id -> tips.add(ObjectId.fromString(id)));
+              return true;
+            });
     try {
-      project.objects().findMissing(tips.stream().map(RawIds::encode).toList()).forEach(tips::remove);
+      project
+          .objects()
+          .findMissing(tips.stream().map(RawIds::encode).toList())
+          .forEach(tips::remove);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

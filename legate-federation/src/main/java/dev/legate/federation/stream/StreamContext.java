@@ -57,7 +57,9 @@ final class StreamContext {
         projectId,
         log -> {
           LogState state = log.state();
-          if (state.getStreamFault().isEmpty() && state.getNextSnapshotChunk() == 0 && state.containsOutboxes(settings.peer())) {
+          if (state.getStreamFault().isEmpty()
+              && state.getNextSnapshotChunk() == 0
+              && state.containsOutboxes(settings.peer())) {
             reader.accept(log);
           }
         });

@@ -211,7 +211,9 @@ public final class StreamScheduler implements RecordListener {
         });
   }
 
-  /** A recovering site sends too, because it accepts only a snapshot that has all of its records. */
+  /**
+   * A recovering site sends too, because it accepts only a snapshot that has all of its records.
+   */
   private boolean maySend() {
     try {
       return cluster.catalog().exists();

@@ -119,7 +119,8 @@ public final class ProjectInitializer {
     }
     List<Command> commands =
         projects.stream()
-            .filter(project -> !project.getPurged()).flatMap(project -> createCommands(project, topology, cursor.getSites()).stream())
+            .filter(project -> !project.getPurged())
+            .flatMap(project -> createCommands(project, topology, cursor.getSites()).stream())
             .toList();
     next.addAllFailedProjectIds(site.evaluateAll(commands));
     site.writeLocal(CATALOG_ID, LocalEntries.putMessage(CURSOR_KEY, next.build()));
@@ -152,8 +153,13 @@ public final class ProjectInitializer {
     for (String retiredSite : topology.listRetiredSites()) {
       commands.add(site.newCommand(project.getId()).setRetireSite(retiredSite).build());
     }
-    boolean erasable = project.getLifecycle() == Project.Lifecycle.DELETING || project.getLifecycle() == Project.Lifecycle.DELETED;
-    commands.add(site.newCommand(project.getId()).setJoinSites(sites.toBuilder().setExistingOnly(erasable)).build());
+    boolean erasable =
+        project.getLifecycle() == Project.Lifecycle.DELETING
+            || project.getLifecycle() == Project.Lifecycle.DELETED;
+    commands.add(
+        site.newCommand(project.getId())
+            .setJoinSites(sites.toBuilder().setExistingOnly(erasable))
+            .build());
     return commands;
   }
 }

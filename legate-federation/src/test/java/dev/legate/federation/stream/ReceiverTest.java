@@ -164,11 +164,11 @@ class ReceiverTest implements ReceiverEnvironment {
 
   @Override
   public boolean isRetired(String peer) {
- return false;
-}
+    return false;
+  }
 
-@Override
-public boolean isPurged(long projectId) {
+  @Override
+  public boolean isPurged(long projectId) {
     return false;
   }
 

@@ -1,6 +1,5 @@
 package dev.legate.server.audit;
 
-import dev.legate.core.stream.EarlyRecords;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.legate.cluster.ProjectHandle;
 import dev.legate.cluster.SiteLog;
@@ -9,6 +8,7 @@ import dev.legate.core.SiteSettings;
 import dev.legate.core.catalog.CatalogView;
 import dev.legate.core.proto.Change;
 import dev.legate.core.proto.ProjectRecord;
+import dev.legate.core.stream.EarlyRecords;
 import dev.legate.core.stream.LoggedRecord;
 import dev.legate.server.auth.Permission;
 import dev.legate.server.auth.Principal;
@@ -82,7 +82,7 @@ public final class AuditLog {
   private static final class PageReader {
     private final long projectId;
     private final ProjectView project;
- private final String primary;
+    private final String primary;
     private final Query query;
     private final LogCursor ownLog;
     private final LogCursor catalogLog;
@@ -96,7 +96,7 @@ public final class AuditLog {
     PageReader(ProjectView project, ProjectView catalog, Query query) {
       CatalogView view = new CatalogView(catalog);
       this.projectId = project.projectId();
- this.project = project;
+      this.project = project;
       this.primary = catalog.state().getPrimary();
       this.query = query;
       this.ownLog = new LogCursor(project.log(), query.start().before());
@@ -127,11 +127,14 @@ public final class AuditLog {
     private void addEntry(
         LoggedRecord logged, Function<ProjectRecord, Optional<ObjectNode>> renderer) {
       scannedBytes += logged.encoded().size();
-      for (ProjectRecord record : EarlyRecords.listWithUndelivered(project, logged.record()).reversed()) {
-        if (!query.actor().isEmpty() && !query.actor().equalsIgnoreCase(record.getActor().getLogin())) {
+      for (ProjectRecord record :
+          EarlyRecords.listWithUndelivered(project, logged.record()).reversed()) {
+        if (!query.actor().isEmpty()
+            && !query.actor().equalsIgnoreCase(record.getActor().getLogin())) {
           continue;
         }
-        renderer.apply(record)
+        renderer
+            .apply(record)
             .filter(entry -> !entry.path("events").isEmpty())
             .ifPresent(entry -> {
               entries.add(entry.put("position", ownLog.before()));

@@ -114,7 +114,12 @@ final class CatalogMaintenance implements AutoCloseable {
   }
 
   private void eraseData(long projectId) {
-    Command step = Command.newBuilder().setProjectId(projectId).setCatalogVersion(catalog.view().getVersion()).setPurgeProject(true).build();
+    Command step =
+        Command.newBuilder()
+            .setProjectId(projectId)
+            .setCatalogVersion(catalog.view().getVersion())
+            .setPurgeProject(true)
+            .build();
     while (cluster.isLeader(cluster.locate(projectId).shardId()) && hasData(projectId)) {
       if (cluster.submit(step).hasRefusal()) {
         return;

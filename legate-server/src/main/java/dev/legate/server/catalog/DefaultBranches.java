@@ -1,6 +1,5 @@
 package dev.legate.server.catalog;
 
-import dev.legate.core.proto.CommandResult;
 import static dev.legate.core.RefusedException.requireAccepted;
 
 import com.google.common.base.Splitter;
@@ -13,6 +12,7 @@ import dev.legate.core.RefusedException;
 import dev.legate.core.proto.Actor;
 import dev.legate.core.proto.CatalogCommand;
 import dev.legate.core.proto.Command;
+import dev.legate.core.proto.CommandResult;
 import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.proto.UpdateProject;
 import dev.legate.core.ref.RefNames;
@@ -51,9 +51,16 @@ public final class DefaultBranches {
         return List.of();
       }
       checkName(branch.get());
- UpdateProject.Builder update = UpdateProject.newBuilder().setId(access.projectId()).setDefaultBranch(branch.get());
+      UpdateProject.Builder update =
+          UpdateProject.newBuilder().setId(access.projectId()).setDefaultBranch(branch.get());
       // This site may lack a default branch that the primary already has.
-      CommandResult protection = federation.execute(access.newCommand("").setProtectDefaultBranch(branch.get()).setMissingDefaultBranch(access.project().getDefaultBranch()).build());
+      CommandResult protection =
+          federation.execute(
+              access
+                  .newCommand("")
+                  .setProtectDefaultBranch(branch.get())
+                  .setMissingDefaultBranch(access.project().getDefaultBranch())
+                  .build());
       if (protection.getRefusal().getCode() == Code.ALREADY_EXISTS) {
         return List.of();
       }
@@ -76,7 +83,12 @@ public final class DefaultBranches {
     commitUpdate(access, actor, update, requestId, addedRule);
   }
 
-  private void commitUpdate(ProjectAccess access, Actor actor, UpdateProject.Builder update, String requestId, boolean addedRule) {
+  private void commitUpdate(
+      ProjectAccess access,
+      Actor actor,
+      UpdateProject.Builder update,
+      String requestId,
+      boolean addedRule) {
     String branch = update.getDefaultBranch();
     try {
       catalog.execute(actor, CatalogCommand.newBuilder().setUpdateProject(update), requestId);

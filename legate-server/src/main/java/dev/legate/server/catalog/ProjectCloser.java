@@ -1,7 +1,5 @@
 package dev.legate.server.catalog;
 
-import dev.legate.core.proto.CommandResult;
-import dev.legate.core.catalog.CatalogView;
 import static dev.legate.core.RefusedException.requireAccepted;
 
 import com.google.common.util.concurrent.Uninterruptibles;
@@ -13,9 +11,11 @@ import dev.legate.cluster.SiteCluster;
 import dev.legate.cluster.concurrent.Deadline;
 import dev.legate.core.OutcomeUnknownException;
 import dev.legate.core.RefusedException;
+import dev.legate.core.catalog.CatalogView;
 import dev.legate.core.proto.Actor;
 import dev.legate.core.proto.CatalogCommand;
 import dev.legate.core.proto.Command;
+import dev.legate.core.proto.CommandResult;
 import dev.legate.core.proto.Project;
 import dev.legate.core.proto.RescueNotice;
 import dev.legate.core.proto.UpdateProject;
@@ -72,7 +72,8 @@ final class ProjectCloser {
   CommandResult reopenProject(Command.Builder command) {
     ProjectVersion current = readProject(command.getProjectId());
     return current.project().getLifecycle() == Project.Lifecycle.ACTIVE
-        ? federation.execute(command.setLifecycleVersion(current.catalogVersion()).setSetClosed(false).build())
+        ? federation.execute(
+            command.setLifecycleVersion(current.catalogVersion()).setSetClosed(false).build())
         : CommandResult.getDefaultInstance();
   }
 
@@ -142,8 +143,8 @@ final class ProjectCloser {
    * Runs at the primary, on a node that holds the project. Returns whether nothing is left to do.
    */
   private boolean advanceClosing(long projectId) {
- ProjectVersion current = readProject(projectId);
- Project project = current.project();
+    ProjectVersion current = readProject(projectId);
+    Project project = current.project();
     boolean deleting = project.getLifecycle() == Project.Lifecycle.DELETING;
     if (!deleting && project.getLifecycle() != Project.Lifecycle.ARCHIVING) {
       return true;
@@ -155,7 +156,8 @@ final class ProjectCloser {
             Command.newBuilder()
                 .setProjectId(projectId)
                 .setRequestId(requestId)
-                .setLifecycleVersion(current.catalogVersion()).setSetClosed(true)
+                .setLifecycleVersion(current.catalogVersion())
+                .setSetClosed(true)
                 .build()));
     List<RescueNotice> notices;
     try (ProjectHandle handle = cluster.read(projectId)) {

@@ -121,8 +121,7 @@ public final class ProjectService {
     // The catalog goes first, because it refuses while a deletion is in progress.
     Project project =
         executeUpdate(access, update.setLifecycle(Project.Lifecycle.ACTIVE), requestId);
-    CommandResult result =
-        closer.reopenProject(access.newCommand(requestId));
+    CommandResult result = closer.reopenProject(access.newCommand(requestId));
     if (result.hasRefusal()) {
       throw new OutcomeUnknownException(
           "the project is still read-only; repeat the request: "

@@ -45,10 +45,10 @@ final class RecordReader {
       DeliveryCursor.Builder cursor,
       RecordConsumer consumer) {
     LogView log = view.log();
- if (log.state().getNextSnapshotChunk() > 0) {
- return;
-}
- for (int count = 0;
+    if (log.state().getNextSnapshotChunk() > 0) {
+      return;
+    }
+    for (int count = 0;
         count < MAX_RECORDS_PER_BATCH && order.getMutations().size() < MAX_RECORDS_PER_BATCH;
         count++) {
       Optional<LoggedRecord> entry =

@@ -103,7 +103,11 @@ class RefListingCacheTest {
       replica.listMissingRecords(primary).forEach(record -> replica.deliverRecord(primary, record));
       replica.applyCommand(
           command.setInstallSnapshot(
-              ProjectSnapshots.readChunk(primary.getView(), primary.getView().log().getApplied(), null, Integer.MAX_VALUE)));
+              ProjectSnapshots.readChunk(
+                  primary.getView(),
+                  primary.getView().log().getApplied(),
+                  null,
+                  Integer.MAX_VALUE)));
     }
   }
 }

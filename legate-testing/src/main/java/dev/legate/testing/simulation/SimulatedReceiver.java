@@ -91,11 +91,11 @@ final class SimulatedReceiver implements ReceiverEnvironment {
 
   @Override
   public boolean isRetired(String peer) {
- return installation.isRetired(installation.getSite(peer));
-}
+    return installation.isRetired(installation.getSite(peer));
+  }
 
-@Override
-public boolean isPurged(long projectId) {
+  @Override
+  public boolean isPurged(long projectId) {
     return false;
   }
 

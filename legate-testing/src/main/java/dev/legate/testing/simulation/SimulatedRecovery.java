@@ -1,6 +1,5 @@
 package dev.legate.testing.simulation;
 
-import dev.legate.federation.proto.IncarnationReply;
 import com.google.common.collect.Lists;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.legate.core.number.ReviewNumbers;
@@ -11,6 +10,7 @@ import dev.legate.federation.admin.Handshake;
 import dev.legate.federation.admin.Recovery;
 import dev.legate.federation.admin.RecoveryEffect;
 import dev.legate.federation.proto.DigestRequest;
+import dev.legate.federation.proto.IncarnationReply;
 import dev.legate.federation.proto.ProjectDigest;
 import java.util.List;
 import java.util.Optional;
@@ -70,7 +70,11 @@ final class SimulatedRecovery implements Recovery.Environment {
             isDelivered,
             peer -> {
               peer.raiseIncarnation(site, announce.incarnation());
-              return Optional.of(IncarnationReply.newBuilder().setHighest(peer.getIncarnation(site)).setIncomplete(peer.isRecovering()).build());
+              return Optional.of(
+                  IncarnationReply.newBuilder()
+                      .setHighest(peer.getIncarnation(site))
+                      .setIncomplete(peer.isRecovering())
+                      .build());
             },
             announce.completion()::accept);
       }

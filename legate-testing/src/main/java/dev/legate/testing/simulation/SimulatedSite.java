@@ -181,7 +181,7 @@ final class SimulatedSite {
   void declareRestoreCount() {
     if (recoveryState == RecoveryState.RESTORED) {
       raiseIncarnation(this, highestUsedIncarnation);
- recoveryState = RecoveryState.COUNTED;
+      recoveryState = RecoveryState.COUNTED;
     }
   }
 

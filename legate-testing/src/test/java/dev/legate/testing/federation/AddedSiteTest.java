@@ -1,21 +1,22 @@
 package dev.legate.testing.federation;
 
-import org.junit.jupiter.api.io.TempDir;
-import java.nio.file.Path;
+import static dev.legate.testing.federation.Conditions.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.legate.cli.client.RestClient;
 import dev.legate.testing.benchmark.federation.TrackedBranch;
+import dev.legate.testing.cluster.TestCluster;
 import dev.legate.testing.cluster.TestSite;
 import dev.legate.testing.cluster.TestUser;
-import org.junit.jupiter.api.BeforeAll;
-import dev.legate.cli.client.RestClient;
+import java.io.IOException;
+import java.nio.file.Path;
 import org.junit.jupiter.api.AfterAll;
-import static org.assertj.core.api.Assertions.assertThat;
-import org.junit.jupiter.api.Test;
-import dev.legate.testing.cluster.TestCluster;
-import static dev.legate.testing.federation.Conditions.waitUntil;
+import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.MethodOrderer;
 import org.junit.jupiter.api.Order;
-import java.io.IOException;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestMethodOrder;
+import org.junit.jupiter.api.io.TempDir;
 
 /** An installation of one site, which gets its first replica after a backup. */
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
@@ -68,7 +69,10 @@ class AddedSiteTest {
   @Test
   @Order(2)
   void projectThatWasDeletedMeanwhileIsCompleteAfterItsRestore() throws IOException {
-    cluster.primary().api(cluster.admin()).post("/api/legate/v1/deleted-repos/" + deletedId + "/restore", null);
+    cluster
+        .primary()
+        .api(cluster.admin())
+        .post("/api/legate/v1/deleted-repos/" + deletedId + "/restore", null);
     cluster.awaitConvergence();
 
     assertThat(austin.smartHttp(cluster.admin(), inDeletedProject.project()).listRefs())

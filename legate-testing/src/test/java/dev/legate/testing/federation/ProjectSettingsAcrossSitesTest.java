@@ -1,16 +1,17 @@
 package dev.legate.testing.federation;
 
+import static dev.legate.testing.federation.Conditions.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.legate.cli.client.RestClient;
-import dev.legate.testing.cluster.TestCluster;
-import dev.legate.testing.cluster.TestUser;
-import org.junit.jupiter.api.Test;
 import dev.legate.testing.benchmark.federation.TrackedBranch;
-import java.util.concurrent.CompletableFuture;
+import dev.legate.testing.cluster.TestCluster;
+import dev.legate.testing.cluster.TestProject;
+import dev.legate.testing.cluster.TestUser;
 import java.time.Duration;
 import java.util.Map;
-import dev.legate.testing.cluster.TestProject;
-import static org.assertj.core.api.Assertions.assertThat;
-import static dev.legate.testing.federation.Conditions.waitUntil;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
 
 class ProjectSettingsAcrossSitesTest {
   private final TestCluster cluster = TestCluster.shared();
@@ -21,12 +22,16 @@ class ProjectSettingsAcrossSitesTest {
   void branchThatOvertakesMainDoesNotBecomeTheDefault() {
     TestProject project = cluster.createProject(user);
     cluster.setBandwidth(4_000_000);
-    new TrackedBranch(user, project, "main").tryPush(cluster.primary(), 6 << 20).requireAcknowledged();
+    new TrackedBranch(user, project, "main")
+        .tryPush(cluster.primary(), 6 << 20)
+        .requireAcknowledged();
 
     new TrackedBranch(user, project, "fix").push(cluster.replica());
 
     cluster.awaitConvergence();
-    assertThat(api.get(project.apiPath("")).path("default_branch").asText()).as("default branch").isEqualTo("main");
+    assertThat(api.get(project.apiPath("")).path("default_branch").asText())
+        .as("default branch")
+        .isEqualTo("main");
   }
 
   @Test
@@ -38,12 +43,17 @@ class ProjectSettingsAcrossSitesTest {
     cluster.setRoundTripTime(Duration.ofMillis(600));
 
     CompletableFuture<?> unarchiving =
-        CompletableFuture.supplyAsync(() -> cluster.replica().api(user).send("PATCH", path, Map.of("archived", false)));
+        CompletableFuture.supplyAsync(
+            () -> cluster.replica().api(user).send("PATCH", path, Map.of("archived", false)));
     waitUntil("the unarchiving", () -> !api.get(path).path("archived").asBoolean());
     api.send("PATCH", path, Map.of("archived", true)).requireSuccess();
     unarchiving.join();
 
-    assertThat(new TrackedBranch(user, project, "late").tryPush(cluster.primary(), 1).rejections().toString())
+    assertThat(
+            new TrackedBranch(user, project, "late")
+                .tryPush(cluster.primary(), 1)
+                .rejections()
+                .toString())
         .as("push to the archived project")
         .contains("archived");
   }
@@ -54,13 +64,18 @@ class ProjectSettingsAcrossSitesTest {
     TestProject project = cluster.createProjectWithMain(user);
     String organization = user.login() + "-org";
     admin.post("/api/v3/admin/organizations", Map.of("login", organization, "admin", user.login()));
-    admin.put("/api/legate/v1/orgs/" + organization + "/lease-defaults", Map.of("scope", "refs/heads/team", "site", "bangalore"));
+    admin.put(
+        "/api/legate/v1/orgs/" + organization + "/lease-defaults",
+        Map.of("scope", "refs/heads/team", "site", "bangalore"));
     createProjectAndAwaitDefault(organization, "first");
 
-    String name = api.post(project.apiPath("/transfer"), Map.of("new_owner", organization)).path("full_name").asText();
+    String name =
+        api.post(project.apiPath("/transfer"), Map.of("new_owner", organization))
+            .path("full_name")
+            .asText();
     createProjectAndAwaitDefault(organization, "second");
- // The second project may have shared a batch with the transferred one.
- createProjectAndAwaitDefault(organization, "third");
+    // The second project may have shared a batch with the transferred one.
+    createProjectAndAwaitDefault(organization, "third");
 
     assertThat(getTeamOwner(name)).as("owner in the transferred project").isEqualTo("bangalore");
   }
@@ -71,6 +86,8 @@ class ProjectSettingsAcrossSitesTest {
   }
 
   private String getTeamOwner(String fullName) {
-    return api.get("/api/legate/v1/repos/" + fullName + "/leases/explain?scope=team").path("site").asText();
+    return api.get("/api/legate/v1/repos/" + fullName + "/leases/explain?scope=team")
+        .path("site")
+        .asText();
   }
 }

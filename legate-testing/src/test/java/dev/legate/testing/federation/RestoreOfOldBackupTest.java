@@ -1,25 +1,30 @@
 package dev.legate.testing.federation;
 
-import org.junit.jupiter.api.io.TempDir;
-import java.util.Map;
-import java.nio.file.Path;
-import dev.legate.testing.benchmark.federation.TrackedBranch;
-import dev.legate.testing.cluster.TestUser;
-import dev.legate.testing.cluster.TestSite;
-import dev.legate.testing.cluster.TestProject;
-import com.google.errorprone.annotations.CanIgnoreReturnValue;
-import static org.assertj.core.api.Assertions.assertThat;
-import org.junit.jupiter.api.Test;
-import dev.legate.testing.cluster.TestCluster;
 import static dev.legate.testing.federation.Conditions.STATUS_PATH;
 import static dev.legate.testing.federation.Conditions.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import dev.legate.testing.benchmark.federation.TrackedBranch;
+import dev.legate.testing.cluster.TestCluster;
+import dev.legate.testing.cluster.TestProject;
+import dev.legate.testing.cluster.TestSite;
+import dev.legate.testing.cluster.TestUser;
+import java.nio.file.Path;
+import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /** Restores of backups that are older than {@code cluster.payloadRetention}. */
 class RestoreOfOldBackupTest {
   private final TestCluster cluster =
-      TestCluster.builder().nodesPerSite(1).config("cluster.payloadRetention", "1s").config("cluster.recordRetention", "1s").start();
+      TestCluster.builder()
+          .nodesPerSite(1)
+          .config("cluster.payloadRetention", "1s")
+          .config("cluster.recordRetention", "1s")
+          .start();
   private final TestSite frankfurt = cluster.primary();
   private final TestSite bangalore = cluster.replica();
   private final TestUser admin = cluster.admin();
@@ -53,7 +58,8 @@ class RestoreOfOldBackupTest {
     }
     cluster.cutLink();
     cluster.sites().parallelStream()
-        .forEach(site -> site.runCli(admin, "site", "recover", "--restores-since-backup=2").requireSuccess());
+        .forEach(site ->
+            site.runCli(admin, "site", "recover", "--restores-since-backup=2").requireSuccess());
     cluster.healLink();
     cluster.nodes().forEach(cluster::awaitReady);
     cluster.awaitConvergence();
@@ -75,7 +81,13 @@ class RestoreOfOldBackupTest {
     cluster.healLink();
     waitUntil(
         "the trimming of the delivered push",
-        () -> bangalore.api(admin).get(project.legateApiPath("/outbox")).path("retainedRecords").asLong(-1) == 0);
+        () ->
+            bangalore
+                    .api(admin)
+                    .get(project.legateApiPath("/outbox"))
+                    .path("retainedRecords")
+                    .asLong(-1)
+                == 0);
 
     cluster.restoreSite(frankfurt, backup);
     cluster.setBandwidth(1_000_000_000);
@@ -99,13 +111,21 @@ class RestoreOfOldBackupTest {
     cluster.awaitConvergence();
     cluster.cutLink();
     lost.fork("bangalore/first").tryPush(bangalore, 2 << 20).requireAcknowledged();
-    bangalore.api(admin).post(project.apiPath("/issues/" + lostNumber + "/comments"), Map.of("body", "Text"));
+    bangalore
+        .api(admin)
+        .post(project.apiPath("/issues/" + lostNumber + "/comments"), Map.of("body", "Text"));
     lost.fork("bangalore/second").push(bangalore);
     cluster.restoreSite(frankfurt, backup);
     cluster.startNode(frankfurt.node(0));
     waitUntil("the start", () -> readStatus(frankfurt).contains("recovering"));
     frankfurt
-        .runCli(admin, "site", "retire", "bangalore", "--confirm=bangalore", "--restores-since-backup=0")
+        .runCli(
+            admin,
+            "site",
+            "retire",
+            "bangalore",
+            "--confirm=bangalore",
+            "--restores-since-backup=0")
         .requireSuccess();
 
     cluster.healLink();
@@ -115,7 +135,9 @@ class RestoreOfOldBackupTest {
         () ->
             frankfurt.smartHttp(admin, project).listRefs("refs/rescue/").size() == 2
                 || readStatus(frankfurt).contains("rolled back"));
-    assertThat(frankfurt.api(admin).get(STATUS_PATH).path("stoppedStreams")).as("stopped streams").isEmpty();
+    assertThat(frankfurt.api(admin).get(STATUS_PATH).path("stoppedStreams"))
+        .as("stopped streams")
+        .isEmpty();
     new TrackedBranch(admin, project, "later").push(frankfurt);
   }
 

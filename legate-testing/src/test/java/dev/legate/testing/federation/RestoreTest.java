@@ -121,7 +121,12 @@ class RestoreTest {
       cluster.healLink();
       cluster.nodes().forEach(cluster::startNode);
       for (TestSite site : cluster.sites()) {
-        waitUntil("the restore count", () -> site.api(cluster.admin()).post("/api/legate/v1/recovery", Map.of("restoresSinceBackup", 0)).has("recovering"));
+        waitUntil(
+            "the restore count",
+            () ->
+                site.api(cluster.admin())
+                    .post("/api/legate/v1/recovery", Map.of("restoresSinceBackup", 0))
+                    .has("recovering"));
       }
       cluster.nodes().forEach(cluster::awaitReady);
       awaitRecovery(replica, user);

@@ -1,12 +1,13 @@
 package dev.legate.testing.federation;
 
-import org.junit.jupiter.api.io.TempDir;
-import dev.legate.testing.cluster.TestCluster;
-import dev.legate.testing.cluster.TestUser;
-import dev.legate.testing.cluster.TestSite;
-import org.junit.jupiter.api.Test;
-import java.nio.file.Path;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.legate.testing.cluster.TestCluster;
+import dev.legate.testing.cluster.TestSite;
+import dev.legate.testing.cluster.TestUser;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 class RestoreWithoutPeersTest {
   @Test
@@ -19,10 +20,17 @@ class RestoreWithoutPeersTest {
       cluster.startSite(site);
       Path config = cluster.local().getDirectory().configFile(site.node(0).name());
 
-      var result = site.runCli(admin, "node", "recover-admin", "--config=" + config, "--restores-since-backup=0", admin.login());
+      var result =
+          site.runCli(
+              admin,
+              "node",
+              "recover-admin",
+              "--config=" + config,
+              "--restores-since-backup=0",
+              admin.login());
 
       assertThat(result.exitCode()).as(result.stderr()).isZero();
- cluster.createProjectWithMain(admin);
+      cluster.createProjectWithMain(admin);
     }
   }
 }

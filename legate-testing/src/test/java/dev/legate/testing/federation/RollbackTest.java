@@ -1,7 +1,5 @@
 package dev.legate.testing.federation;
 
-import static dev.legate.testing.federation.Conditions.STATUS_PATH;
-import static dev.legate.testing.federation.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.legate.testing.benchmark.federation.TrackedBranch;

@@ -45,7 +45,8 @@ class SimulationTest {
   /** Sites are restored together, to before an earlier restore. */
   @Test
   void reusesNoNumberAfterOverlappingRestores() {
-    LongStream.of(3632, 8084, 8784, 10_179).forEach(seed -> assertThat(Simulation.run(seed)).isPositive());
+    LongStream.of(3632, 8084, 8784, 10_179)
+        .forEach(seed -> assertThat(Simulation.run(seed)).isPositive());
   }
 
   @Test
