@@ -76,7 +76,7 @@ final class SimulatedRecovery implements Recovery.Environment {
                       .setIncomplete(peer.isRecovering())
                       .build());
             },
-            announce.completion()::accept);
+            announce.completion());
       }
       case RecoveryEffect.ExchangeDigests exchange -> {
         return callPeer(
