@@ -27,9 +27,9 @@ the rename limit, or 256 edits from each end in its Myers diff), we refuse.
 | The same, 6,000 seeds | 2.56.0 | 24,000 | 11 |
 | The latest two-parent merges of git/git: 609 conflicts, 311 with several bases | 2.56.0 | 6,000 | 0 |
 
-In all 11, the two versions of Git disagree and we equal the older one: ten are union merges of repeated lines, and one is a
-conflict that the newer one resolves. The likely cause is that Git 2.54 compares a shifted edit again. We follow the version that
-CI has. Git 2.39 aborts on an assertion for a few inputs, which the test skips. For a few others Git prints `CONFLICT` and exits
+In all 11, the two versions of Git disagree and we equaled the older one: ten are union merges of repeated lines, and one is a
+conflict that the newer one resolves. Git 2.54 compares a shifted edit again, and such merges are
+[now refused](bug-merge-drivers-differ.md). Git 2.39 aborts on an assertion for a few inputs, which the test skips. For a few others Git prints `CONFLICT` and exits
 with 0; we refuse those.
 
 ## What went wrong on the way

@@ -1,5 +1,6 @@
 package dev.legate.server.merge;
 
+import dev.legate.server.merge.threeway.DiffVariant;
 import dev.legate.server.merge.threeway.MergeLimitException;
 import dev.legate.server.merge.threeway.ThreeWayMerge;
 import dev.legate.server.review.RevisionRanges;
@@ -22,9 +23,19 @@ record TreeMerger(ObjectReader reader, ObjectInserter inserter) {
   private static final PersonIdent VIRTUAL_BASE_AUTHOR =
       new PersonIdent("Legate", "", Instant.EPOCH, ZoneOffset.UTC);
 
+  private interface VariantMerge {
+    ObjectId mergeTrees(DiffVariant variant) throws IOException, MergeConflictException;
+  }
+
   /** Returns the tree that merging the commit {@code head} into {@code target} gives. */
   ObjectId mergeCommits(ObjectId target, ObjectId head) throws IOException, MergeConflictException {
-    Operation operation = new Operation(target);
+    return mergeWithBothVariants(variant -> mergeCommits(target, head, variant));
+  }
+
+  /** Returns the tree that the versions of Git with {@code variant} give. */
+  ObjectId mergeCommits(ObjectId target, ObjectId head, DiffVariant variant)
+      throws IOException, MergeConflictException {
+    Operation operation = new Operation(target, variant);
     ObjectId base;
     // Histories with dozens of merge bases search the same commits again for each.
     try (RevWalk history = new RevWalk(reader)) {
@@ -46,9 +57,24 @@ record TreeMerger(ObjectReader reader, ObjectInserter inserter) {
     if (readTreeId(base).equals(readTreeId(onto))) {
       return readTreeId(head);
     }
-    return requireClean(
-        new Operation(onto).mergeTrees(base, onto, head, 0),
-        "commit %s conflicts with the target".formatted(head.abbreviate(10).name()));
+    return mergeWithBothVariants(variant ->
+        requireClean(
+            new Operation(onto, variant).mergeTrees(base, onto, head, 0),
+            "commit %s conflicts with the target".formatted(head.abbreviate(10).name())));
+  }
+
+  /** Users run old and new versions of Git, so a result must be that of both. */
+  private static ObjectId mergeWithBothVariants(VariantMerge merge)
+      throws IOException, MergeConflictException {
+    DiffVariant current = new DiffVariant(/* refinesShiftedEdits= */ true);
+    ObjectId treeId = merge.mergeTrees(current);
+    if (current.hasRefinedEdit()
+        && !merge.mergeTrees(new DiffVariant(/* refinesShiftedEdits= */ false)).equals(treeId)) {
+      throw new MergeConflictException(
+          "versions of Git merge repeated lines of the review differently; merge the target into the review with Git, or rebase it",
+          List.of());
+    }
+    return treeId;
   }
 
   private static ObjectId requireClean(ThreeWayMerge.Result result, String conflictMessage)
@@ -75,9 +101,11 @@ record TreeMerger(ObjectReader reader, ObjectInserter inserter) {
   /** One merge into {@code target}, with the merges of its bases. */
   private final class Operation {
     private final ObjectId target;
+    private final DiffVariant variant;
     private int baseMergeCount;
 
-    Operation(ObjectId target) {
+    Operation(ObjectId target, DiffVariant variant) {
+      this.variant = variant;
       this.target = target;
     }
 
@@ -85,7 +113,7 @@ record TreeMerger(ObjectReader reader, ObjectInserter inserter) {
         throws IOException, MergeConflictException {
       // Closing the reader releases the merge's memory.
       try (ObjectReader mergeReader = inserter.newReader()) {
-        return new ThreeWayMerge(mergeReader, inserter, readTreeId(target), depth)
+        return new ThreeWayMerge(mergeReader, inserter, readTreeId(target), variant, depth)
             .mergeTrees(readTreeId(base), readTreeId(ours), readTreeId(theirs));
       } catch (MergeLimitException e) {
         throw createLimitError(String.valueOf(e.getMessage()));

@@ -4,12 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.legate.server.ScratchRepository;
 import dev.legate.server.ScratchRepository.TestFile;
+import dev.legate.server.merge.threeway.DiffVariant;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import org.eclipse.jgit.lib.ObjectId;
@@ -22,10 +24,11 @@ import org.junit.jupiter.api.io.TempDir;
  * Requires the tree of {@code git merge-tree}, or a conflict exactly where it reports one, on
  * seeded random histories. The installed Git must be 2.38 or later. A failure keeps the repository.
  *
- * <p>Git 2.54 changed its diff. From then on, a longer run finds union merges that differ.
+ * <p>Git 2.54 changed its diff. The variant of the installed version must give Git's result, and
+ * the server may refuse that result only if the other variant gives another.
  */
 class MergeComparisonTest {
-  private static final int MERGE_COUNT = Integer.getInteger("legate.randomMergeCount", 500);
+  private static final int MERGE_COUNT = Integer.getInteger("legate.randomMergeCount", 600);
 
   private static final String CONFLICT = "conflict";
 
@@ -134,10 +137,16 @@ class MergeComparisonTest {
     }
     String input = merges.stream().map(Heads::formatLine).collect(Collectors.joining());
     List<String> expectedResults = repository.runScript(MERGE_SCRIPT, input).lines().toList();
+    boolean refinesShiftedEdits = hasRefiningGit();
     List<String> differences = new ArrayList<>();
     for (int seed = 0; seed < MERGE_COUNT; seed++) {
       String expected = expectedResults.get(seed);
-      String actual = mergeHeads(merges.get(seed));
+      Heads heads = merges.get(seed);
+      String actual = mergeHeads(heads, Optional.of(new DiffVariant(refinesShiftedEdits)));
+      String other = mergeHeads(heads, Optional.of(new DiffVariant(!refinesShiftedEdits)));
+      assertThat(mergeHeads(heads, Optional.empty()))
+          .as("the server's result for seed=%d", seed)
+          .startsWith(actual.equals(other) ? actual : CONFLICT);
       if (!expected.equals(ABORTED) && !actual.startsWith(expected)) {
         differences.add(
             "seed=%d expected=%s actual=%s heads=%s"
@@ -150,11 +159,19 @@ class MergeComparisonTest {
         .hasSizeBetween(MERGE_COUNT / 4, MERGE_COUNT * 9 / 10);
   }
 
-  private String mergeHeads(Heads heads) throws IOException {
+  private boolean hasRefiningGit() throws IOException {
+    String version =
+        repository.runScript("git version | grep -Eo '[0-9]+[.][0-9]+' | head -n 1", "");
+    return Runtime.Version.parse(version.strip() + ".1").compareTo(Runtime.Version.parse("2.54"))
+        > 0;
+  }
+
+  private String mergeHeads(Heads heads, Optional<DiffVariant> variant) throws IOException {
+    TreeMerger merger = new TreeMerger(repository.reader(), repository.inserter());
     try {
-      return new TreeMerger(repository.reader(), repository.inserter())
-          .mergeCommits(heads.ours(), heads.theirs())
-          .name();
+      return variant.isEmpty()
+          ? merger.mergeCommits(heads.ours(), heads.theirs()).name()
+          : merger.mergeCommits(heads.ours(), heads.theirs(), variant.get()).name();
     } catch (MergeConflictException e) {
       return CONFLICT + ": " + e.getMessage();
     }

@@ -68,6 +68,17 @@ class TreeMergerTest {
   }
 
   @Test
+  void fileWithACustomDriverConflicts() {
+    assertThatThrownBy(() -> mergeTexts("merge=ours", TEXT, "first\n" + TEXT, TEXT + "last\n"))
+        .hasMessage("the review conflicts with its target in file");
+  }
+
+  @Test
+  void fileWithACustomDriverTakesTheChangeOfOneSide() throws Exception {
+    assertFiles(mergeTexts("merge=ours", TEXT, TEXT, "b\n"), createFiles("merge=ours", "b\n"));
+  }
+
+  @Test
   void unionKeepsTheLinesOfBothSides() throws Exception {
     assertFiles(
         mergeTexts("merge=union", "a\n", "a\nours\n", "a\ntheirs\n"),

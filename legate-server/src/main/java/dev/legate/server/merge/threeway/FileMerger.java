@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.eclipse.jgit.lib.Constants;
 import org.eclipse.jgit.lib.ObjectId;
@@ -24,6 +25,7 @@ record FileMerger(
     ObjectReader reader,
     ObjectInserter inserter,
     Attributes attributes,
+    DiffVariant variant,
     MergeBudget budget,
     int depth) {
   private static final int MAX_TEXT_BYTES = 16 << 20;
@@ -35,6 +37,9 @@ record FileMerger(
 
   private static final int DEFAULT_MARKER_LENGTH = 7;
   private static final int MAX_MARKER_LENGTH = 1000;
+
+  private static final Set<String> TEXT_DRIVERS =
+      Set.of(Attributes.UNSPECIFIED, Attributes.SET, "text", "union");
 
   /** After a conflict, {@code entry} is what a virtual base holds, and has no other use. */
   record Result(TreeEntry entry, boolean isClean) {}
@@ -69,18 +74,19 @@ record FileMerger(
     }
   }
 
-  /** Any driver but Git's built-in ones needs configuration, without which Git merges as text. */
+  /** A custom driver is a program in a user's configuration, so its result is unknown here. */
   private Result mergeContent(
       String path, Versions<TreeEntry> files, Versions<String> paths, int mode) throws IOException {
     String driver = attributes.getValue(path, "merge");
     Result unmerged = new Result(new TreeEntry(mode, files.base().id()), false);
-    if (driver.equals(Attributes.UNSET) || driver.equals("binary") || isAnyBinary(files)) {
+    if (!TEXT_DRIVERS.contains(driver) || isAnyBinary(files)) {
       return unmerged;
     }
     TextMerge text =
         new TextMerge(
             new Versions<>(
                 readLines(files.base()), readLines(files.ours()), readLines(files.theirs())),
+            variant,
             budget);
     if (!text.hasConflict() || driver.equals("union")) {
       return new Result(insertFile(mode, text.formatText(Optional.empty())), true);

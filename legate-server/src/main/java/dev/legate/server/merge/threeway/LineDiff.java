@@ -42,15 +42,16 @@ final class LineDiff {
     this.nextOccurrences = new int[oldLines.size()];
   }
 
-  static List<Edit> listEdits(List<String> oldLines, List<String> newLines, MergeBudget budget) {
+  static List<Edit> listEdits(
+      List<String> oldLines, List<String> newLines, DiffVariant variant, MergeBudget budget) {
     LineDiff diff = new LineDiff(oldLines, newLines, budget);
     Deque<Edit> regions = new ArrayDeque<>();
     regions.push(new Edit(0, oldLines.size(), 0, newLines.size()));
     while (!regions.isEmpty()) {
       diff.compareRegion(regions.pop()).forEach(regions::push);
     }
-    diff.oldText.normalizeRuns(diff.newText, budget);
-    diff.newText.normalizeRuns(diff.oldText, budget);
+    diff.oldText.normalizeRuns(diff.newText, variant, budget);
+    diff.newText.normalizeRuns(diff.oldText, variant, budget);
     return diff.collectEdits();
   }
 

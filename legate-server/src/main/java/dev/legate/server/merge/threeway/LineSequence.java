@@ -3,9 +3,13 @@ package dev.legate.server.merge.threeway;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
+import org.eclipse.jgit.diff.Edit;
 
 /** One text of a {@link LineDiff}: an ID for each line, and which lines the other text lacks. */
 final class LineSequence {
+  private static final int NO_RUN = -1;
+
   /** Equal lines of both texts have the same ID. */
   final int[] ids;
 
@@ -36,29 +40,62 @@ final class LineSequence {
    * A run of changed lines can shift where the lines around it repeat. This moves each to the last
    * position at which it faces a change of {@code other}, or else to its last position.
    */
-  void normalizeRuns(LineSequence other, MergeBudget budget) {
-    boolean[] otherGaps = other.findChangedGaps();
+  void normalizeRuns(LineSequence other, DiffVariant variant, MergeBudget budget) {
+    int[] otherStarts = other.findRunStarts();
     for (Run run = new Run(); run.start < ids.length; run.advance()) {
-      if (run.end > run.start) {
-        int firstGap = run.absorbNeighbors(budget);
-        int facingGap = run.gap;
-        while (facingGap >= firstGap && !otherGaps[facingGap]) {
-          facingGap--;
-        }
-        while (facingGap >= firstGap && run.gap > facingGap) {
-          run.shiftUp();
+      if (run.end == run.start) {
+        continue;
+      }
+      int originalStart = run.start;
+      int originalEnd = run.end;
+      int firstGap = run.absorbNeighbors(budget);
+      int facingGap = run.gap;
+      while (facingGap >= firstGap && otherStarts[facingGap] == NO_RUN) {
+        facingGap--;
+      }
+      if (facingGap < firstGap) {
+        continue;
+      }
+      while (run.gap > facingGap) {
+        run.shiftUp();
+      }
+      if (variant.refinesShiftedEdits() && (run.start != originalStart || run.end != originalEnd)) {
+        int otherStart = otherStarts[run.gap];
+        int commonLineCount =
+            refineEdit(
+                other,
+                new Edit(run.start, run.end, otherStart, other.skipChanged(otherStart)),
+                budget);
+        if (commonLineCount > 0) {
+          variant.recordRefinedEdit();
+          run.gap += commonLineCount;
+          budget.addSteps(other.ids.length);
+          otherStarts = other.findRunStarts();
         }
       }
     }
   }
 
-  /** Returns, for each count of unchanged lines, whether changed lines follow that many. */
-  private boolean[] findChangedGaps() {
-    boolean[] gaps = new boolean[ids.length + 1];
+  /** Unmarks the lines that both sides of {@code edit} have, and returns their count. */
+  private int refineEdit(LineSequence other, Edit edit, MergeBudget budget) {
+    budget.addSteps(edit.getLengthA() + edit.getLengthB());
+    Arrays.fill(changed, edit.getBeginA(), edit.getEndA(), false);
+    Arrays.fill(other.changed, edit.getBeginB(), edit.getEndB(), false);
+    MyersDiff.markChanges(this, other, edit, budget);
+    return (int)
+        IntStream.range(edit.getBeginA(), edit.getEndA()).filter(index -> !changed[index]).count();
+  }
+
+  /** Returns, for each count of unchanged lines, where the changed lines after that many start. */
+  private int[] findRunStarts() {
+    int[] starts = new int[ids.length + 1];
+    Arrays.fill(starts, NO_RUN);
     for (Run run = new Run(); run.start < ids.length; run.advance()) {
-      gaps[run.gap] = run.end > run.start;
+      if (run.end > run.start) {
+        starts[run.gap] = run.start;
+      }
     }
-    return gaps;
+    return starts;
   }
 
   /** The changed lines, possibly none, that follow the first {@code gap} unchanged ones. */

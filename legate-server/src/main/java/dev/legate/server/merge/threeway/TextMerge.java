@@ -25,14 +25,17 @@ final class TextMerge {
   private record Chunk(Resolution resolution, Edit range) {}
 
   private final Versions<List<String>> lines;
+  private final DiffVariant variant;
   private final MergeBudget budget;
   private final List<Chunk> chunks = new ArrayList<>();
 
-  TextMerge(Versions<List<String>> lines, MergeBudget budget) {
+  TextMerge(Versions<List<String>> lines, DiffVariant variant, MergeBudget budget) {
+    this.variant = variant;
     this.lines = lines;
     this.budget = budget;
-    EditQueue ours = new EditQueue(LineDiff.listEdits(lines.base(), lines.ours(), budget));
-    EditQueue theirs = new EditQueue(LineDiff.listEdits(lines.base(), lines.theirs(), budget));
+    EditQueue ours = new EditQueue(LineDiff.listEdits(lines.base(), lines.ours(), variant, budget));
+    EditQueue theirs =
+        new EditQueue(LineDiff.listEdits(lines.base(), lines.theirs(), variant, budget));
     while (!ours.edits.isEmpty() || !theirs.edits.isEmpty()) {
       addNextChunk(ours, theirs);
     }
@@ -100,7 +103,8 @@ final class TextMerge {
         continue;
       }
       Edit range = chunk.range();
-      for (Edit edit : LineDiff.listEdits(getOurLines(range), getTheirLines(range), budget)) {
+      for (Edit edit :
+          LineDiff.listEdits(getOurLines(range), getTheirLines(range), variant, budget)) {
         appendConflict(
             narrowed,
             new Edit(

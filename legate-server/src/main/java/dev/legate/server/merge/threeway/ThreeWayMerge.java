@@ -36,14 +36,18 @@ public final class ThreeWayMerge {
    * @param depth 0 for a user's merge, 1 for the merge of its bases into a virtual base, and so on
    */
   public ThreeWayMerge(
-      ObjectReader reader, ObjectInserter inserter, ObjectId attributesTree, int depth) {
+      ObjectReader reader,
+      ObjectInserter inserter,
+      ObjectId attributesTree,
+      DiffVariant variant,
+      int depth) {
     this.reader = reader;
     this.inserter = inserter;
     this.budget = new MergeBudget(reader);
     this.attributes = new Attributes(reader, attributesTree, budget);
     this.files =
         new FileResolver(
-            new FileMerger(reader, inserter, attributes, budget, depth),
+            new FileMerger(reader, inserter, attributes, variant, budget, depth),
             path -> conflictingPaths.add(path.fullName));
   }
 
