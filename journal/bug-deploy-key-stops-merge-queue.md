@@ -1,11 +1,9 @@
-# Open: deploy key stops merge queue
+# A deploy key's request stopped every merge queue of its project
 
-**Found by:** an independent tester, a model.
-
-**Symptom:** A deploy key's request to merge when ready stops every merge queue of the project until someone cancels it.
-
-**Cause:** `MergeQueue` finds no account for the key, and the refusal ends each pass.
-
-**Fix:** Not attempted yet.
-
-**Test:** `MergeQueueFailureTest`, expected to fail.
+- **Found by:** An independent tester, which was a model.
+- **Symptom:** After a deploy key pushed with `review.auto_merge`, no queue branch was built for any target, and nobody was told.
+- **Cause:** A key has no account, so `MergeQueue` could not create the committer. Any exception ended the pass over all queues.
+- **Fix:** An entry whose requester lacks write permission fails, which cancels its request as on a branch without a queue. So does an entry
+  that causes any other permanent error. Stored entries are released at the next pass.
+- **Test:** `MergeQueueFailureTest.deployKeysRequestDoesNotStopTheQueue`. Other permanent errors have no test.
+- **Cost:** None.

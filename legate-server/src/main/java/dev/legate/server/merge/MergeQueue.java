@@ -1,5 +1,10 @@
 package dev.legate.server.merge;
 
+import dev.legate.cluster.concurrent.FailureIsolator;
+import dev.legate.server.auth.Permission;
+import java.util.ArrayList;
+import org.slf4j.LoggerFactory;
+import org.slf4j.Logger;
 import static dev.legate.core.RefusedException.requireAccepted;
 
 import com.google.common.collect.Multimaps;
@@ -30,6 +35,8 @@ import org.eclipse.jgit.lib.ObjectId;
  * same time. The site that requested an entry asks for its merge, or cancels it after a failure.
  */
 public final class MergeQueue {
+  private static final Logger logger = LoggerFactory.getLogger(MergeQueue.class);
+
   /** Bounds the CI runs that one failure invalidates. */
   private static final int MAX_BUILT_ENTRY_COUNT = 8;
 
@@ -75,41 +82,67 @@ public final class MergeQueue {
     }
 
     private boolean updateOneEntry(Collection<MergeQueueEntry> entries) throws IOException {
-      Optional<ObjectId> predecessorId = Optional.empty();
-      int builtCount = 0;
+      List<MergeQueueEntry> builtEntries = new ArrayList<>();
       for (MergeQueueEntry entry : entries) {
-        Optional<AutoMerge> request = queue.findRequest(entry);
-        if (request.isEmpty()) {
-          return removeEntry(entry);
-        }
-        if (!entry.getFailure().isEmpty() || builtCount == MAX_BUILT_ENTRY_COUNT) {
-          continue;
-        }
-        Review review = snapshot.reviews().getReview(entry.getNumber());
-        MergeCheck check = checker.checkMerge(snapshot, project, review);
-        // Its site appends the review again once nothing else blocks it.
-        if (!check.waitsOnlyForQueue() || !federation.isConnected(entry.getRequest().getSite())) {
-          return removeEntry(entry);
-        }
-        ObjectId baseId =
-            predecessorId.or(() -> snapshot.findBranchTip(entry.getTargetBranch())).orElseThrow();
-        Optional<String> failure;
-        if (entry.getBaseId().equals(baseId.name())) {
-          failure = queue.findFailure(entry, check.tally(), System.currentTimeMillis());
-        } else {
-          failure = tryBuildEntry(entry, request.get(), baseId);
-          if (failure.isEmpty()) {
+        try {
+          if (updateEntry(entry, builtEntries)) {
             return true;
           }
+        } catch (IOException | RuntimeException e) {
+          if (FailureIsolator.isTransient(e)) {
+            throw e;
+          }
+          logger.warn(
+              "A merge queue entry failed: projectId={}, review={}",
+              project.getId(),
+              entry.getNumber(),
+              e);
+          if (entry.getFailure().isEmpty()) {
+            return failEntry(entry, "the review could not be processed; see the server's log");
+          }
         }
-        // A later entry may have failed because of an earlier one.
-        if (failure.isPresent() && predecessorId.isEmpty()) {
-          return failEntry(entry, failure.get());
+      }
+      return false;
+    }
+
+    /** Returns false if {@code entry} is current, and adds it to {@code builtEntries} if built. */
+    private boolean updateEntry(MergeQueueEntry entry, List<MergeQueueEntry> builtEntries)
+        throws IOException {
+      Optional<AutoMerge> request = queue.findRequest(entry);
+      if (request.isEmpty()) {
+        return removeEntry(entry);
+      }
+      if (!entry.getFailure().isEmpty() || builtEntries.size() == MAX_BUILT_ENTRY_COUNT) {
+        return false;
+      }
+      if (!users.hasPermission(project, entry.getUser().getId(), Permission.WRITE)) {
+        return failEntry(entry, entry.getUser().getLogin() + " needs write permission to merge");
+      }
+      Review review = snapshot.reviews().getReview(entry.getNumber());
+      MergeCheck check = checker.checkMerge(snapshot, project, review);
+      // Its site appends the review again once nothing else blocks it.
+      if (!check.waitsOnlyForQueue() || !federation.isConnected(entry.getRequest().getSite())) {
+        return removeEntry(entry);
+      }
+      ObjectId baseId =
+          builtEntries.isEmpty()
+              ? snapshot.findBranchTip(entry.getTargetBranch()).orElseThrow()
+              : ObjectId.fromString(builtEntries.getLast().getCommitId());
+      Optional<String> failure;
+      if (entry.getBaseId().equals(baseId.name())) {
+        failure = queue.findFailure(entry, check.tally(), System.currentTimeMillis());
+      } else {
+        failure = tryBuildEntry(entry, request.get(), baseId);
+        if (failure.isEmpty()) {
+          return true;
         }
-        if (entry.getBaseId().equals(baseId.name())) {
-          predecessorId = Optional.of(ObjectId.fromString(entry.getCommitId()));
-          builtCount++;
-        }
+      }
+      // A later entry may have failed because of an earlier one.
+      if (failure.isPresent() && builtEntries.isEmpty()) {
+        return failEntry(entry, failure.get());
+      }
+      if (entry.getBaseId().equals(baseId.name())) {
+        builtEntries.add(entry);
       }
       return false;
     }

@@ -31,9 +31,6 @@ class MergeQueueFailureTest {
   }
 
   @Test
-  @ExpectedFailure(
-      journal = "bug-deploy-key-stops-merge-queue.md",
-      message = "needs write permission")
   void deployKeysRequestDoesNotStopTheQueue(@TempDir Path keyDirectory) throws IOException {
     fixture.protectMain(
         Map.of("merge_queue", true, "required_status_checks", Map.of("contexts", List.of("ci"))));
