@@ -45,7 +45,7 @@ public final class FailureIsolator {
       task.run();
       return Result.SUCCEEDED;
     } catch (IOException | RuntimeException | StackOverflowError e) {
-      if (isTransient(e)) {
+      if (isTransient(e) || Thread.currentThread().isInterrupted()) {
         logger.debug("Consumer postponed an item: consumer={}, item={}", consumer, item, e);
         return Result.POSTPONED;
       }
@@ -55,9 +55,8 @@ public final class FailureIsolator {
     }
   }
 
-  /** Returns whether the task that threw {@code failure} should be repeated. */
-  public static boolean isTransient(Throwable failure) {
-    return Thread.currentThread().isInterrupted() || switch (failure) {
+  private static boolean isTransient(Throwable failure) {
+    return switch (failure) {
       case RefusedException refused ->
           switch (refused.getCode()) {
             case INVALID, NOT_FOUND, ALREADY_EXISTS, FORBIDDEN -> false;

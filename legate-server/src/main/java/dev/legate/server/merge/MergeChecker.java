@@ -119,10 +119,7 @@ public final class MergeChecker {
         trial.conflict().map(MergeConflictException::toBlocker).ifPresent(blockers::add);
         conflictingPaths = trial.listConflictingPaths();
         if (rule.getRequireUpToDate() && !rule.getMergeQueue() && trial.behind()) {
-          blockers.add(
-              new MergeBlocker(
-                  Kind.BEHIND,
-                  "the review lacks changes of %s; update it".formatted(review.getTargetBranch())));
+          blockers.add(StackChecker.createBehindBlocker(review));
         }
       }
       findDisconnection(snapshot.reviews(), review)

@@ -5,7 +5,6 @@ import static dev.legate.core.RefusedException.requireAccepted;
 import com.google.common.primitives.Ints;
 import dev.legate.cluster.ProjectHandle;
 import dev.legate.core.proto.Command;
-import dev.legate.core.proto.MergeOptions;
 import dev.legate.core.proto.Review;
 import dev.legate.core.proto.ReviewCommand;
 import dev.legate.core.ref.RefNames;
@@ -26,8 +25,8 @@ import org.eclipse.jgit.lib.PersonIdent;
 
 /**
  * Computes {@code refs/pull/N/merge} when a fetch names it, so it is never stale. The commit
- * depends only on the review and the target's tip, so every node of every site computes the same
- * one.
+ * depends only on the review, its open parents and the target's tip, so every node of every site
+ * computes the same one.
  */
 public final class MergePreviews {
   private static final Pattern REF_NAME =
@@ -61,16 +60,29 @@ public final class MergePreviews {
   private static ObjectId storeMerge(
       Federation federation, ReviewSnapshot snapshot, Review review, ObjectId targetId)
       throws IOException, MergeConflictException {
+    List<Review> stack = StackBuilder.listMembers(snapshot.reviews(), review);
     long timeMillis =
-        Math.max(
-            review.getCurrentRevision().getCreated().getTimeMillis(),
-            snapshot.project().refs().getState(Reviews.getTargetRef(review)).getUpdatedAtMillis());
+        stack.stream()
+            .mapToLong(member -> member.getCurrentRevision().getCreated().getTimeMillis())
+            .reduce(
+                snapshot
+                    .project()
+                    .refs()
+                    .getState(Reviews.getTargetRef(review))
+                    .getUpdatedAtMillis(),
+                Math::max);
     PersonIdent committer =
         new PersonIdent(
             "Legate", "legate@noreply.invalid", Instant.ofEpochMilli(timeMillis), ZoneOffset.UTC);
-    try (WritableQuarantine quarantine = snapshot.objects().newQuarantine();
-        MergeBuilder builder = new MergeBuilder(quarantine.inserter(), review, targetId)) {
-      ObjectId commitId = builder.buildCommits(MergeOptions.getDefaultInstance(), committer);
+    try (WritableQuarantine quarantine = snapshot.objects().newQuarantine()) {
+      var builder = new StackBuilder(snapshot, quarantine.inserter(), committer, targetId);
+      for (Review member : stack) {
+        Optional<MergeConflictException> conflict = builder.tryAddReview(member);
+        if (conflict.isPresent()) {
+          throw conflict.get();
+        }
+      }
+      ObjectId commitId = builder.getTipId();
       if (!snapshot.reader().has(commitId)) {
         requireAccepted(
             federation.execute(

@@ -1,13 +1,9 @@
 package dev.legate.server.merge;
 
-import dev.legate.cluster.concurrent.FailureIsolator;
-import dev.legate.server.auth.Permission;
-import java.util.ArrayList;
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
 import static dev.legate.core.RefusedException.requireAccepted;
 
 import com.google.common.collect.Multimaps;
+import dev.legate.cluster.concurrent.FailureIsolator;
 import dev.legate.core.RefusedException;
 import dev.legate.core.proto.AutoMerge;
 import dev.legate.core.proto.Command;
@@ -20,14 +16,18 @@ import dev.legate.core.proto.Review;
 import dev.legate.core.proto.ReviewUser;
 import dev.legate.core.review.MergeQueueView;
 import dev.legate.federation.Federation;
+import dev.legate.server.auth.Permission;
 import dev.legate.server.review.ReviewSnapshot;
 import dev.legate.server.review.ReviewStore;
 import dev.legate.server.review.ReviewUsers;
 import dev.legate.storage.WritableQuarantine;
+import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.eclipse.jgit.lib.ObjectId;
 
 /**
@@ -35,8 +35,6 @@ import org.eclipse.jgit.lib.ObjectId;
  * same time. The site that requested an entry asks for its merge, or cancels it after a failure.
  */
 public final class MergeQueue {
-  private static final Logger logger = LoggerFactory.getLogger(MergeQueue.class);
-
   /** Bounds the CI runs that one failure invalidates. */
   private static final int MAX_BUILT_ENTRY_COUNT = 8;
 
@@ -44,13 +42,19 @@ public final class MergeQueue {
   private final Federation federation;
   private final MergeChecker checker;
   private final ReviewUsers users;
+  private final FailureIsolator isolator;
 
   public MergeQueue(
-      ReviewStore store, Federation federation, MergeChecker checker, ReviewUsers users) {
+      ReviewStore store,
+      Federation federation,
+      MergeChecker checker,
+      ReviewUsers users,
+      MeterRegistry meters) {
     this.store = store;
     this.federation = federation;
     this.checker = checker;
     this.users = users;
+    this.isolator = new FailureIsolator("merge_queue", meters);
   }
 
   /** Removes, fails and rebuilds entries until all of the project's queues are current. */
@@ -71,7 +75,7 @@ public final class MergeQueue {
     }
 
     /** Returns false if every entry is current. */
-    boolean updateOneEntry() throws IOException {
+    boolean updateOneEntry() {
       for (Collection<MergeQueueEntry> entries :
           Multimaps.index(queue.listEntries(), MergeQueueEntry::getTargetBranch).asMap().values()) {
         if (updateOneEntry(entries)) {
@@ -81,25 +85,22 @@ public final class MergeQueue {
       return false;
     }
 
-    private boolean updateOneEntry(Collection<MergeQueueEntry> entries) throws IOException {
+    private boolean updateOneEntry(Collection<MergeQueueEntry> entries) {
       List<MergeQueueEntry> builtEntries = new ArrayList<>();
       for (MergeQueueEntry entry : entries) {
-        try {
-          if (updateEntry(entry, builtEntries)) {
-            return true;
-          }
-        } catch (IOException | RuntimeException e) {
-          if (FailureIsolator.isTransient(e)) {
-            throw e;
-          }
-          logger.warn(
-              "A merge queue entry failed: projectId={}, review={}",
-              project.getId(),
-              entry.getNumber(),
-              e);
-          if (entry.getFailure().isEmpty()) {
-            return failEntry(entry, "the review could not be processed; see the server's log");
-          }
+        AtomicBoolean changed = new AtomicBoolean();
+        FailureIsolator.Result result =
+            isolator.runTask(
+                "review %d in project %d".formatted(entry.getNumber(), project.getId()),
+                () -> changed.set(updateEntry(entry, builtEntries)));
+        if (result == FailureIsolator.Result.POSTPONED) {
+          throw new RefusedException(Code.OVERLOADED, "an entry of the merge queue is postponed");
+        }
+        if (result == FailureIsolator.Result.FAILED && entry.getFailure().isEmpty()) {
+          return failEntry(entry, "the review could not be processed; see the server's log");
+        }
+        if (changed.get()) {
+          return true;
         }
       }
       return false;

@@ -28,6 +28,7 @@ import dev.legate.server.review.ReviewSnapshot;
 import dev.legate.server.review.ReviewStore;
 import dev.legate.server.review.ReviewUsers;
 import dev.legate.server.review.VoteQueue;
+import dev.legate.storage.admission.WorkingSet;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
 import java.io.IOException;
@@ -35,6 +36,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -54,9 +56,11 @@ public final class MergeService {
    * The outcome of merging a stack.
    *
    * @param merged the reviews that were merged, in order, never empty
-   * @param failure why the next review was not, or empty if all were
+   * @param failure why the next review was not or may not have been, or empty if all were
    */
-  public record StackResult(List<Review> merged, Optional<Refusal> failure) {}
+  public record StackResult(List<Review> merged, Optional<String> failure) {}
+
+  private record StackPlan(List<Review> dependencies, WorkingSet workingSet) {}
 
   private record Plan(String targetOwner, MergeRequest request, boolean lendsReview) {}
 
@@ -113,50 +117,92 @@ public final class MergeService {
       String requestId) {
     access.require(Permission.WRITE);
     checkMessages(options);
-    List<Review> dependencies =
-        store.read(
-            access.projectId(),
-            snapshot -> {
-              Review review = snapshot.reviews().getReview(number);
-              Reviews.requireExpectedRevision(review, options);
-              List<Review> below = new ReviewStack(snapshot.reviews()).listOpenDependencies(review);
-              if (!below.isEmpty()) {
-                if (!expectedStack.isEmpty() && !expectedStack.equals(describeStack(below))) {
-                  throw new RefusedException(
-                      Refusal.Code.CONFLICT,
-                      "the reviews below #%d have changed".formatted(number));
-                }
-                MergeRules.requireNoBlockers(
-                    review,
-                    checker
-                        .checkStackMerge(snapshot, access.project(), review)
-                        .listBlockersExceptDependency());
-              }
-              return below;
-            });
-    List<Review> merged = new ArrayList<>();
+    List<Review> merged =
+        store.read(access.projectId(), snapshot -> listMergedEarlier(snapshot, number, requestId));
+    int nextNumber = number;
     try {
-      for (Review dependency : dependencies) {
+      StackPlan plan =
+          store.read(
+              access.projectId(),
+              snapshot -> planStack(snapshot, access, number, options, expectedStack, merged));
+      for (Review dependency : plan.dependencies()) {
+        nextNumber = dependency.getNumber();
         MergeOptions dependencyOptions =
             MergeOptions.newBuilder()
                 .setMethod(options.getMethod())
                 .setExpectedRevision(dependency.getCurrentRevision().getNumber())
                 .build();
         merged.add(
-            mergeReview(
-                access,
-                dependency.getNumber(),
-                dependencyOptions,
-                requestId + "/" + dependency.getNumber()));
+            plan.workingSet()
+                .runTransientStep(() ->
+                    mergeReview(
+                        access,
+                        dependency.getNumber(),
+                        dependencyOptions,
+                        formatDependencyRequestId(requestId, dependency))));
       }
+      nextNumber = number;
       merged.add(mergeReview(access, number, options, requestId));
       return new StackResult(merged, Optional.empty());
-    } catch (RefusedException e) {
+    } catch (RuntimeException e) {
       if (merged.isEmpty()) {
         throw e;
       }
-      return new StackResult(merged, Optional.of(e.getRefusal()));
+      if (e instanceof RefusedException refused) {
+        return new StackResult(merged, Optional.of(refused.getRefusal().getMessage()));
+      }
+      logger.warn("A stack merge stopped: projectId={}, review={}", access.projectId(), number, e);
+      return new StackResult(
+          merged,
+          Optional.of(
+              "the outcome of merging review #%d is unknown; check its state"
+                  .formatted(nextNumber)));
     }
+  }
+
+  /** Returns the reviews below {@code number} that an earlier attempt of the request merged. */
+  private static List<Review> listMergedEarlier(
+      ReviewSnapshot snapshot, int number, String requestId) {
+    return new ReviewStack(snapshot.reviews())
+        .listAround(snapshot.reviews().getReview(number)).stream()
+            .filter(review -> review.getState() == Review.State.MERGED)
+            .filter(review ->
+                snapshot
+                    .project()
+                    .log()
+                    .findResult(formatDependencyRequestId(requestId, review))
+                    .isPresent())
+            .collect(Collectors.toCollection(ArrayList::new));
+  }
+
+  private StackPlan planStack(
+      ReviewSnapshot snapshot,
+      ProjectAccess access,
+      int number,
+      MergeOptions options,
+      String expectedStack,
+      List<Review> mergedEarlier) {
+    Review review = snapshot.reviews().getReview(number);
+    Reviews.requireExpectedRevision(review, options);
+    List<Review> below = new ReviewStack(snapshot.reviews()).listOpenDependencies(review);
+    if (!below.isEmpty()) {
+      List<Review> requested = Stream.concat(mergedEarlier.stream(), below.stream()).toList();
+      if (!expectedStack.isEmpty() && !expectedStack.equals(describeStack(requested))) {
+        throw new RefusedException(
+            Refusal.Code.CONFLICT, "the reviews below #%d have changed".formatted(number));
+      }
+      MergeRules.requireNoBlockers(
+          review,
+          snapshot.runTransientStep(_ ->
+              checker
+                  .checkStackMerge(snapshot, access.project(), review)
+                  .listBlockersExceptDependency()));
+    }
+    return new StackPlan(below, snapshot.getWorkingSet());
+  }
+
+  private static String formatDependencyRequestId(String requestId, Review dependency) {
+    return requestId + "/" + dependency.getNumber();
   }
 
   /** Identifies the current revisions of {@code reviews}. */

@@ -2,16 +2,16 @@ package dev.legate.server.merge;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
-import dev.legate.core.proto.MergeOptions;
 import dev.legate.core.proto.Project;
 import dev.legate.core.proto.Review;
 import dev.legate.core.review.MergeBlocker;
+import dev.legate.core.review.MergeRules;
 import dev.legate.core.review.ReviewStack;
 import dev.legate.server.review.ReviewSnapshot;
 import dev.legate.storage.WritableQuarantine;
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import org.eclipse.jgit.lib.ObjectId;
 import org.eclipse.jgit.lib.PersonIdent;
 
@@ -20,7 +20,7 @@ final class StackChecker {
   private static final int CACHE_SIZE = 1000;
   private static final PersonIdent TRIAL_COMMITTER = new PersonIdent("Legate", "");
 
-  private record TrialKey(long projectId, ObjectId targetId, String stack) {}
+  private record TrialKey(long projectId, ObjectId targetId, String stack, boolean strict) {}
 
   private final Cache<TrialKey, List<MergeBlocker>> trials =
       Caffeine.newBuilder().maximumSize(CACHE_SIZE).build();
@@ -29,36 +29,46 @@ final class StackChecker {
   List<MergeBlocker> listBlockers(
       MergeChecker checker, ReviewSnapshot snapshot, Project project, Review review)
       throws IOException {
-    List<Review> stack =
-        new ArrayList<>(new ReviewStack(snapshot.reviews()).listOpenDependencies(review));
-    for (Review below : stack) {
+    for (Review below : new ReviewStack(snapshot.reviews()).listOpenDependencies(review)) {
       List<MergeBlocker> blockers =
-          checker.checkMerge(snapshot, project, below).listBlockersExceptDependency();
+          snapshot.runTransientStep(
+              _ -> checker.checkMerge(snapshot, project, below).listBlockersExceptDependency());
       if (!blockers.isEmpty()) {
         return blockers.stream().map(blocker -> toStackBlocker(below, blocker)).toList();
       }
     }
-    stack.add(review);
-    stack.removeIf(member -> !member.getTargetBranch().equals(review.getTargetBranch()));
-    ObjectId targetId = snapshot.findBranchTip(review.getTargetBranch()).orElseThrow();
-    TrialKey key = new TrialKey(project.getId(), targetId, MergeService.describeStack(stack));
-    List<MergeBlocker> conflicts = trials.getIfPresent(key);
-    if (conflicts == null) {
-      conflicts = runTrial(snapshot, stack, targetId);
-      trials.put(key, conflicts);
+    List<Review> stack = StackBuilder.listMembers(snapshot.reviews(), review);
+    TrialKey key =
+        new TrialKey(
+            project.getId(),
+            snapshot.findBranchTip(review.getTargetBranch()).orElseThrow(),
+            MergeService.describeStack(stack),
+            MergeRules.getEffectiveRule(snapshot.project(), review).getRequireUpToDate());
+    List<MergeBlocker> blockers = trials.getIfPresent(key);
+    if (blockers == null) {
+      blockers = runTrial(snapshot, stack, key);
+      trials.put(key, blockers);
     }
-    return conflicts;
+    return blockers;
+  }
+
+  static MergeBlocker createBehindBlocker(Review review) {
+    return new MergeBlocker(
+        MergeBlocker.Kind.BEHIND,
+        "the review lacks changes of %s; update it".formatted(review.getTargetBranch()));
   }
 
   private static List<MergeBlocker> runTrial(
-      ReviewSnapshot snapshot, List<Review> stack, ObjectId targetId) throws IOException {
+      ReviewSnapshot snapshot, List<Review> stack, TrialKey key) throws IOException {
     try (WritableQuarantine scratch = snapshot.objects().newQuarantine()) {
-      ObjectId tip = targetId;
+      var builder = new StackBuilder(snapshot, scratch.inserter(), TRIAL_COMMITTER, key.targetId());
       for (Review review : stack) {
-        try (MergeBuilder builder = new MergeBuilder(scratch.inserter(), review, tip)) {
-          tip = builder.buildCommits(MergeOptions.getDefaultInstance(), TRIAL_COMMITTER);
-        } catch (MergeConflictException e) {
-          return List.of(toStackBlocker(review, e.toBlocker()));
+        Optional<MergeConflictException> conflict = builder.tryAddReview(review);
+        if (conflict.isPresent()) {
+          return List.of(toStackBlocker(review, conflict.get().toBlocker()));
+        }
+        if (key.strict() && builder.isLastReviewBehind()) {
+          return List.of(toStackBlocker(review, createBehindBlocker(review)));
         }
       }
     }

@@ -90,7 +90,7 @@ public final class ReviewModule implements AutoCloseable {
             store,
             mergeChecker,
             merges,
-            new MergeQueue(store, federation, mergeChecker, users),
+            new MergeQueue(store, federation, mergeChecker, users, meters),
             admission,
             scheduler,
             meters);

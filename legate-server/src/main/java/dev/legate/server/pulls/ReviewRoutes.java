@@ -10,7 +10,6 @@ import static java.util.Objects.requireNonNullElse;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.primitives.Ints;
 import dev.legate.core.proto.MergeOptions;
-import dev.legate.core.proto.Refusal;
 import dev.legate.core.proto.Review;
 import dev.legate.core.proto.Revision;
 import dev.legate.core.proto.ThreadResolution;
@@ -209,8 +208,7 @@ public final class ReviewRoutes {
                 /* expectedStack= */ "",
                 request.requestId()));
     ReviewLinks links = new ReviewLinks(GitHubJson.from(request), request.access().project());
-    ObjectNode body =
-        Json.object().put("failure", result.failure().map(Refusal::getMessage).orElse(null));
+    ObjectNode body = Json.object().put("failure", result.failure().orElse(null));
     body.set(
         "merged",
         PullRequests.renderArray(

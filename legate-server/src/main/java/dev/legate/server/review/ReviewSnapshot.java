@@ -5,6 +5,10 @@ import dev.legate.core.ProjectView;
 import dev.legate.core.ref.RefNames;
 import dev.legate.core.review.ReviewView;
 import dev.legate.storage.ProjectObjects;
+import dev.legate.storage.admission.WorkingSet;
+import dev.legate.storage.pack.ReaderMemory;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.Optional;
 import org.eclipse.jgit.lib.ObjectId;
 import org.eclipse.jgit.lib.ObjectReader;
@@ -47,6 +51,23 @@ public final class ReviewSnapshot implements AutoCloseable {
         .refs()
         .find(RefNames.BRANCH_PREFIX + branch)
         .map(ref -> ObjectId.fromString(ref.getObjectId()));
+  }
+
+  /** Runs {@code step}, and then releases the memory estimate for what it has read. */
+  public <T> T runTransientStep(ReviewStore.Query<T> step) {
+    return getWorkingSet()
+        .runTransientStep(() -> {
+          try {
+            return step.run(this);
+          } catch (IOException e) {
+            throw new UncheckedIOException(e);
+          }
+        });
+  }
+
+  /** Returns the working set of the current task, which outlives this snapshot. */
+  public WorkingSet getWorkingSet() {
+    return ReaderMemory.getWorkingSet(reader());
   }
 
   @Override

@@ -1,15 +1,22 @@
 package dev.legate.testing.review;
 
 import static dev.legate.testing.review.ReviewFixture.assertRefused;
+import static dev.legate.testing.review.ReviewFixture.listValues;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import dev.legate.cli.client.RestClient;
+import dev.legate.cli.client.RestResponse;
 import dev.legate.testing.client.StockGit;
+import dev.legate.testing.cluster.TestCluster;
 import dev.legate.testing.cluster.TestSite;
-import dev.legate.testsupport.ExpectedFailure;
 import java.nio.file.Path;
+import java.time.Instant;
+import java.util.DoubleSummaryStatistics;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -28,7 +35,6 @@ class StackMergeTest {
   }
 
   @Test
-  @ExpectedFailure(journal = "bug-stack-merges-partly.md", message = "but was: 200")
   void strictStackWithAnOutdatedChildMergesNothing() {
     fixture.protectMain(Map.of("required_status_checks", Map.of("strict", true)));
     List<Integer> numbers = uploadStack();
@@ -44,7 +50,6 @@ class StackMergeTest {
   }
 
   @Test
-  @ExpectedFailure(journal = "bug-merge-ref-omits-parent.md", message = "could not find")
   void mergeRefHasTheTreeThatMergingTheStackGives() {
     List<Integer> numbers = uploadStack();
     reviseParent();
@@ -54,6 +59,56 @@ class StackMergeTest {
     numbers.forEach(number -> fixture.approveReview(replica, fixture.ben, number));
     api.post(fixture.formatReviewPath(numbers.getLast(), "/stack/merge"), Map.of());
     assertThat(fixture.fetchAndRun("diff", "origin/main", "preview")).isEmpty();
+  }
+
+  @Test
+  void repeatedStackMergeListsEveryMergedReview() {
+    List<Integer> numbers = uploadStack();
+    numbers.forEach(number -> fixture.approveReview(replica, fixture.ben, number));
+    String path = fixture.formatReviewPath(numbers.getLast(), "/stack/merge");
+
+    for (int attempt = 0; attempt < 2; attempt++) {
+      RestResponse response = api.send("POST", path, Map.of(), Map.of("Idempotency-Key", "key"));
+      assertThat(listValues(response.requireSuccess().json().path("merged"), "/title"))
+          .containsExactly("Add a", "Add b");
+    }
+  }
+
+  @Test
+  void memoryForAStackMergeDoesNotGrowWithTheStack() {
+    for (int index = 0; index < 12; index++) {
+      git.commitFile(index + ".txt", "text\n", "Add a file\n\nChange-Id: I" + index);
+    }
+    List<Integer> numbers = fixture.push(fixture.primary, "HEAD:refs/for/main");
+    git.runInShell(
+            """
+            git branch advanced origin/main
+            for index in $(seq 5000); do
+              printf 'commit refs/heads/advanced\\ncommitter A <a@example.com> %d +0000\\ndata 0\\n' \\
+                $((TIME + index))
+              test $index -gt 1 || echo 'from refs/heads/advanced^0'
+            done | git fast-import --quiet
+            """
+                .replace("TIME", Long.toString(Instant.now().getEpochSecond())))
+        .requireSuccess();
+    fixture.push(fixture.primary, "advanced:main");
+    numbers.forEach(number -> fixture.approveReview(fixture.primary, fixture.ben, number));
+
+    String path = fixture.formatReviewPath(numbers.getLast(), "/stack/merge");
+    CompletableFuture<JsonNode> merge =
+        CompletableFuture.supplyAsync(
+            () -> fixture.primary.api(fixture.asha).post(path, Map.of("merge_method", "rebase")));
+    DoubleSummaryStatistics reservedBytes = new DoubleSummaryStatistics();
+    await()
+        .atMost(TestCluster.TIMEOUT)
+        .until(() -> {
+          reservedBytes.accept(
+              fixture.cluster.sumMetric(fixture.primary, "legate_memory_reserved_bytes"));
+          return merge.isDone();
+        });
+
+    assertThat(merge.join().path("merged")).hasSameSizeAs(numbers);
+    assertThat(reservedBytes.getMax()).as("peak reserved bytes").isLessThan(110e6);
   }
 
   private List<Integer> uploadStack() {

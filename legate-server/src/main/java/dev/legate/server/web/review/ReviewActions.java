@@ -137,9 +137,8 @@ public final class ReviewActions {
       throw new HttpError(
           409,
           "stack_incomplete",
-          "The stack was merged up to #%d. The next merge was refused: %s"
-              .formatted(
-                  result.merged().getLast().getNumber(), result.failure().get().getMessage()));
+          "The stack was merged up to #%d. Then it stopped: %s"
+              .formatted(result.merged().getLast().getNumber(), result.failure().get()));
     }
   }
 
