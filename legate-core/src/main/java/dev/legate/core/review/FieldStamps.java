@@ -1,5 +1,7 @@
 package dev.legate.core.review;
 
+import org.jspecify.annotations.Nullable;
+import com.google.protobuf.Descriptors.Descriptor;
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.Message;
 import com.google.protobuf.MessageOrBuilder;
@@ -23,6 +25,20 @@ public final class FieldStamps {
       }
     }
     return stamps;
+  }
+
+  /**
+   * Sets and marks a field of {@code edit}, unless {@code value} is null. A value that equals this
+   * site's copy is an edit too, because another site may have changed the field.
+   */
+  public static void editField(Message.Builder edit, String name, @Nullable Object value) {
+    if (value != null) {
+      Descriptor type = edit.getDescriptorForType();
+      FieldDescriptor stampsField = type.findFieldByName("field_stamps");
+      Message.Builder stamp = edit.newBuilderForField(stampsField);
+      stamp.setField(stamp.getDescriptorForType().findFieldByName("key"), name);
+      edit.setField(type.findFieldByName(name), value).addRepeatedField(stampsField, stamp.build());
+    }
   }
 
   /**

@@ -34,11 +34,27 @@ public final class Releases {
     return tables.find(ReviewTables.RELEASES, Key.of(id));
   }
 
-  /** Sites can each create a release for one tag during a cut. All then return the same one. */
+  /** Returns the release that stands for the tag at every site. */
   public Optional<Release> findByTag(String tagName) {
-    return tables
-        .findFirst(ReviewTables.RELEASE_IDS_BY_TAG, Key.of(tagName), ScanOrder.ASCENDING)
-        .flatMap(this::findRelease);
+    return listByTag(tagName).stream().findFirst();
+  }
+
+  /**
+   * Returns the tag's published releases, or else its drafts. There are several if sites each
+   * created one during a cut.
+   */
+  public List<Release> listByTag(String tagName) {
+    List<Release> all =
+        tables.list(ReviewTables.RELEASE_IDS_BY_TAG, Key.of(tagName)).stream()
+            .flatMap(id -> findRelease(id).stream())
+            .toList();
+    List<Release> published = all.stream().filter(release -> !release.getDraft()).toList();
+    return published.isEmpty() ? all : published;
+  }
+
+  /** Returns when a release that is not a draft was published. */
+  public static WriteStamp getPublication(Release release) {
+    return release.getFieldStampsOrDefault("draft", release.getCreated());
   }
 
   /** Only writers see drafts. */
@@ -77,7 +93,11 @@ public final class Releases {
         "target_commitish", release.getTargetCommitish(), ReviewLimits.MAX_TITLE_LENGTH);
     ReviewLimits.checkLine("name", release.getName(), ReviewLimits.MAX_TITLE_LENGTH);
     ReviewLimits.checkCount("characters in the body", release.getBody().length(), MAX_BODY_LENGTH);
-    if (release.getId() == 0 && findByTag(release.getTagName()).isPresent()) {
+    boolean publishesDraft =
+        !release.getDraft() && findRelease(release.getId()).filter(Release::getDraft).isPresent();
+    if (findByTag(release.getTagName())
+        .filter(other -> release.getId() == 0 || (publishesDraft && !other.getDraft()))
+        .isPresent()) {
       throw new RefusedException(
           Code.ALREADY_EXISTS, "the tag %s already has a release".formatted(release.getTagName()));
     }

@@ -119,11 +119,10 @@ record AssetRoutes(ReviewStore store, LfsService lfs) {
 
   private void updateAsset(RepositoryRequest request) {
     AssetInput input = request.context().readBody(AssetInput.class);
-    ReleaseAsset original = requireAsset(request);
-    ReleaseAsset.Builder asset = original.toBuilder();
-    Optional.ofNullable(input.name()).ifPresent(asset::setName);
-    Optional.ofNullable(input.label()).ifPresent(asset::setLabel);
-    request.context().respond(putAsset(request, markEdits(original, asset)));
+    ReleaseAsset.Builder asset = requireAsset(request).toBuilder().clearFieldStamps();
+    FieldStamps.editField(asset, "name", input.name());
+    FieldStamps.editField(asset, "label", input.label());
+    request.context().respond(putAsset(request, asset));
   }
 
   private void deleteAsset(RepositoryRequest request) {

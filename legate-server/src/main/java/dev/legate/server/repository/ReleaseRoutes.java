@@ -1,5 +1,7 @@
 package dev.legate.server.repository;
 
+import dev.legate.core.RefusedException;
+import dev.legate.core.OutcomeUnknownException;
 import static com.google.common.base.Strings.emptyToNull;
 import static dev.legate.server.repository.RepositoryRequest.PATH;
 import static dev.legate.server.repository.RepositoryRequest.READ;
@@ -42,12 +44,14 @@ final class ReleaseRoutes {
     Release applyTo(Release base) {
       Release.Builder release = base.toBuilder();
       Optional.ofNullable(tagName).ifPresent(release::setTagName);
-      Optional.ofNullable(emptyToNull(targetCommitish)).ifPresent(release::setTargetCommitish);
-      Optional.ofNullable(name).ifPresent(release::setName);
-      Optional.ofNullable(body).ifPresent(release::setBody);
       Optional.ofNullable(draft).ifPresent(release::setDraft);
-      Optional.ofNullable(prerelease).ifPresent(release::setPrerelease);
-      return markEdits(base, release);
+      // Only a real change of "draft" gets a stamp, because that is the time of publication.
+      Release.Builder edit = markEdits(base, release).toBuilder();
+      FieldStamps.editField(edit, "target_commitish", emptyToNull(targetCommitish));
+      FieldStamps.editField(edit, "name", name);
+      FieldStamps.editField(edit, "body", body);
+      FieldStamps.editField(edit, "prerelease", prerelease);
+      return edit.build();
     }
   }
 
@@ -66,12 +70,12 @@ final class ReleaseRoutes {
         path + "/latest",
         READ,
         opener.wrap(
-            request -> respondWithRelease(request, new Releases(request.view()).findLatest())));
+            request -> respondWithTag(request, new Releases(request.view()).findLatest())));
     routes.get(
         path + "/tags/<tag>",
         READ,
         opener.wrap(request ->
-            respondWithRelease(
+            respondWithTag(
                 request,
                 new Releases(request.view()).findByTag(request.context().pathParam("tag")))));
     routes.get(
@@ -115,26 +119,39 @@ final class ReleaseRoutes {
     if (base.getId() != 0 && !release.getTagName().equals(base.getTagName())) {
       throw HttpError.invalid("tag_name cannot change; create another release");
     }
+    boolean createdTag = false;
     if (request.view().log().findResult(context.requestId()).isEmpty()) {
       new Releases(request.view()).checkRelease(release);
       requireLatestAsRequested(request, release, input.makeLatest());
-      if (base.getId() == 0 || base.getDraft()) {
-        createMissingTag(request, release);
-      }
+      createdTag = (base.getId() == 0 || base.getDraft()) && createMissingTag(request, release);
     }
-    long id =
-        store
-            .execute(
-                context.access(),
-                ReviewCommand.newBuilder().setPutRelease(release),
-                context.requestId())
-            .getReviews(0)
-            .getCreatedIds(0);
+    long id = storeRelease(context, release, createdTag);
     Release stored =
         store.readResult(
             context.access().projectId(),
             snapshot -> new Releases(snapshot.project()).findRelease(id).orElseThrow());
     context.respond(base.getId() == 0 ? 201 : 200, renderRelease(request, stored));
+  }
+
+  private long storeRelease(RequestContext context, Release release, boolean createdTag) {
+    try {
+      return store
+          .execute(
+              context.access(),
+              ReviewCommand.newBuilder().setPutRelease(release),
+              context.requestId())
+          .getReviews(0)
+          .getCreatedIds(0);
+    } catch (RefusedException e) {
+      if (!createdTag) {
+        throw e;
+      }
+      // A refusal would claim that the request had no effect.
+      throw new OutcomeUnknownException(
+          "the tag %s was created, but its release was refused: %s"
+              .formatted(release.getTagName(), e.getMessage()),
+          e);
+    }
   }
 
   private static void requireLatestAsRequested(
@@ -160,7 +177,8 @@ final class ReleaseRoutes {
     }
   }
 
-  private void createMissingTag(RepositoryRequest request, Release release) throws IOException {
+  /** Returns whether the tag was created. */
+  private boolean createMissingTag(RepositoryRequest request, Release release) throws IOException {
     String refName = RefNames.TAG_PREFIX + release.getTagName();
     if (!release.getDraft() && request.view().refs().find(refName).isEmpty()) {
       ObjectId commitId = request.resolveCommit(release.getTargetCommitish()).id();
@@ -169,7 +187,8 @@ final class ReleaseRoutes {
           request.context().requestId() + "/tag",
           RefUpdate.newBuilder().setName(refName).setNewId(commitId.name()),
           request.project().objects().referTo(List.of(commitId)));
-    }
+ return true; }
+ return false;
   }
 
   private void deleteRelease(RepositoryRequest request) {
@@ -210,10 +229,25 @@ final class ReleaseRoutes {
     request.context().respond(renderRelease(request, requireVisible(request, release)));
   }
 
+  /** Includes the assets that other sites published for the release's tag during a cut. */
+  private static void respondWithTag(RepositoryRequest request, Optional<Release> found) {
+    Release release = requireVisible(request, found);
+    request
+        .context()
+        .respond(
+            renderRelease(
+                request, release, new Releases(request.view()).listByTag(release.getTagName())));
+  }
+
   private static ObjectNode renderRelease(RepositoryRequest request, Release release) {
+    return renderRelease(request, release, List.of(release));
+  }
+
+  private static ObjectNode renderRelease(
+      RepositoryRequest request, Release release, List<Release> assetSources) {
     String url = request.getApiUrl() + "/releases/" + release.getId();
     String tag = CommitJson.escapePath(release.getTagName());
-    String createdAt = ReviewLinks.formatTime(release.getCreated());
+    String publishedAt = ReviewLinks.formatTime(Releases.getPublication(release));
     ObjectNode json =
         Json.object()
             .put("id", release.getId())
@@ -230,12 +264,11 @@ final class ReleaseRoutes {
             .put("body", release.getBody())
             .put("draft", release.getDraft())
             .put("prerelease", release.getPrerelease())
-            .put("created_at", createdAt)
-            .put("published_at", release.getDraft() ? null : createdAt);
+            .put("created_at", ReviewLinks.formatTime(release.getCreated()))
+            .put("published_at", release.getDraft() ? null : publishedAt);
     json.putArray("assets")
         .addAll(
-            new ReleaseAssets(request.view())
-                .streamAssets(release.getId())
+            assetSources.stream().map(Release::getId).flatMap(new ReleaseAssets(request.view())::streamAssets)
                 .map(asset -> AssetRoutes.renderAsset(request, release, asset))
                 .toList());
     return json.set(

@@ -1,5 +1,6 @@
 package dev.legate.testing.review;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -57,7 +58,7 @@ class ClientAnswersTest {
   }
 
   @Test
-  @ExpectedFailure(journal = "bug-release-hidden-after-cut.md", message = "expected: 200")
+  
   void findsReleaseOfReplicaBesideDraftOfPrimary() {
     fixture.git.run("push", fixture.primary.remoteUrl(fixture.asha, project), "HEAD:refs/tags/v1");
     fixture.cluster.awaitConvergence();
@@ -149,5 +150,58 @@ class ClientAnswersTest {
 
     assertThat(response.body())
         .contains(response.status() == 200 ? "added in the merge" : "merge commit");
+  }
+
+  @Test
+  void findsAssetsOfBothSitesByTagAndPublishesNoSecondRelease() {
+    String path = project.apiPath("/releases");
+    String remote = fixture.primary.remoteUrl(fixture.asha, project);
+    fixture.git.run("push", remote, "HEAD:refs/tags/v1", "HEAD:refs/tags/v2");
+    fixture.cluster.awaitConvergence();
+    fixture.cluster.cutLinkAndAwaitDetection();
+    RestClient replica = fixture.replica.api(fixture.asha);
+    JsonNode draft = api.post(path, Map.of("tag_name", "v1", "draft", true));
+    replica.post(path, Map.of("tag_name", "v1"));
+    createReleaseWithAsset(api, "v2", "primary.zip");
+    createReleaseWithAsset(replica, "v2", "replica.zip");
+    fixture.cluster.healLink();
+    fixture.cluster.awaitConvergence();
+
+    for (String suffix : List.of("/tags/v2", "/latest")) {
+      assertThat(api.get(path + suffix).path("assets").findValuesAsText("name"))
+          .contains("primary.zip", "replica.zip");
+    }
+    WebSession browser = WebSession.signIn(fixture.primary.url(), fixture.asha.token());
+    String pagePath = "/" + project.fullName() + "/releases";
+    assertThat(browser.get(pagePath + "/tag/v2").body()).contains("primary.zip", "replica.zip");
+    assertThat(browser.get(pagePath + "/download/v2/replica.zip").statusCode()).isEqualTo(200);
+    assertThat(api.send("PATCH", path + "/" + draft.path("id"), Map.of("draft", false)).status())
+        .isEqualTo(422);
+  }
+
+  @Test
+  void keepsLatestEditOfReleaseThatEqualsAStaleValue() {
+    String path = project.apiPath("/releases/" + createReleaseWithAsset(api, "v1", "old.zip"));
+    String assetPath = project.apiPath("/releases/assets/" + api.get(path).at("/assets/0/id"));
+    fixture.cluster.awaitConvergence();
+    fixture.cluster.cutLinkAndAwaitDetection();
+    RestClient replica = fixture.replica.api(fixture.asha);
+    api.patch(path, Map.of("prerelease", true));
+    api.patch(assetPath, Map.of("name", "new.zip"));
+    replica.patch(path, Map.of("prerelease", false));
+    replica.patch(assetPath, Map.of("name", "old.zip"));
+    fixture.cluster.healLink();
+    fixture.cluster.awaitConvergence();
+
+    assertThat(api.get(path).path("prerelease").asBoolean()).isFalse();
+    assertThat(api.get(assetPath).path("name").asText()).isEqualTo("old.zip");
+  }
+
+  /** Returns the release's ID. */
+  @CanIgnoreReturnValue
+  private long createReleaseWithAsset(RestClient site, String tag, String assetName) {
+    long id = site.post(project.apiPath("/releases"), Map.of("tag_name", tag)).path("id").asLong();
+    site.post(project.apiPath("/releases/" + id + "/assets?name=" + assetName), "content");
+    return id;
   }
 }

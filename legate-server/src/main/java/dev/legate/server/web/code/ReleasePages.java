@@ -29,7 +29,7 @@ public record ReleasePages(PageRenderer pages) {
         "/releases/tag/<tag>",
         (request, view, _) ->
             renderReleases(
-                request, view, List.of(requireRelease(request, view, request.pathParam("tag")))));
+                request, view, requireReleases(request, view, request.pathParam("tag"))));
     routes
         .routes()
         .get(
@@ -81,16 +81,19 @@ public record ReleasePages(PageRenderer pages) {
     }
     String tagAndName = request.pathParam("asset");
     int separator = tagAndName.lastIndexOf('/');
-    Release release =
-        requireRelease(request, view, tagAndName.substring(0, Math.max(0, separator)));
-    return new ReleaseAssets(view).findByName(release.getId(), tagAndName.substring(separator + 1));
+    String name = tagAndName.substring(separator + 1);
+    return requireReleases(request, view, tagAndName.substring(0, Math.max(0, separator))).stream()
+        .flatMap(release -> new ReleaseAssets(view).findByName(release.getId(), name).stream())
+        .findFirst();
   }
 
-  private static Release requireRelease(RequestContext request, ProjectView view, String tag) {
-    return new Releases(view)
-        .findByTag(tag)
-        .filter(release -> isVisible(request, release))
-        .orElseThrow(() -> HttpError.notFound("This project has no release for the tag " + tag));
+  private static List<Release> requireReleases(RequestContext request, ProjectView view, String tag) {
+    List<Release> releases =
+        new Releases(view).listByTag(tag).stream().filter(release -> isVisible(request, release)).toList();
+    if (releases.isEmpty()) {
+      throw HttpError.notFound("This project has no release for the tag " + tag);
+    }
+    return releases;
   }
 
   private static boolean isVisible(RequestContext request, Release release) {

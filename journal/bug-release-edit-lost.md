@@ -1,0 +1,9 @@
+# A release's latest edit was lost if it equalled a stale value
+
+- **Found by:** A tester, which was a model, by reading.
+- **Symptom:** An edit of a release or an asset that set a field to the value of its site's copy lost to an earlier edit from another site.
+  A refused release could leave its new tag, and a published draft's `published_at` was its creation time.
+- **Cause:** Only fields that differed from the local copy got a stamp. The tag and the release are two writes.
+- **Fix:** Each field that a request names gets a stamp, except `draft`, whose stamp is the time of publication. If the release is refused
+  after its tag was created, the answer is 504 and names the tag.
+- **Test:** `ClientAnswersTest.keepsLatestEditOfReleaseThatEqualsAStaleValue`. The refusal after the tag needs a race, and has no test.
