@@ -1,5 +1,7 @@
 package dev.legate.testing.catalog;
 
+import dev.legate.testsupport.ExpectedFailure;
+import java.util.concurrent.atomic.AtomicInteger;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
@@ -191,15 +193,24 @@ class WebhookTest {
 
     receiver.setResponseStatus(200);
 
-    // Each record makes the leader look for due retries, which an idle project leaves to the sweep.
     await()
         .atMost(TestCluster.TIMEOUT)
-        .pollInterval(Duration.ofSeconds(2))
-        .until(() -> {
-          git.run("commit", "--allow-empty", "--message", "Empty");
-          git.run("push", "origin", "HEAD:refs/heads/bangalore/accepted");
-          return !receiver.listPushedIds("refs/heads/bangalore/rejected").isEmpty();
-        });
+        .until(() -> !receiver.listPushedIds("refs/heads/bangalore/rejected").isEmpty());
+  }
+
+  @Test
+  @ExpectedFailure(journal = "bug-webhook-out-of-order.md", message = "ConditionTimeout|was not fulfilled|expected")
+  void keepsOrderOfBranchIfTheReceiverRecoversAtItsSeventhRequest() {
+    createHook(replica, receiver, "push");
+    AtomicInteger requestCount = new AtomicInteger();
+    receiver.setResponder(_ -> requestCount.incrementAndGet() <= 6 ? 500 : 200);
+    List<String> commitIds = new ArrayList<>();
+    for (int index = 0; index < 3; index++) {
+      commitIds.add(git.commitFile("a.txt", "version " + index, "Change a"));
+      git.run("push", "origin", "HEAD:refs/heads/bangalore/ordered");
+    }
+
+    assertThat(listHeads(receiver.awaitDeliveries(200, 3))).isEqualTo(commitIds);
   }
 
   @Test
