@@ -1,5 +1,8 @@
 package dev.legate.testing.catalog;
 
+import dev.legate.testsupport.ExpectedFailure;
+import org.kohsuke.github.GHEventPayload.Push.PushCommit;
+import org.kohsuke.github.GHEventPayload;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -58,6 +61,31 @@ class WebhookContentTest {
           .atMost(TestCluster.TIMEOUT)
           .until(() -> receiver.listPushedIds("refs/heads/main").contains(lastId));
       assertThat(receiver.listPushedIds("refs/heads/main")).containsExactly(firstId, lastId);
+    }
+  }
+
+  @Test
+  @ExpectedFailure(journal = "bug-push-event-omits-content.md", message = "could not find")
+  void listsCommitsOfNewBranchThatReachedMainDuringACut() throws IOException {
+    TestProject project = cluster.createProject(user);
+    StockGit git = StockGit.init(directory, cluster.primary().remoteUrl(user, project));
+    pushCommit(git, "first");
+    cluster.awaitConvergence();
+    try (WebhookReceiver receiver = new WebhookReceiver()) {
+      cluster
+          .replica()
+          .api(user)
+          .post(project.apiPath("/hooks"), Map.of("config", Map.of("url", receiver.getUrl())));
+      cluster.cutLinkAndAwaitDetection();
+      String commitId = git.commitFile("file", "second", "Change the file");
+      git.run("push", "origin", "HEAD:refs/heads/frankfurt/topic");
+      git.run("push", "origin", "main");
+      cluster.healLink();
+
+      assertThat(receiver.awaitDeliveries(200, 2))
+          .map(delivery -> delivery.parseAs(GHEventPayload.Push.class))
+          .allSatisfy(push ->
+              assertThat(push.getCommits()).map(PushCommit::getSha).containsExactly(commitId));
     }
   }
 
