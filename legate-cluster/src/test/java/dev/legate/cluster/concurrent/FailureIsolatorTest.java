@@ -8,7 +8,11 @@ import dev.legate.core.RefusedException;
 import dev.legate.core.proto.Refusal.Code;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.DateTimeException;
+import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class FailureIsolatorTest {
@@ -29,6 +33,27 @@ class FailureIsolatorTest {
         .isEqualTo(Result.POSTPONED);
     assertThat(runThrowing(new OutcomeUnknownException("timeout"))).isEqualTo(Result.POSTPONED);
     assertThat(meters.get("legate.consumer.failures").counter().count()).isZero();
+  }
+
+  @Test
+  void postponesItemWithReadErrorAndCountsItOnce() {
+    RuntimeException failure = new UncheckedIOException(new IOException("corrupt pack"));
+
+    assertThat(List.of(runThrowing(failure), runThrowing(failure))).containsOnly(Result.POSTPONED);
+    assertThat(meters.get("legate.consumer.failures").counter().count()).isEqualTo(1);
+  }
+
+  @Test
+  void givesUpItemWhoseReadErrorOutlastsTheTimeout() {
+    Result result =
+        new FailureIsolator("search", meters, Duration.ZERO)
+            .runTask(
+                "item",
+                () -> {
+                  throw new IOException("corrupt pack");
+                });
+
+    assertThat(result).isEqualTo(Result.FAILED);
   }
 
   private Result runThrowing(RuntimeException failure) {

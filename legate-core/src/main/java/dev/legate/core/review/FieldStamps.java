@@ -1,6 +1,5 @@
 package dev.legate.core.review;
 
-import org.jspecify.annotations.Nullable;
 import com.google.protobuf.Descriptors.Descriptor;
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.Message;
@@ -8,6 +7,7 @@ import com.google.protobuf.MessageOrBuilder;
 import dev.legate.core.proto.WriteStamp;
 import java.util.Map;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Merges edits of a message that any site may change. The latest edit of each field wins, so

@@ -41,7 +41,11 @@ record ReleaseNodes(QueryContext context, ProjectAccess access) {
         .put("isDraft", release.getDraft())
         .put("isPrerelease", release.getPrerelease())
         .put("createdAt", createdAt)
-        .put("publishedAt", release.getDraft() ? null : GitHubJson.formatTime(Releases.getPublication(release).getTimeMillis()))
+        .put(
+            "publishedAt",
+            release.getDraft()
+                ? null
+                : GitHubJson.formatTime(Releases.getPublication(release).getTimeMillis()))
         .compute(
             "isLatest",
             _ -> readReleases(Releases::findLatest).filter(release::equals).isPresent());

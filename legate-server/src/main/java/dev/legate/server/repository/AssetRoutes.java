@@ -25,7 +25,6 @@ import dev.legate.server.lfs.LfsService;
 import dev.legate.server.pulls.ReviewLinks;
 import dev.legate.server.review.ReviewStore;
 import java.io.IOException;
-import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** GitHub's endpoints for the files of a release. */

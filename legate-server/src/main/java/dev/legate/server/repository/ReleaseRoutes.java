@@ -1,13 +1,13 @@
 package dev.legate.server.repository;
 
-import dev.legate.core.RefusedException;
-import dev.legate.core.OutcomeUnknownException;
 import static com.google.common.base.Strings.emptyToNull;
 import static dev.legate.server.repository.RepositoryRequest.PATH;
 import static dev.legate.server.repository.RepositoryRequest.READ;
 import static dev.legate.server.repository.RepositoryRequest.WRITE;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.legate.core.OutcomeUnknownException;
+import dev.legate.core.RefusedException;
 import dev.legate.core.proto.RefUpdate;
 import dev.legate.core.proto.Release;
 import dev.legate.core.proto.ReviewCommand;
@@ -69,8 +69,7 @@ final class ReleaseRoutes {
     routes.get(
         path + "/latest",
         READ,
-        opener.wrap(
-            request -> respondWithTag(request, new Releases(request.view()).findLatest())));
+        opener.wrap(request -> respondWithTag(request, new Releases(request.view()).findLatest())));
     routes.get(
         path + "/tags/<tag>",
         READ,
@@ -187,8 +186,9 @@ final class ReleaseRoutes {
           request.context().requestId() + "/tag",
           RefUpdate.newBuilder().setName(refName).setNewId(commitId.name()),
           request.project().objects().referTo(List.of(commitId)));
- return true; }
- return false;
+      return true;
+    }
+    return false;
   }
 
   private void deleteRelease(RepositoryRequest request) {
@@ -268,7 +268,9 @@ final class ReleaseRoutes {
             .put("published_at", release.getDraft() ? null : publishedAt);
     json.putArray("assets")
         .addAll(
-            assetSources.stream().map(Release::getId).flatMap(new ReleaseAssets(request.view())::streamAssets)
+            assetSources.stream()
+                .map(Release::getId)
+                .flatMap(new ReleaseAssets(request.view())::streamAssets)
                 .map(asset -> AssetRoutes.renderAsset(request, release, asset))
                 .toList());
     return json.set(

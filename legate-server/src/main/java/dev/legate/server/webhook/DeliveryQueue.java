@@ -2,6 +2,7 @@ package dev.legate.server.webhook;
 
 import static dev.legate.core.LocalEntries.deleteKey;
 import static dev.legate.core.LocalEntries.putValue;
+import static java.util.stream.Collectors.toCollection;
 
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
@@ -16,16 +17,22 @@ import dev.legate.server.webhook.proto.Delivery;
 import dev.legate.server.webhook.proto.DeliveryCursor;
 import dev.legate.server.webhook.proto.Webhook;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
 /**
  * One hook's deliveries in one project, at one snapshot. The methods that change the queue return a
  * command with a compare-and-set, so a deposed leader can neither duplicate nor skip an entry.
  *
- * <p>Deliveries complete in order, unless the receiver keeps rejecting one and accepts a later one.
- * The rejected one is then <i>overtaken</i>: it stays pending, but nothing waits for it.
+ * <p>Deliveries complete in order, unless the receiver keeps rejecting one and accepts a later one
+ * of another subject. The rejected one is then <i>overtaken</i>: it stays pending, and only the
+ * later deliveries of its own subject wait for it. Those are <i>held</i> among the overtaken ones.
  */
 public final class DeliveryQueue {
   /** Beyond this count, events wait in the project's log, where they take no extra space. */
@@ -58,12 +65,13 @@ public final class DeliveryQueue {
   }
 
   boolean hasPending() {
-    return getCursor().getLastDeliveryId() > getLastCompletedId()
-        || findDueOvertaken(Long.MAX_VALUE).isPresent();
+    return getCursor().getLastDeliveryId() > getLastCompletedId() || !listOvertaken().isEmpty();
   }
 
   boolean isFull() {
-    return getCursor().getLastDeliveryId() - getLastCompletedId() >= MAX_PENDING_COUNT;
+    long heldCount =
+        listOvertaken().stream().filter(delivery -> delivery.getAttemptCount() == 0).count();
+    return getCursor().getLastDeliveryId() - getLastCompletedId() + heldCount >= MAX_PENDING_COUNT;
   }
 
   /** Returns the first pending delivery that is not overtaken. */
@@ -72,29 +80,75 @@ public final class DeliveryQueue {
   }
 
   /**
+   * Returns the command that sets the first delivery aside, if its subject has an overtaken one.
+   */
+  Optional<Command> holdFirst() {
+    return findFirst()
+        .filter(first -> listOvertakenSubjects().contains(first.getSubject()))
+        .map(first -> {
+          LocalWrite.Builder write = LocalWrite.newBuilder();
+          markOvertaken(write, first);
+          completeThrough(write, first.getId());
+          return toCommand(write);
+        });
+  }
+
+  /**
    * Returns a later delivery, whose result shows whether the receiver rejects only {@code first}.
-   * Each rejection selects the next one, because several payloads in a row may be at fault.
+   * It is the oldest of its subject. Each rejection selects the next such delivery, because several
+   * payloads may be at fault.
    */
   Optional<Delivery> findProbe(Delivery first) {
     int probeIndex = first.getRejectionCount() - RetryPolicy.REJECTIONS_BEFORE_PROBE;
-    long laterCount = getCursor().getLastDeliveryId() - first.getId();
-    return probeIndex < 0 || laterCount <= 0
+    if (probeIndex < 0) {
+      return Optional.empty();
+    }
+    Set<String> subjects = listOvertakenSubjects();
+    List<Delivery> candidates =
+        LongStream.rangeClosed(first.getId(), getCursor().getLastDeliveryId())
+            .mapToObj(this::findDelivery)
+            .flatMap(Optional::stream)
+            // A delivery of an earlier format may have any subject.
+            .takeWhile(delivery -> !delivery.getSubject().isEmpty())
+            .filter(delivery -> subjects.add(delivery.getSubject()))
+            .filter(delivery -> delivery.getId() != first.getId())
+            .toList();
+    return candidates.isEmpty()
         ? Optional.empty()
-        : findDelivery(first.getId() + 1 + probeIndex % laterCount);
+        : Optional.of(candidates.get(probeIndex % candidates.size()));
   }
 
   Optional<Delivery> findDueOvertaken(long nowMillis) {
+    return streamRetriable()
+        .filter(delivery -> RetryPolicy.getDueMillis(delivery) <= nowMillis)
+        .findFirst();
+  }
+
+  /** Returns the earliest time at which {@link #findDueOvertaken} finds a delivery. */
+  OptionalLong findNextDueMillis() {
+    return streamRetriable().mapToLong(RetryPolicy::getDueMillis).min();
+  }
+
+  /** Streams the oldest overtaken delivery of each subject. */
+  private Stream<Delivery> streamRetriable() {
+    Set<String> subjects = new HashSet<>();
+    return listOvertaken().stream().filter(delivery -> subjects.add(delivery.getSubject()));
+  }
+
+  private Set<String> listOvertakenSubjects() {
+    return listOvertaken().stream().map(Delivery::getSubject).collect(toCollection(HashSet::new));
+  }
+
+  /** Returns the overtaken deliveries, oldest first. */
+  private List<Delivery> listOvertaken() {
     List<Long> ids = new ArrayList<>();
     project
         .local()
         .scan(
             prefix + "overtaken/",
             ScanOrder.ASCENDING,
-            (_, id) -> !ids.add(Long.valueOf(id.toStringUtf8())));
-    return ids.stream()
-        .flatMap(id -> findDelivery(id).stream())
-        .filter(delivery -> RetryPolicy.getDueMillis(delivery) <= nowMillis)
-        .findFirst();
+            (_, id) -> ids.add(Long.valueOf(id.toStringUtf8())));
+    return ids.stream().sorted().flatMap(id -> findDelivery(id).stream()).toList();
   }
 
   Optional<Delivery> findDelivery(long id) {
@@ -151,7 +205,7 @@ public final class DeliveryQueue {
                 putValue(formatDeliveryKey(after.getId()), after.toByteString())
                     .setExpectedValue(before.toByteString()));
     long completedId = getLastCompletedId();
-    if (after.getId() < completedId) {
+    if (after.getId() <= completedId) {
       write.addMutations(deleteKey(formatOvertakenKey(before)));
       if (after.getPending()) {
         markOvertaken(write, after);

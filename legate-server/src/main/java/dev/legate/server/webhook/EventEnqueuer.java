@@ -29,6 +29,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicLong;
+import org.eclipse.jgit.lib.Repository;
 
 /** Turns the records behind a hook's cursor into deliveries. */
 final class EventEnqueuer {
@@ -146,9 +147,21 @@ final class EventEnqueuer {
             .setGuid(UUID.nameUUIDFromBytes(identity.getBytes(UTF_8)).toString())
             .setEvent(event.name())
             .setAction(payload.path("action").asText())
+            .setSubject(getSubject(event, payload))
             .setCreatedAtMillis(clock.millis())
             .build();
     return new DeliveryQueue.Entry(delivery, encodePayload(payload));
+  }
+
+  private static String getSubject(WebhookEvent event, JsonNode payload) {
+    return switch (event.name()) {
+      case "push", "create", "delete" ->
+          "ref " + Repository.shortenRefName(payload.path("ref").asText());
+      case "status" -> "status " + payload.path("sha").asText();
+      case "issue_comment" -> "review " + payload.at("/issue/number").asText();
+      case "ping", "repository" -> event.name();
+      default -> "review " + payload.at("/pull_request/number").asText();
+    };
   }
 
   /** Keeps the fields before a failure, so that no event can stop those behind it. */

@@ -1,5 +1,7 @@
 package dev.legate.server.webhook;
 
+import static java.util.Objects.requireNonNull;
+
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.base.Ascii;
@@ -11,6 +13,7 @@ import dev.legate.core.proto.Project;
 import dev.legate.core.proto.ProjectRecord;
 import dev.legate.core.proto.RefChange;
 import dev.legate.core.ref.RefNames;
+import dev.legate.core.ref.RefView;
 import dev.legate.server.browse.CommitInfo;
 import dev.legate.server.catalog.GitHubJson;
 import dev.legate.server.http.Json;
@@ -19,6 +22,7 @@ import dev.legate.storage.pack.ReaderMemory;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
 import org.eclipse.jgit.errors.MissingObjectException;
 import org.eclipse.jgit.lib.ObjectId;
 import org.eclipse.jgit.lib.ObjectReader;
@@ -99,11 +103,11 @@ final class RefEvents implements WebhookEvent.Source {
     payload.putObject("pusher").put("name", record.getActor().getLogin()).putNull("email");
     payload.putArray("commits");
     if (!ref.getNewId().isEmpty()) {
-      // A new branch lists the commits that the default branch lacks.
+      // A new branch lists the commits that the default branch lacked.
       String defaultRef = RefNames.BRANCH_PREFIX + project.getDefaultBranch();
       String baseId =
           ref.getOldId().isEmpty() && !ref.getName().equals(defaultRef)
-              ? handle.view().refs().getObjectId(defaultRef)
+              ? findTipAtRecord(handle.view().refs(), defaultRef, record)
               : ref.getOldId();
       try (ObjectReader reader = handle.objects().newReader();
           RevWalk walk = new RevWalk(reader)) {
@@ -116,6 +120,24 @@ final class RefEvents implements WebhookEvent.Source {
         payload.put("forced", !ref.getOldId().isEmpty()).put("truncated", true);
       }
     }
+  }
+
+  /** Returns the ID of a ref when {@code record} was written, or the empty string. */
+  private static String findTipAtRecord(RefView refs, String name, ProjectRecord record) {
+    AtomicReference<String> tipId = new AtomicReference<>(refs.getObjectId(name));
+    refs.scanHistoryBackward(
+        name,
+        entry -> {
+          boolean later =
+              entry.getSite().equals(record.getOrigin())
+                  ? entry.getSequence() > record.getSequence()
+                  : entry.getTimeMillis() > record.getTimeMillis();
+          if (later) {
+            tipId.set(entry.getOldId());
+          }
+          return later;
+        });
+    return requireNonNull(tipId.get());
   }
 
   private static void putCommits(

@@ -14,6 +14,7 @@ import dev.legate.cluster.rpc.RpcException;
 import dev.legate.cluster.rpc.RpcMethod;
 import dev.legate.core.ProjectView;
 import dev.legate.core.RefusedException;
+import dev.legate.core.proto.Command;
 import dev.legate.core.proto.Project;
 import dev.legate.server.auth.Catalog;
 import dev.legate.server.webhook.proto.Delivery;
@@ -24,7 +25,10 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -44,7 +48,7 @@ final class WebhookDispatcher implements AutoCloseable {
   private static final int MAX_CONCURRENT_ENQUEUES = 16;
   private static final int MAX_CONCURRENT_SENDS = 256;
 
-  /** Retries overtaken deliveries, and finds what a signal missed because of stale hooks. */
+  /** Finds what a signal missed because of stale hooks. */
   private static final Duration SWEEP_INTERVAL = Duration.ofMinutes(5);
 
   private static final Optional<Duration> CONTINUE = Optional.of(Duration.ZERO);
@@ -57,6 +61,7 @@ final class WebhookDispatcher implements AutoCloseable {
   private final Admission admission;
   private final Clock clock;
   private final Map<Integer, Long> tenureCounts = new ConcurrentHashMap<>();
+  private final Set<Retry> scheduledRetries = ConcurrentHashMap.newKeySet();
   private final KeyedWorkers<Tenure> sweepWorkers;
   private final KeyedWorkers<Long> enqueueWorkers;
   private final KeyedWorkers<QueueId> sendWorkers;
@@ -67,6 +72,8 @@ final class WebhookDispatcher implements AutoCloseable {
   private record Tenure(int shardId, long number) {}
 
   private record QueueId(long projectId, int hookId) {}
+
+  private record Retry(QueueId queueId, long dueMillis) {}
 
   WebhookDispatcher(
       SiteCluster cluster,
@@ -212,18 +219,49 @@ final class WebhookDispatcher implements AutoCloseable {
       return Optional.empty();
     }
     long nowMillis = clock.millis();
-    Optional<Delivery> result = attemptDelivery(id, hook.get(), DeliveryQueue::findFirst);
-    if (result.isEmpty()) {
-      return attemptDelivery(id, hook.get(), queue -> queue.findDueOvertaken(nowMillis))
-          .flatMap(_ -> CONTINUE);
+    if (attemptDelivery(id, hook.get(), queue -> queue.findDueOvertaken(nowMillis)).isPresent()) {
+      return CONTINUE;
     }
-    Delivery first = result.get();
-    boolean advanced =
-        !first.getPending()
-            || !attemptDelivery(id, hook.get(), queue -> queue.findProbe(first))
-                .orElse(first)
-                .getPending();
-    return advanced ? CONTINUE : Optional.of(RetryPolicy.getDelay(first));
+    try (ProjectHandle handle = cluster.read(id.projectId())) {
+      DeliveryQueue queue = new DeliveryQueue(handle.view(), hook.get());
+      Optional<Command> hold = queue.holdFirst();
+      if (hold.isPresent()) {
+        requireAccepted(cluster.submit(hold.get()));
+        return CONTINUE;
+      }
+      if (queue.findFirst().isEmpty()) {
+        queue.findNextDueMillis().ifPresent(dueMillis -> scheduleRetry(id, dueMillis));
+        return Optional.empty();
+      }
+    }
+    return attemptDelivery(id, hook.get(), DeliveryQueue::findFirst)
+        .filter(first -> first.getPending() && !probeReceiver(id, hook.get(), first))
+        .map(RetryPolicy::getDelay)
+        .or(() -> CONTINUE);
+  }
+
+  /** Returns whether a later delivery has overtaken the rejected {@code first}. */
+  private boolean probeReceiver(QueueId id, Webhook hook, Delivery first) {
+    if (attemptDelivery(id, hook, queue -> queue.findProbe(first)).orElse(first).getPending()) {
+      return false;
+    }
+    // The receiver may just have recovered, and then nothing else needs to overtake.
+    var _ =
+        attemptDelivery(
+            id, hook, queue -> queue.findDelivery(first.getId()).filter(Delivery::getPending));
+    return true;
+  }
+
+  /** A sleeping worker would delay new events until the retry. */
+  private void scheduleRetry(QueueId id, long dueMillis) {
+    Retry retry = new Retry(id, dueMillis);
+    if (scheduledRetries.add(retry)) {
+      CompletableFuture.delayedExecutor(dueMillis - clock.millis(), TimeUnit.MILLISECONDS)
+          .execute(() -> {
+            scheduledRetries.remove(retry);
+            sendWorkers.signal(id);
+          });
+    }
   }
 
   /**

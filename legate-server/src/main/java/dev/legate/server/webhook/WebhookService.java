@@ -241,6 +241,7 @@ public final class WebhookService {
             .setGuid(original.delivery().getGuid())
             .setEvent(original.delivery().getEvent())
             .setAction(original.delivery().getAction())
+            .setSubject(original.delivery().getSubject())
             .setRedelivery(true)
             .setCreatedAtMillis(clock.millis())
             .build();

@@ -1,6 +1,7 @@
 package dev.legate.server.webhook;
 
 import static dev.legate.core.RefusedException.requireAccepted;
+import static java.util.stream.Collectors.groupingBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
@@ -14,11 +15,12 @@ import dev.legate.server.webhook.proto.Delivery;
 import dev.legate.server.webhook.proto.Webhook;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -30,17 +32,10 @@ class DeliveryQueueTest {
   private final DeliveryQueue queue =
       new DeliveryQueue(new ProjectView(store, "frankfurt", 1), Webhook.getDefaultInstance());
 
-  @BeforeEach
-  void appendDeliveries() {
-    var entry =
-        new DeliveryQueue.Entry(Delivery.getDefaultInstance(), ByteString.copyFromUtf8("{}"));
-    applyCommand(
-        queue.appendEntries(Collections.nCopies(150, entry), queue.getCursor().toBuilder()));
-  }
-
   @ParameterizedTest
   @ValueSource(ints = {0, 404, 500, 503})
   void keepsEveryDeliveryInOrderForThreeDaysWhileAllFail(int status) {
+    appendDeliveries(150, 150);
     for (int round = 0; round < 200; round++) {
       Delivery first = recordAttempt(queue.findFirst().orElseThrow(), status, 2 * DAY_MILLIS);
       queue.findProbe(first).ifPresent(probe -> recordAttempt(probe, status, 2 * DAY_MILLIS));
@@ -54,6 +49,7 @@ class DeliveryQueueTest {
 
   @Test
   void overtakesRejectedPayloadsAndRetriesThemLater() {
+    appendDeliveries(150, 150);
     List<Long> acceptedIds = new ArrayList<>();
     UnaryOperator<Delivery> rejectFirstThree =
         delivery -> {
@@ -80,6 +76,62 @@ class DeliveryQueueTest {
 
     assertThat(acceptedIds).containsExactlyInAnyOrder(1L, 2L, 3L);
     assertThat(queue.listDeliveries()).hasSize(100);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 12})
+  void keepsOrderOfEachSubjectWheneverTheReceiverRecovers(int subjectCount) {
+    for (int failureCount = 0; failureCount < 40; failureCount++) {
+      appendDeliveries(12, subjectCount);
+      AtomicInteger remainingFailures = new AtomicInteger(failureCount);
+
+      List<Delivery> accepted = drainQueue(_ -> remainingFailures.getAndDecrement() <= 0);
+
+      assertThat(accepted).hasSize(12);
+      assertThat(accepted.stream().collect(groupingBy(Delivery::getSubject)).values())
+          .allSatisfy(group -> assertThat(group).map(Delivery::getId).isSorted());
+    }
+  }
+
+  @Test
+  void holdsOnlyTheSubjectOfARejectedPayload() {
+    appendDeliveries(6, 2);
+
+    assertThat(drainQueue(delivery -> delivery.getId() != 1))
+        .map(Delivery::getId)
+        .containsExactly(2L, 4L, 6L);
+    assertThat(drainQueue(_ -> true)).map(Delivery::getId).containsExactly(1L, 3L, 5L);
+    assertThat(queue.hasPending()).isFalse();
+  }
+
+  /** Makes every attempt that the queue allows in 100 rounds, and returns the accepted ones. */
+  private List<Delivery> drainQueue(Predicate<Delivery> accepts) {
+    List<Delivery> accepted = new ArrayList<>();
+    UnaryOperator<Delivery> attempt =
+        delivery ->
+            recordAttempt(
+                delivery, accepts.test(delivery) && accepted.add(delivery) ? 200 : 500, 0);
+    for (int round = 0; round < 100; round++) {
+      var _ = queue.findDueOvertaken(DAY_MILLIS).map(attempt);
+      queue
+          .holdFirst()
+          .ifPresentOrElse(
+              this::applyCommand,
+              () -> {
+                var _ = queue.findFirst().map(attempt).flatMap(queue::findProbe).map(attempt);
+              });
+    }
+    return accepted;
+  }
+
+  private void appendDeliveries(int count, int subjectCount) {
+    List<DeliveryQueue.Entry> entries =
+        IntStream.range(0, count)
+            .mapToObj(index -> Delivery.newBuilder().setSubject("ref " + index % subjectCount))
+            .map(delivery ->
+                new DeliveryQueue.Entry(delivery.build(), ByteString.copyFromUtf8("{}")))
+            .toList();
+    applyCommand(queue.appendEntries(entries, queue.getCursor().toBuilder()));
   }
 
   @CanIgnoreReturnValue

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 final class WebhookListener implements AutoCloseable {
   private static final ObjectMapper JSON = new ObjectMapper();
 
-  /** The attempts of one event that a restarting receiver fails, in about half a minute. */
+  /** The requests that a restarting receiver fails. The next one may carry a later event. */
   private static final int OUTAGE_ATTEMPT_COUNT = 6;
 
   private final List<ProjectKey<String>> hooks = new ArrayList<>();
@@ -29,7 +29,7 @@ final class WebhookListener implements AutoCloseable {
    */
   private @Nullable Delivery firstDelivery;
 
-  private int firstDeliveryAttemptCount;
+  private int outageRequestCount;
   private final HttpServer server;
   private final Recorder recorder;
 
@@ -88,11 +88,8 @@ final class WebhookListener implements AutoCloseable {
     if (firstDelivery == null) {
       firstDelivery = delivery;
     }
-    if (firstDeliveryAttemptCount > OUTAGE_ATTEMPT_COUNT
-        || !delivery.site().equals(firstDelivery.site())
-        || !delivery.project().equals(firstDelivery.project())) {
-      return true;
-    }
-    return delivery.equals(firstDelivery) && ++firstDeliveryAttemptCount > OUTAGE_ATTEMPT_COUNT;
+    return !delivery.site().equals(firstDelivery.site())
+        || !delivery.project().equals(firstDelivery.project())
+        || ++outageRequestCount > OUTAGE_ATTEMPT_COUNT;
   }
 }

@@ -1,8 +1,5 @@
 package dev.legate.testing.catalog;
 
-import dev.legate.testsupport.ExpectedFailure;
-import org.kohsuke.github.GHEventPayload.Push.PushCommit;
-import org.kohsuke.github.GHEventPayload;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -17,6 +14,8 @@ import java.nio.file.Path;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.kohsuke.github.GHEventPayload;
+import org.kohsuke.github.GHEventPayload.Push.PushCommit;
 
 class WebhookContentTest {
   private final TestCluster cluster = TestCluster.shared();
@@ -65,7 +64,6 @@ class WebhookContentTest {
   }
 
   @Test
-  @ExpectedFailure(journal = "bug-push-event-omits-content.md", message = "could not find")
   void listsCommitsOfNewBranchThatReachedMainDuringACut() throws IOException {
     TestProject project = cluster.createProject(user);
     StockGit git = StockGit.init(directory, cluster.primary().remoteUrl(user, project));

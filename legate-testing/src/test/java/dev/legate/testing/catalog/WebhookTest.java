@@ -1,7 +1,5 @@
 package dev.legate.testing.catalog;
 
-import dev.legate.testsupport.ExpectedFailure;
-import java.util.concurrent.atomic.AtomicInteger;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
@@ -22,12 +20,12 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import javax.crypto.Mac;
@@ -199,7 +197,6 @@ class WebhookTest {
   }
 
   @Test
-  @ExpectedFailure(journal = "bug-webhook-out-of-order.md", message = "ConditionTimeout|was not fulfilled|expected")
   void keepsOrderOfBranchIfTheReceiverRecoversAtItsSeventhRequest() {
     createHook(replica, receiver, "push");
     AtomicInteger requestCount = new AtomicInteger();

@@ -1,9 +1,9 @@
 package dev.legate.testing.review;
 
-import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.legate.cli.client.RestClient;
 import dev.legate.cli.client.RestResponse;
 import dev.legate.testing.client.ProcessResult;
@@ -58,7 +58,6 @@ class ClientAnswersTest {
   }
 
   @Test
-  
   void findsReleaseOfReplicaBesideDraftOfPrimary() {
     fixture.git.run("push", fixture.primary.remoteUrl(fixture.asha, project), "HEAD:refs/tags/v1");
     fixture.cluster.awaitConvergence();

@@ -87,9 +87,11 @@ public record ReleasePages(PageRenderer pages) {
         .findFirst();
   }
 
-  private static List<Release> requireReleases(RequestContext request, ProjectView view, String tag) {
+  private static List<Release> requireReleases(
+      RequestContext request, ProjectView view, String tag) {
     List<Release> releases =
-        new Releases(view).listByTag(tag).stream().filter(release -> isVisible(request, release)).toList();
+        new Releases(view)
+            .listByTag(tag).stream().filter(release -> isVisible(request, release)).toList();
     if (releases.isEmpty()) {
       throw HttpError.notFound("This project has no release for the tag " + tag);
     }
