@@ -1,5 +1,7 @@
 package dev.legate.core.review;
 
+import java.util.LinkedHashSet;
+import java.util.Set;
 import dev.legate.core.CommandContext;
 import dev.legate.core.RefusedException;
 import dev.legate.core.lease.Scopes;
@@ -78,7 +80,8 @@ final class BranchReviews {
   /** Moves the open reviews from and to a branch. Their revisions and votes stay as they are. */
   static void renameBranch(CommandContext context, String oldName, String newName) {
     ReviewView view = new ReviewView(context.view());
-    List<Review> reviews = new ArrayList<>(view.listOpenBySource(oldName));
+    // An earlier release could give a review the same source and target.
+    Set<Review> reviews = new LinkedHashSet<>(view.listOpenBySource(oldName));
     reviews.forEach(Reviews::requireNoLoan);
     reviews.addAll(view.listOpenByTarget(oldName));
     List<String> foreignScopes =
@@ -92,9 +95,27 @@ final class BranchReviews {
           "another site owns %s, which targets %s".formatted(foreignScopes.getFirst(), oldName));
     }
     for (Review review : reviews) {
+      requireValidAfterRename(view, review, oldName, newName);
       ReviewWriter writer = ReviewWriter.open(context, review);
       writer.renameBranch(oldName, newName);
       writer.commit();
+    }
+  }
+
+  /** Open reviews can still target {@code newName}, from the time before it was deleted. */
+  private static void requireValidAfterRename(
+      ReviewView view, Review review, String oldName, String newName) {
+    if (!Reviews.followsBranch(review)) {
+      return;
+    }
+    // The source must have no review to the new name if it, or its review's target, gets that name.
+    for (Review other : view.listOpenBySource(review.getSourceBranch())) {
+      if (other.getTargetBranch().equals(newName)) {
+        throw new RefusedException(
+            Code.INVALID,
+            "review #%d targets a deleted branch named %s; retarget or close it before renaming %s"
+                .formatted(other.getNumber(), newName, oldName));
+      }
     }
   }
 

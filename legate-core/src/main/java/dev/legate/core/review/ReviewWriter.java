@@ -124,7 +124,8 @@ final class ReviewWriter {
   void renameBranch(String oldName, String newName) {
     if (review.getTargetBranch().equals(oldName)) {
       review.setTargetBranch(newName);
-    } else {
+    }
+    if (Reviews.followsBranch(review) && review.getSourceBranch().equals(oldName)) {
       review.setSourceBranch(newName);
     }
     addEvent(Kind.BRANCH_RENAMED, oldName);

@@ -87,7 +87,6 @@ class ReviewTargetTest {
   }
 
   @Test
-  @ExpectedFailure(journal = "bug-review-targets-its-source.md", message = "but was: 201")
   void renameCannotMakeAReviewTargetItsSource() {
     fixture.push(replica, "main:refs/heads/bangalore/parent");
     int number = openChildReview(replica, "child", "bangalore/parent");
