@@ -1,4 +1,5 @@
 @import static dev.legate.server.web.page.Formats.abbreviateId
+@import static dev.legate.server.web.page.Formats.formatCount
 @import static dev.legate.server.web.page.Formats.formatCurrent
 @import dev.legate.core.proto.Project
 @import dev.legate.core.proto.Review
@@ -70,7 +71,12 @@
               @template.ui.form(page = page, action = page.projectUrl() + "/branches/delete", layout = "row", requiredSite = ref.owner(), content = @`
                 <input type="hidden" name="branch" value="${ref.name()}">
                 <input type="hidden" name="sha" value="${ref.lastUpdate().getNewId()}">
-                <p class="grow">Delete <span class="ref">${ref.name()}</span>${ref.reviews().isEmpty() ? "" : " and close its reviews"}?</p>
+                <p class="grow">Delete <span class="ref">${ref.name()}</span>${ref.reviews().isEmpty() ? "" : " and close its reviews"}?
+                  @if(!ref.incomingReviews().isEmpty())
+                    It is the target of ${formatCount(ref.incomingReviews().size(), "open review")}, such as <a href="${Urls.toReview(project, ref.incomingReviews().getFirst().getNumber())}">#${ref.incomingReviews().getFirst().getNumber()}</a>.
+                    Unless this branch was merged, you must choose another target there.
+                  @endif
+                </p>
                 <button class="button danger">Delete branch</button>
               `)
             </div>

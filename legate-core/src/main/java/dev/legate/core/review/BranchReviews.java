@@ -1,7 +1,5 @@
 package dev.legate.core.review;
 
-import java.util.LinkedHashSet;
-import java.util.Set;
 import dev.legate.core.CommandContext;
 import dev.legate.core.RefusedException;
 import dev.legate.core.lease.Scopes;
@@ -14,8 +12,9 @@ import dev.legate.core.proto.ReviewUpload;
 import dev.legate.core.proto.Revision;
 import dev.legate.core.proto.UploadedCommit;
 import dev.legate.core.ref.Refs;
-import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 
 /** Keeps the reviews of a source branch in step with the branch. */
 final class BranchReviews {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.microsoft.playwright.Page;
 import dev.legate.testing.client.StockGit;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 class BranchPageTest extends ReviewBrowserBase {
@@ -22,6 +23,21 @@ class BranchPageTest extends ReviewBrowserBase {
     assertThat(git.listRemoteRefs("origin"))
         .containsKey("refs/heads/saved")
         .doesNotContainKey("refs/heads/bangalore/saved");
+  }
+
+  @Test
+  void warnsBeforeDeletingTheTargetOfAnOpenReview() {
+    review.project().git().run("push", "origin", "HEAD^:refs/heads/bangalore/base");
+    review
+        .api()
+        .send("PATCH", review.getApiPath("/pulls/%d"), Map.of("base", "bangalore/base"))
+        .requireSuccess();
+    Page page = review.openProjectPage("/branches?q=base");
+
+    page.locator("summary:text-is('Delete')").click();
+
+    assertThat(page.locator("details[open]").innerText())
+        .contains("target of 1 open review", "#" + review.number());
   }
 
   @Test

@@ -45,6 +45,7 @@ public final class BranchPages {
       boolean isFinal,
       boolean isProtected,
       List<Review> reviews,
+      List<Review> incomingReviews,
       Optional<Instant> commitTime,
       Optional<Divergence> divergence) {}
 
@@ -179,6 +180,9 @@ public final class BranchPages {
         view.isProtected(ref.getName()),
         ref.getName().startsWith(Constants.R_HEADS)
             ? new ReviewView(view).listOpenBySource(name)
+            : List.of(),
+        ref.getName().startsWith(Constants.R_HEADS) && !view.isProtected(ref.getName())
+            ? new ReviewView(view).listOpenByTarget(name)
             : List.of(),
         commit.map(info -> info.committer().time()),
         divergence);
