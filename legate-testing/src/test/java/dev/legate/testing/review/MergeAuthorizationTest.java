@@ -10,6 +10,7 @@ import dev.legate.testing.client.StockGit;
 import dev.legate.testing.cluster.TestCluster;
 import dev.legate.testing.cluster.TestSite;
 import dev.legate.testing.cluster.TestUser;
+import dev.legate.testsupport.ExpectedFailure;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -196,6 +197,26 @@ class MergeAuthorizationTest {
           .until(() -> fixture.getReview(number, "").path("auto_merges").isEmpty());
       assertThat(fixture.getReview(number, "").path("state").asText()).isEqualTo("open");
     }
+  }
+
+  @ExpectedFailure(journal = "bug-revoked-token-merges-when-ready.md", message = "merged")
+  @Test
+  void mergeWhenReadyEndsWithRevocationOfItsToken() {
+    int number = fixture.openReview(replica, "login", "a.txt", "a\n");
+    fixture.approveReview(replica, fixture.chen, number);
+    fixture.cluster.awaitConvergence();
+    fixture.cluster.cutLinkAndAwaitDetection();
+    fixture.revokeTokens(fixture.ben);
+    replica.api(fixture.ben).put(fixture.formatReviewPath(number, "/auto-merge"), null);
+
+    fixture.cluster.healLink();
+
+    await()
+        .atMost(TestCluster.TIMEOUT)
+        .until(() -> fixture.getReview(number, "").path("auto_merges").isEmpty());
+    JsonNode review = fixture.getReview(number, "");
+    assertThat(review.path("state").asText()).isEqualTo("open");
+    assertThat(review.path("attention").toString()).contains("has been revoked");
   }
 
   private RestClient createReadOnlyClient(TestUser user) {

@@ -8,6 +8,7 @@ import com.google.common.collect.Maps;
 import dev.legate.testing.catalog.WebhookReceiver;
 import dev.legate.testing.cluster.TestCluster;
 import dev.legate.testing.cluster.TestSite;
+import dev.legate.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -113,6 +114,25 @@ class MergeQueueTest {
     String rebuiltId = awaitQueueCommit(number, "one", "two");
     reportStatus(fixture.primary, rebuiltId, "success");
     awaitEmptyQueue(rebuiltId);
+  }
+
+  @ExpectedFailure(journal = "bug-revoked-token-merges-when-ready.md", message = "merged")
+  @Test
+  void entryOfRevokedTokenDoesNotMerge() {
+    int number = fixture.openReview(fixture.primary, "one", "one", "text");
+    reportStatus(fixture.primary, fixture.git.resolveRevision("HEAD"), "success");
+    fixture.primary.api(fixture.chen).put(fixture.formatReviewPath(number, "/auto-merge"), null);
+    String commitId = awaitQueueCommit(number, "one");
+
+    fixture.revokeTokens(fixture.chen);
+    fixture.cluster.awaitConvergence();
+    reportStatus(fixture.primary, commitId, "success");
+
+    await()
+        .atMost(TestCluster.TIMEOUT)
+        .until(() -> fixture.getReview(number, "").path("auto_merges").isEmpty());
+    assertThat(fixture.getReview(number, "").path("state").asText()).isEqualTo("open");
+    awaitEmptyQueue(fixture.git.resolveRevision("main"));
   }
 
   /** Opens a review that adds {@code file} and has passed CI by itself. */

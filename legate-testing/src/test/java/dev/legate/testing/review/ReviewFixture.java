@@ -146,6 +146,10 @@ final class ReviewFixture {
         .asLong();
   }
 
+  void revokeTokens(TestUser user) {
+    primary.api(cluster.admin()).delete("/api/v3/admin/users/" + user.login() + "/authorizations");
+  }
+
   void protectMain(Map<String, ?> protection) {
     replica.api(asha).put(project.apiPath("/branches/main/protection"), protection);
   }

@@ -10,6 +10,7 @@ import dev.legate.testing.benchmark.federation.TrackedBranch;
 import dev.legate.testing.client.WebSession;
 import dev.legate.testing.cluster.TestCluster;
 import dev.legate.testing.cluster.TestSite;
+import dev.legate.testsupport.ExpectedFailure;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -72,14 +73,57 @@ class StatusOrderTest {
 
   @Test
   void configuredMergeDuringCutIsFlaggedAfterwards(@TempDir Path directory) {
-    try (TestCluster configured =
-        TestCluster.builder()
-            .nodesPerSite(1)
-            .config("federation.mergeWhileDisconnected", true)
-            .start()) {
+    try (TestCluster configured = startMergingWhileDisconnected()) {
       createProject(configured, directory);
       assertMergeDuringCutIsFlagged();
     }
+  }
+
+  @Test
+  void mergeWhenReadyReceivesVetoThatReplacedQueuedApproval() {
+    assertReplacedApprovalDoesNotMerge();
+  }
+
+  @ExpectedFailure(journal = "bug-merge-on-replaced-queued-approval.md", message = "the review is merged")
+  @Test
+  void configuredMergeWhenReadyReceivesVetoThatReplacedQueuedApproval(@TempDir Path directory) {
+    try (TestCluster configured = startMergingWhileDisconnected()) {
+      createProject(configured, directory);
+      assertReplacedApprovalDoesNotMerge();
+    }
+  }
+
+  private static TestCluster startMergingWhileDisconnected() {
+    return TestCluster.builder()
+        .nodesPerSite(1)
+        .config("federation.mergeWhileDisconnected", true)
+        .start();
+  }
+
+  private void assertReplacedApprovalDoesNotMerge() {
+    fixture.protectMain(
+        Map.of("required_pull_request_reviews", Map.of("required_approving_review_count", 1)));
+    int number = fixture.openReview(fixture.primary, "login", "a.txt", "a\n");
+    fixture.primary.api(fixture.asha).put(fixture.formatReviewPath(number, "/auto-merge"), Map.of());
+    cluster.awaitConvergence();
+    cluster.cutLinkAndAwaitDetection();
+    queueVote(number, "APPROVE");
+    createBacklog();
+    queueVote(number, "REQUEST_CHANGES");
+
+    startSlowDrain();
+    cluster.awaitConvergence();
+
+    assertRefused(fixture.tryMerge(fixture.primary, number, Map.of()), 405, "requested changes");
+  }
+
+  private void queueVote(int number, String event) {
+    fixture
+        .replica
+        .api(fixture.ben)
+        .post(
+            fixture.formatReviewPath(number, "/draft/publish"),
+            Map.of("event", event, "body", event, "queue", true));
   }
 
   private void assertMergeDuringCutIsFlagged() {
