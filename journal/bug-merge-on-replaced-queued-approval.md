@@ -1,8 +1,16 @@
-# Open: merge when ready acts on a queued approval that a veto had replaced
+# Merge when ready acted on a queued approval that a veto had replaced
 
-- **Found by:** An independent tester, which was a model.
-- **Symptom:** In one cut, a voter queued an approval and then a veto. When the link returned, the primary merged.
-- **Cause:** Not confirmed. Each queued vote is now a record of its own, so the approval probably arrives first, and the merge does not
-  wait for the rest of the backlog. That would be a regression of [the fix for erased votes](bug-queued-vote-erased.md).
-- **Fix:** None yet. A merge that first hears from every site should prevent it.
-- **Test:** None yet.
+**Found by.** An independent tester, a model.
+
+**How it showed.** In one cut, a voter queued an approval and then a veto. When the link returned, the primary merged.
+
+**Cause.** Each queued vote is [a record of its own](bug-queued-vote-erased.md). The approval arrived first, and the
+merge did not wait for the rest of the backlog.
+
+**Fix.** A merge to a protected branch [hears from every site](bug-merge-during-cut.md), and the veto overtakes the
+backlog. With `federation.mergeWhileDisconnected`, merge when ready still hears from every connected site.
+
+**Cost.** With that key, merge when ready takes a round trip to each connected site.
+
+**Test.** `StatusOrderTest.mergeWhenReadyReceivesVetoThatReplacedQueuedApproval`, and its variant with the key, which
+failed before this fix.

@@ -9,7 +9,9 @@ import dev.legate.cluster.concurrent.FailureIsolator;
 import dev.legate.core.RefusedException;
 import dev.legate.core.lease.Scopes;
 import dev.legate.core.proto.Actor;
+import dev.legate.core.proto.Authorization;
 import dev.legate.core.proto.AutoMerge;
+import dev.legate.core.proto.Grant;
 import dev.legate.core.proto.CancelAutoMerge;
 import dev.legate.core.proto.Command;
 import dev.legate.core.proto.MergeQueueEntry;
@@ -240,11 +242,7 @@ public final class AutoMergeWorker implements AutoCloseable {
   }
 
   private void mergeOrCancel(Project project, int number, AutoMerge request) {
-    Actor actor =
-        Actor.newBuilder()
-            .setUserId(request.getUser().getId())
-            .setLogin(request.getUser().getLogin())
-            .build();
+    Actor actor = createActor(request);
     WriteStamp stamp = request.getStamp();
     try {
       Step step = store.read(project.getId(), snapshot -> selectStep(snapshot, project, number));
@@ -277,16 +275,26 @@ public final class AutoMergeWorker implements AutoCloseable {
       if (MergeRules.isConflict(e.getRefusal())
           || e.getCode() == Code.FORBIDDEN
           || e.getCode() == Code.INVALID) {
-        cancelRequest(
-            project,
-            actor,
-            number,
+        cancelRequest(project, actor.toBuilder().clearAuthorization().build(), number,
             CancelAutoMerge.newBuilder().setStamp(stamp).setReason(e.getRefusal().getMessage()));
       } else if (e.getCode() != Code.CONFLICT) {
         throw e;
       }
       // Otherwise the target's owner had later records, whose arrival starts another evaluation.
     }
+  }
+
+  /** Acts with the access that made {@code request}, so each site refuses it once that is revoked. */
+  private Actor createActor(AutoMerge request) {
+    Authorization used = request.getAuthorization();
+    // Under the request's own version, the audit log would flag every revocation since.
+    long catalogVersion = Math.max(used.getCatalogVersion(), catalog.view().getVersion());
+    return Actor.newBuilder()
+        .setUserId(request.getUser().getId())
+        .setLogin(request.getUser().getLogin())
+        .setAdmin(used.getRole() == Grant.Role.ADMIN)
+        .setAuthorization(used.toBuilder().setCatalogVersion(catalogVersion))
+        .build();
   }
 
   /** Nobody waits for this round trip, and it keeps the review out of an undetected cut. */

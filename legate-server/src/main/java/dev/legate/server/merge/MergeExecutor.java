@@ -120,7 +120,7 @@ public final class MergeExecutor {
 
     CommandResult run() {
       try {
-        collector.receiveStatuses(projectId, request.getNumber(), callerSite);
+        collector.receiveStatuses(projectId, request, callerSite);
         return store.read(projectId, this::checkAndAcquireLease).orElseGet(this::mergeUnderLock);
       } catch (RuntimeException e) {
         returnLease();

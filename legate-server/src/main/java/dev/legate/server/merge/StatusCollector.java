@@ -5,6 +5,7 @@ import dev.legate.core.ProjectView;
 import dev.legate.core.RefusedException;
 import dev.legate.core.lease.Scopes;
 import dev.legate.core.proto.MergeQueueEntry;
+import dev.legate.core.proto.MergeRequest;
 import dev.legate.core.proto.Refusal;
 import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.proto.Review;
@@ -15,6 +16,7 @@ import dev.legate.core.review.Reviews;
 import dev.legate.federation.Federation;
 import dev.legate.federation.FederationConfig;
 import dev.legate.server.review.ReviewStore;
+import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
@@ -26,7 +28,7 @@ import java.util.stream.Stream;
  * but not yet delivered.
  */
 public final class StatusCollector {
-  private record Sources(List<String> requiredSites, Set<String> reporters) {}
+  private record Sources(List<String> requiredSites, Collection<String> optionalSites) {}
 
   private final ReviewStore store;
   private final Federation federation;
@@ -47,17 +49,18 @@ public final class StatusCollector {
   }
 
   /** Skips {@code callerSite}, whose records preceded its request. */
-  void receiveStatuses(long projectId, int number, String callerSite) {
+  void receiveStatuses(long projectId, MergeRequest request, String callerSite) {
+int number = request.getNumber();
     Sources sources =
         store.read(
             projectId,
             snapshot ->
                 new Sources(
                     listRequiredSites(snapshot.project(), snapshot.reviews().getReview(number)),
-                    listReporters(snapshot.reviews(), number)));
+                    listOptionalSites(snapshot.reviews(), request)));
     for (String site : federation.sites()) {
       boolean required = sources.requiredSites().contains(site);
-      if ((required || sources.reporters().contains(site))
+      if ((required || sources.optionalSites().contains(site))
           && !site.equals(federation.site())
           && !site.equals(callerSite)) {
         boolean received = federation.isConnected(site) && receiveFrom(site, projectId, number);
@@ -77,6 +80,17 @@ public final class StatusCollector {
         : List.of();
   }
 
+  /**
+   * Returns the sites that a merge hears from if they are connected. Merge when ready can start in
+   * the middle of any site's backlog, and nobody waits for its round trips.
+   */
+  private Collection<String> listOptionalSites(ReviewView view, MergeRequest request) {
+    Review review = view.getReview(request.getNumber());
+    return request.getAutoMerge() && view.project().isProtected(Reviews.getTargetRef(review))
+        ? federation.sites()
+        : listReporters(view, review);
+  }
+
   private static Refusal createRefusal(String site, int number) {
     return Refusal.newBuilder()
         .setCode(Code.SITE_DISCONNECTED)
@@ -92,8 +106,7 @@ public final class StatusCollector {
    * Returns the review's owner and each site with a status on its head or its queued commit, if any
    * is required.
    */
-  private static Set<String> listReporters(ReviewView view, int number) {
-    Review review = view.getReview(number);
+  private static Set<String> listReporters(ReviewView view, Review review) {
     Set<String> sites = new HashSet<>();
     if (Reviews.isOpen(review)
         && MergeRules.getEffectiveRule(view.project(), review).getRequiredStatusesCount() > 0) {

@@ -10,7 +10,6 @@ import dev.legate.testing.client.StockGit;
 import dev.legate.testing.cluster.TestCluster;
 import dev.legate.testing.cluster.TestSite;
 import dev.legate.testing.cluster.TestUser;
-import dev.legate.testsupport.ExpectedFailure;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -199,7 +198,6 @@ class MergeAuthorizationTest {
     }
   }
 
-  @ExpectedFailure(journal = "bug-revoked-token-merges-when-ready.md", message = "merged")
   @Test
   void mergeWhenReadyEndsWithRevocationOfItsToken() {
     int number = fixture.openReview(replica, "login", "a.txt", "a\n");

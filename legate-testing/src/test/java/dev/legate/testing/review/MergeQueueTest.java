@@ -8,7 +8,6 @@ import com.google.common.collect.Maps;
 import dev.legate.testing.catalog.WebhookReceiver;
 import dev.legate.testing.cluster.TestCluster;
 import dev.legate.testing.cluster.TestSite;
-import dev.legate.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -116,7 +115,6 @@ class MergeQueueTest {
     awaitEmptyQueue(rebuiltId);
   }
 
-  @ExpectedFailure(journal = "bug-revoked-token-merges-when-ready.md", message = "merged")
   @Test
   void entryOfRevokedTokenDoesNotMerge() {
     int number = fixture.openReview(fixture.primary, "one", "one", "text");

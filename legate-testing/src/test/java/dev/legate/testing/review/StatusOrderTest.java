@@ -10,7 +10,6 @@ import dev.legate.testing.benchmark.federation.TrackedBranch;
 import dev.legate.testing.client.WebSession;
 import dev.legate.testing.cluster.TestCluster;
 import dev.legate.testing.cluster.TestSite;
-import dev.legate.testsupport.ExpectedFailure;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -84,7 +83,6 @@ class StatusOrderTest {
     assertReplacedApprovalDoesNotMerge();
   }
 
-  @ExpectedFailure(journal = "bug-merge-on-replaced-queued-approval.md", message = "the review is merged")
   @Test
   void configuredMergeWhenReadyReceivesVetoThatReplacedQueuedApproval(@TempDir Path directory) {
     try (TestCluster configured = startMergingWhileDisconnected()) {
