@@ -81,9 +81,8 @@ final class CommentHandler {
               .setVerdict(command.getVerdict())
               .setRevision(revision)
               .setBaseId(command.getBaseId())
-              .setSummaryId(summaryId)
-              .build();
-      castVote(command, vote).addAllCreatedIds(createdIds);
+              .setSummaryId(summaryId).setOrdered(true).build();
+ castVote(command, vote).addAllCreatedIds(createdIds);
     } else {
       ReviewWriter.addResult(context, review).addAllCreatedIds(createdIds);
     }

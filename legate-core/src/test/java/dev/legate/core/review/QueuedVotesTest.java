@@ -18,6 +18,11 @@ import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.proto.ReviewEdit;
 import dev.legate.core.proto.Verdict;
 import dev.legate.core.proto.Vote;
+import dev.legate.core.kv.Key;
+import dev.legate.core.kv.MutableTables;
+import dev.legate.core.kv.WriteBuffer;
+import dev.legate.core.proto.Review;
+import dev.legate.testsupport.ExpectedFailure;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -130,6 +135,36 @@ class QueuedVotesTest extends TwoSiteFixture {
     assertThat(new ReviewView(bangalore.view()).listAttention(number))
         .map(Attention::getReason)
         .contains("your queued vote does not replace your other vote");
+  }
+
+  @ExpectedFailure(journal = "bug-queued-vote-in-upgrade.md", message = "APPROVE")
+  @Test
+  void keepsLaterVetoOfEarlierFormat() {
+    assertThat(queueApprovalAgainstUnorderedVeto()).isEqualTo(REQUEST_CHANGES);
+  }
+
+  @Test
+  void replacesEarlierVetoOfEarlierFormat() {
+    bangalore.timeMillis = 5000;
+
+    assertThat(queueApprovalAgainstUnorderedVeto()).isEqualTo(APPROVE);
+  }
+
+  /** Returns the verdict that counts at Frankfurt, which stored the veto as format 4 did. */
+  private Verdict queueApprovalAgainstUnorderedVeto() {
+    frankfurt.accept(buildVote(BEN, number, REQUEST_CHANGES));
+    Review.Builder review = new ReviewView(frankfurt.view()).getReview(number).toBuilder();
+    review.getVotesBuilder(0).clearOrdered();
+    WriteBuffer buffer = new WriteBuffer(frankfurt.store);
+    MutableTables tables = new MutableTables(buffer, TestSite.PROJECT_ID);
+    tables.put(ReviewTables.REVIEWS, Key.of(number), review.build());
+    tables.delete(ReviewTables.LATEST_VOTES, Key.of(number).add(BEN.getId()));
+    buffer.writeTo(frankfurt.store);
+
+    bangalore.accept(buildQueuedVote(BEN, number, APPROVE));
+    bangalore.deliverTo(frankfurt);
+
+    return new ReviewView(frankfurt.view()).getReview(number).getVotes(0).getVerdict();
   }
 
   /** Makes {@code vote} one that Bangalore sent before its other votes. */
