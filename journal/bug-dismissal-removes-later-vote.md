@@ -10,6 +10,6 @@ and the review merged.
 **Fix.** The API and the page also name the vote's summary. The review's owner refuses with 409 if the voter has
 replaced that vote.
 
-**Cost.** None.
+**Cost.** A replaced vote cannot be dismissed. The tester's script expects 200, so it ends in a harness error at the 409.
 
 **Test.** `SupersededResultTest.dismissalOfReplacedApprovalKeepsVeto`.

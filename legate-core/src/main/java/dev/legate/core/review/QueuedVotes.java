@@ -47,7 +47,8 @@ public final class QueuedVotes {
     Review review = stored;
     if (stored.getState() != Review.State.MERGED) {
       for (LatestVote latest : tables.list(ReviewTables.QUEUED_VOTES, Key.of(stored.getNumber()))) {
-        if (replacesVote(latest, Reviews.findVote(review, latest.getUserId()))) {
+        Optional<Vote> vote = Reviews.findVote(review, latest.getUserId());
+if (vote.isEmpty() || replacesVote(tables, stored.getNumber(), latest, vote.get())) {
           Review.Builder voted = review.toBuilder();
           Reviews.putVote(voted, latest.getQueued());
           review = voted.build();
@@ -65,10 +66,16 @@ public final class QueuedVotes {
     }
   }
 
-  private static boolean replacesVote(LatestVote latest, Optional<Vote> stored) {
-    return stored.isEmpty()
-        || (stored.get().getSummaryId() != latest.getQueued().getSummaryId()
-            && (latest.getLogicalTime() != UNKNOWN_TIME
-                || stored.get().getVerdict() != Verdict.REQUEST_CHANGES));
+  private static boolean replacesVote(Tables tables, int number, LatestVote latest, Vote stored) {
+    if (stored.getSummaryId() == latest.getQueued().getSummaryId()) {
+      return false;
+    }
+    if (latest.getLogicalTime() == UNKNOWN_TIME) {
+      return stored.getVerdict() != Verdict.REQUEST_CHANGES;
+    }
+    // A later vote that is ordered would have removed `latest` from the queued votes.
+    return stored.getOrdered()
+        || latest.getLogicalTime()
+            > ReviewView.getSummaryStamp(tables, number, stored).getLogicalTime();
   }
 }

@@ -19,6 +19,7 @@ import dev.legate.core.proto.ReviewEvent;
 import dev.legate.core.proto.Revision;
 import dev.legate.core.proto.SiteState;
 import dev.legate.core.proto.Vote;
+import dev.legate.core.proto.WriteStamp;
 import dev.legate.core.stream.VersionVectors;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -236,6 +237,24 @@ public final class ReviewView {
         .filter(comment -> !comment.getDeleted())
         .orElseThrow(() ->
             new RefusedException(Code.NOT_FOUND, "comment %d does not exist".formatted(commentId)));
+  }
+
+  /**
+   * Returns whether the vote of {@code summary} was dismissed, or arrived without replacing its
+   * user's vote. A vote that a later one has replaced is not dismissed, as on GitHub.
+   */
+  public boolean isVoteDismissed(Review review, Comment summary) {
+    return Reviews.findVote(review, summary.getAuthor().getId())
+        .map(vote -> getSummaryStamp(tables, review.getNumber(), vote))
+        .filter(counted -> StampOrder.ASCENDING.compare(counted, summary.getCreated()) >= 0)
+        .isEmpty();
+  }
+
+  static WriteStamp getSummaryStamp(Tables tables, int number, Vote vote) {
+    return tables
+        .find(ReviewTables.COMMENTS, Key.of(number).add(vote.getSummaryId()))
+        .orElse(Comment.getDefaultInstance())
+        .getCreated();
   }
 
   /** Returns a comment, even a deleted one. */

@@ -22,7 +22,6 @@ import dev.legate.core.kv.Key;
 import dev.legate.core.kv.MutableTables;
 import dev.legate.core.kv.WriteBuffer;
 import dev.legate.core.proto.Review;
-import dev.legate.testsupport.ExpectedFailure;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -137,7 +136,18 @@ class QueuedVotesTest extends TwoSiteFixture {
         .contains("your queued vote does not replace your other vote");
   }
 
-  @ExpectedFailure(journal = "bug-queued-vote-in-upgrade.md", message = "APPROVE")
+  @Test
+  void earlierVoteThatIsListedLastIsDismissed() {
+    bangalore.accept(buildQueuedVote(BEN, number, REQUEST_CHANGES));
+    frankfurt.accept(markForwarded(buildVote(BEN, number, APPROVE)));
+    assertVerdictsAfterDelivery(REQUEST_CHANGES);
+
+    ReviewView reviews = new ReviewView(bangalore.view());
+    assertThat(reviews.listCommentHeaders(number))
+        .map(summary -> reviews.isVoteDismissed(reviews.getReview(number), summary))
+        .containsExactly(false, true);
+  }
+
   @Test
   void keepsLaterVetoOfEarlierFormat() {
     assertThat(queueApprovalAgainstUnorderedVeto()).isEqualTo(REQUEST_CHANGES);

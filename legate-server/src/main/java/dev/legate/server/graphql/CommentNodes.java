@@ -49,7 +49,7 @@ record CommentNodes(QueryContext context, ProjectAccess access, int number) {
             "state",
             _ ->
                 readReviews(
-                    reviews -> GitHubStates.getVoteState(reviews.getReview(number), header)))
+                    reviews -> GitHubStates.getVoteState(reviews, header)))
         .compute(
             "commit",
             _ ->

@@ -52,7 +52,7 @@ final class CommentJson {
     Review review = context.reviews().getReview(comment.getReviewNumber());
     return renderPullFields(
             comment, links.getPullUrl(review.getNumber()) + "/reviews/" + comment.getId())
-        .put("state", GitHubStates.getVoteState(review, comment))
+        .put("state", GitHubStates.getVoteState(context.reviews(), comment))
         .put("commit_id", context.reviews().getRevision(review, comment.getRevision()).getHeadId())
         .put("submitted_at", ReviewLinks.formatTime(comment.getCreated()));
   }

@@ -2,7 +2,7 @@ package dev.legate.server.pulls;
 
 import dev.legate.core.proto.Comment;
 import dev.legate.core.proto.Project;
-import dev.legate.core.proto.Review;
+import dev.legate.core.review.ReviewView;
 import dev.legate.core.proto.ReviewUser;
 import dev.legate.core.proto.Verdict;
 import dev.legate.core.review.MergeBlocker.Kind;
@@ -19,12 +19,11 @@ public final class GitHubStates {
     return users.hasPermission(project, user.getId(), Permission.WRITE) ? "COLLABORATOR" : "NONE";
   }
 
-  public static String getVoteState(Review review, Comment summary) {
+  public static String getVoteState(ReviewView reviews, Comment summary) {
     if (summary.getVerdict() == Verdict.NO_VERDICT) {
       return "COMMENTED";
     }
-    if (review.getVotesList().stream()
-        .noneMatch(vote -> vote.getUser().equals(summary.getAuthor()))) {
+    if (reviews.isVoteDismissed(reviews.getReview(summary.getReviewNumber()), summary)) {
       return "DISMISSED";
     }
     return summary.getVerdict() == Verdict.APPROVE ? "APPROVED" : "CHANGES_REQUESTED";
