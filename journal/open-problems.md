@@ -19,14 +19,11 @@ models. Each `bug-*.md` file here gives one bug's state.
 ### Without a test
 
 - The README's bugs under Merges, Restores and Between sites, and those of search, webhook order, archives, blame and the pages.
-- [A revoked token's merge when ready](bug-revoked-token-merges-when-ready.md),
-  [an unprotected default branch](bug-new-project-default-branch-unprotected.md), [ignored fields](bug-ignored-fields.md) and [push events](bug-push-event-omits-content.md).
-- [Merge when ready on a replaced approval](bug-merge-on-replaced-queued-approval.md).
+- [An unprotected default branch](bug-new-project-default-branch-unprotected.md), [ignored fields](bug-ignored-fields.md) and [push events](bug-push-event-omits-content.md).
 - A comment on a revision that only a retired site had makes the review's comments answer 404 and fails the export. After the next push
   it names that other commit (`ReviewRescue`).
 - A project that is archived or gets a new default branch during a backup is writable or unprotected after a restore without peers,
   because `BackupWriter` copies the catalog last.
-- Seen once: an approval that format 4 queued after its voter's veto is listed last after the upgrade, but the veto still blocks.
 - Partly fixed: [a wrong clock](bug-wrong-clock-deletes-history.md) and [a file on one disk](bug-move-leaves-one-file-copy.md).
 - Earlier damage that the upgrade does not undo: a shard whose pack was deleted on every node stays stopped. An LFS object that no node
   has blocks backups until it is uploaded again. A project with a revision that no clone has is never pruned or purged.

@@ -33,7 +33,7 @@ final class AutoMerges {
         review,
         AutoMerge.newBuilder()
             .setUser(Reviews.toUser(context.actor()))
-.setAuthorization(context.command().getActor().getAuthorization())
+            .setAuthorization(context.command().getActor().getAuthorization())
             .setRevision(review.getCurrentRevision().getNumber())
             .setMergeEpoch(review.getMergeEpoch())
             .setSubmitted(

@@ -81,8 +81,10 @@ final class CommentHandler {
               .setVerdict(command.getVerdict())
               .setRevision(revision)
               .setBaseId(command.getBaseId())
-              .setSummaryId(summaryId).setOrdered(true).build();
- castVote(command, vote).addAllCreatedIds(createdIds);
+              .setSummaryId(summaryId)
+              .setOrdered(true)
+              .build();
+      castVote(command, vote).addAllCreatedIds(createdIds);
     } else {
       ReviewWriter.addResult(context, review).addAllCreatedIds(createdIds);
     }

@@ -48,7 +48,7 @@ public final class QueuedVotes {
     if (stored.getState() != Review.State.MERGED) {
       for (LatestVote latest : tables.list(ReviewTables.QUEUED_VOTES, Key.of(stored.getNumber()))) {
         Optional<Vote> vote = Reviews.findVote(review, latest.getUserId());
-if (vote.isEmpty() || replacesVote(tables, stored.getNumber(), latest, vote.get())) {
+        if (vote.isEmpty() || replacesVote(tables, stored.getNumber(), latest, vote.get())) {
           Review.Builder voted = review.toBuilder();
           Reviews.putVote(voted, latest.getQueued());
           review = voted.build();

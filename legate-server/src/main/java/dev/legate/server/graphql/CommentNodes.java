@@ -45,11 +45,7 @@ record CommentNodes(QueryContext context, ProjectAccess access, int number) {
                 GitHubStates.getAssociation(
                     context.services().reviews().users(), access.project(), header.getAuthor()))
         .compute("body", _ -> readReviews(reviews -> reviews.loadBody(header).getBody()))
-        .compute(
-            "state",
-            _ ->
-                readReviews(
-                    reviews -> GitHubStates.getVoteState(reviews, header)))
+        .compute("state", _ -> readReviews(reviews -> GitHubStates.getVoteState(reviews, header)))
         .compute(
             "commit",
             _ ->

@@ -11,9 +11,9 @@ import dev.legate.core.lease.Scopes;
 import dev.legate.core.proto.Actor;
 import dev.legate.core.proto.Authorization;
 import dev.legate.core.proto.AutoMerge;
-import dev.legate.core.proto.Grant;
 import dev.legate.core.proto.CancelAutoMerge;
 import dev.legate.core.proto.Command;
+import dev.legate.core.proto.Grant;
 import dev.legate.core.proto.MergeQueueEntry;
 import dev.legate.core.proto.MergeRequest;
 import dev.legate.core.proto.Project;
@@ -275,7 +275,10 @@ public final class AutoMergeWorker implements AutoCloseable {
       if (MergeRules.isConflict(e.getRefusal())
           || e.getCode() == Code.FORBIDDEN
           || e.getCode() == Code.INVALID) {
-        cancelRequest(project, actor.toBuilder().clearAuthorization().build(), number,
+        cancelRequest(
+            project,
+            actor.toBuilder().clearAuthorization().build(),
+            number,
             CancelAutoMerge.newBuilder().setStamp(stamp).setReason(e.getRefusal().getMessage()));
       } else if (e.getCode() != Code.CONFLICT) {
         throw e;
@@ -284,7 +287,9 @@ public final class AutoMergeWorker implements AutoCloseable {
     }
   }
 
-  /** Acts with the access that made {@code request}, so each site refuses it once that is revoked. */
+  /**
+   * Acts with the access that made {@code request}, so each site refuses it once that is revoked.
+   */
   private Actor createActor(AutoMerge request) {
     Authorization used = request.getAuthorization();
     // Under the request's own version, the audit log would flag every revocation since.

@@ -50,7 +50,7 @@ public final class StatusCollector {
 
   /** Skips {@code callerSite}, whose records preceded its request. */
   void receiveStatuses(long projectId, MergeRequest request, String callerSite) {
-int number = request.getNumber();
+    int number = request.getNumber();
     Sources sources =
         store.read(
             projectId,

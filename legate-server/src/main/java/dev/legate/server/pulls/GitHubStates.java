@@ -2,10 +2,10 @@ package dev.legate.server.pulls;
 
 import dev.legate.core.proto.Comment;
 import dev.legate.core.proto.Project;
-import dev.legate.core.review.ReviewView;
 import dev.legate.core.proto.ReviewUser;
 import dev.legate.core.proto.Verdict;
 import dev.legate.core.review.MergeBlocker.Kind;
+import dev.legate.core.review.ReviewView;
 import dev.legate.server.auth.Permission;
 import dev.legate.server.merge.MergeCheck;
 import dev.legate.server.review.ReviewUsers;

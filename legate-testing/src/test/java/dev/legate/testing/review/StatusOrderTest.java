@@ -102,7 +102,10 @@ class StatusOrderTest {
     fixture.protectMain(
         Map.of("required_pull_request_reviews", Map.of("required_approving_review_count", 1)));
     int number = fixture.openReview(fixture.primary, "login", "a.txt", "a\n");
-    fixture.primary.api(fixture.asha).put(fixture.formatReviewPath(number, "/auto-merge"), Map.of());
+    fixture
+        .primary
+        .api(fixture.asha)
+        .put(fixture.formatReviewPath(number, "/auto-merge"), Map.of());
     cluster.awaitConvergence();
     cluster.cutLinkAndAwaitDetection();
     queueVote(number, "APPROVE");
