@@ -115,6 +115,21 @@ public interface Federation {
   }
 
   /**
+   * Returns once a request that has succeeded without an effect on the project can have none later.
+   * Otherwise throws {@code OutcomeUnknownException}.
+   */
+  default void storeSuccess(long projectId, String requestId) {
+    Command.Builder command = Command.newBuilder().setProjectId(projectId).setRequestId(requestId);
+    command.getRequestStepBuilder().setCloseAsUnchanged(true);
+    CommandResult result = execute(command.build());
+    if (result.hasRefusal()) {
+      throw new OutcomeUnknownException(
+          "this request changed nothing, but another attempt of it may take effect later: "
+              + result.getRefusal().getMessage());
+    }
+  }
+
+  /**
    * Returns once no command with the {@code push_part} of {@code push} can take effect at any site,
    * and this site has the records of those that did. Later ones are refused with {@code reason}.
    */

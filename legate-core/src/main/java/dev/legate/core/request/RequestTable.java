@@ -51,6 +51,9 @@ public final class RequestTable {
       refuseIfPresent(view.findUnanswered(command));
       return Optional.empty();
     }
+    if (!command.hasPushPart() && view.isUnchanged(command.getRequestId())) {
+      return Optional.of(CommandResult.newBuilder().setSite(site).build());
+    }
     view.requireNotRefused(command.getRequestId());
     if (command.hasPushPart()) {
       earlier = pushCopies.admitCommand(command);
@@ -87,7 +90,7 @@ public final class RequestTable {
     if (!RepeatableIds.isRepeatable(command.getRequestId())) {
       return true;
     }
-    if (view.hasLocalWrite(command.getRequestId())) {
+    if (view.hasLocalWrite(command.getRequestId()) || view.isUnchanged(command.getRequestId())) {
       return false;
     }
     view.requireNotRefused(command.getRequestId());
@@ -110,6 +113,14 @@ public final class RequestTable {
               RowKeys.ofUnanswered(command),
               attempt -> attempt.getId().equals(step.getEndAttemptId()));
       case CLOSE_WITH_REASON -> closeRequest(command, step.getCloseWithReason());
+      case CLOSE_AS_UNCHANGED -> {
+        if (!view.hasEffect(command.getRequestId())) {
+          putRow(
+              RowKeys.ofUnchanged(command.getRequestId()),
+              RequestRow.newBuilder().setUnchanged(true),
+              command);
+        }
+      }
       case KIND_NOT_SET -> throw new RefusedException(Code.INVALID, "the request step has no kind");
     }
     return Optional.empty();

@@ -137,6 +137,13 @@ public final class RequestView {
     }
   }
 
+  /** Returns whether this request, or one that it is a step of, has succeeded without an effect. */
+  boolean isUnchanged(String requestId) {
+    return RepeatableIds.isRepeatable(requestId)
+        && RepeatableIds.listEnclosingIds(requestId).stream()
+            .anyMatch(id -> getRow(RowKeys.ofUnchanged(id)).getUnchanged());
+  }
+
   private List<RequestRow> listStepRows(String key) {
     return tables.list(ROWS, Key.ofPrefix(key + RepeatableIds.STEP_SEPARATOR));
   }

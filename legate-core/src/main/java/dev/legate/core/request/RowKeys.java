@@ -30,6 +30,10 @@ final class RowKeys {
     return EXPIRING + "canceled:" + attemptId;
   }
 
+  static String ofUnchanged(String requestId) {
+    return EXPIRING + "unchanged:" + requestId;
+  }
+
   static String ofPush(String contentId, long residue) {
     return EXPIRING + "push:" + contentId + ":" + residue;
   }

@@ -161,6 +161,18 @@ public final class CommandRouter {
     return result;
   }
 
+  /** See {@link dev.legate.federation.Federation#storeSuccess}. */
+  private CommandResult commitUnchanged(Command command) {
+    long projectId = command.getProjectId();
+    String requestId = command.getRequestId();
+    CommandResult result = requireAccepted(leaseSteps.submit(command));
+    for (Attempt attempt :
+        cluster.read(projectId, view -> view.requests().listUnanswered(requestId))) {
+      cancelAttempt(projectId, attempt.getCallee(), attempt.getId());
+    }
+    return result;
+  }
+
   /** See {@link Routing#closeRequest}. */
   public void closeRequest(Command request, String reason) {
     Routing routing = createRouting(request.toBuilder());
@@ -173,7 +185,9 @@ public final class CommandRouter {
       return transport.sendToLocalHolder(projectId, ROUTE, command);
     }
     if (command.hasRequestStep()) {
-      return commitRefusal(command);
+      return command.getRequestStep().hasCloseAsUnchanged()
+          ? commitUnchanged(command)
+          : commitRefusal(command);
     }
     numbers.refillIfShort(command);
     Routing routing = new Routing(environment, command);
@@ -218,7 +232,8 @@ public final class CommandRouter {
           Preparation.run(
               () -> loans.returnAll(routing.getCommand().getProjectId(), loan.scopes()));
       case RoutingStep.RequireLink link -> requireLink(link.notOwner());
-      case RoutingStep.Cancel cancel -> cancelAttempt(routing.getCommand().getProjectId(), cancel);
+      case RoutingStep.Cancel cancel ->
+          cancelAttempt(routing.getCommand().getProjectId(), cancel.callee(), cancel.attemptId());
     }
     return result;
   }
@@ -269,10 +284,10 @@ public final class CommandRouter {
     }
   }
 
-  private void cancelAttempt(long projectId, RoutingStep.Cancel cancel) {
+  private void cancelAttempt(long projectId, String callee, String attemptId) {
     // A retired site cannot answer, and its late records are only rescued.
-    if (!site.topology().listRetiredSites().contains(cancel.callee())) {
-      calls.call(cancel.callee(), projectId, CANCEL, StringValue.of(cancel.attemptId()));
+    if (!site.topology().listRetiredSites().contains(callee)) {
+      calls.call(callee, projectId, CANCEL, StringValue.of(attemptId));
     }
   }
 

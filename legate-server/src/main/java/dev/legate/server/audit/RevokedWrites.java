@@ -9,8 +9,6 @@ import dev.legate.core.proto.Change;
 import dev.legate.core.proto.Project;
 import dev.legate.core.proto.ProjectRecord;
 import dev.legate.core.proto.Revocation;
-import dev.legate.server.auth.Permission;
-import dev.legate.server.auth.ProjectPermissions;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -55,7 +53,17 @@ final class RevokedWrites {
             this::listLaterRevocations)
         .stream()
         .filter(revocation -> revocation.getTimeMillis() <= record.getTimeMillis())
+        .filter(revocation ->
+            !revocation.getReason().equals("visibility_reduced") || mayRelyOnVisibility(record))
         .toList();
+  }
+
+  /**
+   * Visibility confers only read access, with which nobody administers a project or changes a ref.
+   */
+  private static boolean mayRelyOnVisibility(ProjectRecord record) {
+    return !record.getActor().getAdmin()
+        && record.getChangesList().stream().noneMatch(Change::hasRef);
   }
 
   private List<Revocation> listLaterRevocations(Authorization authorization) {
@@ -83,13 +91,7 @@ final class RevokedWrites {
     catalog.listRevocationsAfter(userId, version).stream()
         .filter(concernsResource.and(Revocation::hasTeamId))
         .forEach(revocation -> subjectIds.add(revocation.getTeamId()));
-    ProjectPermissions permissions = new ProjectPermissions(catalog);
-    if (project.isPresent()
-        && catalog
-            .findAccount(userId)
-            .filter(
-                user -> !permissions.getPermission(user, project.get()).includes(Permission.WRITE))
-            .isPresent()) {
+    if (project.isPresent()) {
       subjectIds.add(resourceId);
     }
     return subjectIds.stream()

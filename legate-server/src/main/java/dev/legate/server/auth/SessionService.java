@@ -1,11 +1,13 @@
 package dev.legate.server.auth;
 
+import com.google.common.collect.Sets;
 import dev.legate.core.LocalEntries;
 import dev.legate.core.Messages;
 import dev.legate.core.RefusedException;
 import dev.legate.core.kv.ScanOrder;
 import dev.legate.core.proto.LocalMutation;
 import dev.legate.core.proto.Refusal.Code;
+import dev.legate.core.proto.SshKey;
 import dev.legate.server.auth.proto.StoredSession;
 import java.time.Clock;
 import java.time.Duration;
@@ -89,7 +91,16 @@ public final class SessionService {
         .filter(principal ->
             principal.id() == session.getUserId()
                 && (!session.getCredential().hasSshKeyFingerprint()
-                    || principal.credential().equals(session.getCredential())));
+                    || principal.credential().equals(session.getCredential())))
+        .map(principal ->
+            session.getCredential().hasSshKeyFingerprint()
+                ? new Principal(
+                    principal.user(),
+                    Sets.intersection(
+                            principal.scopes(), TokenScope.expandNames(session.getKeyScopesList()))
+                        .immutableCopy(),
+                    principal.credential())
+                : principal);
   }
 
   private boolean consumeLink(String code, StoredSession link) {
@@ -113,12 +124,23 @@ public final class SessionService {
     if (principal.isDeployKey()) {
       throw new RefusedException(Code.FORBIDDEN, "a deploy key cannot sign in");
     }
-    long expiresAtMillis = clock.millis() + lifetime.toMillis();
+    // A key keeps its ID when it is renewed, even after its expiry.
+    Optional<SshKey> key = catalog.view().findSshKey(principal.credential().getSshKeyFingerprint());
+    long expiresAtMillis =
+        Math.min(
+            clock.millis() + lifetime.toMillis(),
+            key.map(SshKey::getExpiresAtMillis)
+                .filter(millis -> millis != 0)
+                .orElse(Long.MAX_VALUE));
     String secret = formatExpiry(expiresAtMillis) + Secrets.generateSecret();
     StoredSession session =
         StoredSession.newBuilder()
             .setCredential(principal.credential())
             .setUserId(principal.id())
+            .addAllKeyScopes(
+                principal.credential().hasSshKeyFingerprint()
+                    ? principal.scopes().stream().map(TokenScope::toString).toList()
+                    : List.of())
             .setRestoreEpoch(catalog.getRestoreEpoch())
             .setExpiresAtMillis(expiresAtMillis)
             .build();

@@ -155,6 +155,7 @@ public final class TeamMirror {
     return view.listRevocationsAfter(report.getUserId(), 0).stream()
         .anyMatch(revocation ->
             revocation.getResourceId() == team.getOrganizationId()
+                && (revocation.getTeamId() == 0 || revocation.getTeamId() == team.getId())
                 && revocation.getTimeMillis() >= report.getTimeMillis());
   }
 

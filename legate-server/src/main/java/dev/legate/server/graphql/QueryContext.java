@@ -91,7 +91,9 @@ final class QueryContext implements AutoCloseable {
     close();
     String requestId = request.requestId() + "/" + mutationCount++;
     try {
-      return mutation.apply(requestId);
+      T result = mutation.apply(requestId);
+      services.refusedKeys().storeIfUnchanged(access.projectId(), requestId);
+      return result;
     } catch (RuntimeException e) {
       HttpError.findExpected(e)
           .ifPresent(

@@ -143,8 +143,13 @@ final class Dispatcher {
     }
     // A handler may write the body of its refusal itself.
     int status = request.http().statusCode();
-    if (status >= 400 && !request.http().res().isCommitted()) {
+    if (request.http().res().isCommitted()) {
+      return;
+    }
+    if (status >= 400) {
       refusedKeys.storeRefusal(route, request, new HttpError(status, "", "status " + status));
+    } else {
+      refusedKeys.storeSuccess(route, request);
     }
   }
 

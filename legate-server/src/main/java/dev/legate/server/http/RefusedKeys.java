@@ -3,12 +3,17 @@ package dev.legate.server.http;
 import static dev.legate.core.ProjectView.CATALOG_ID;
 
 import com.google.common.base.Ascii;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.legate.cluster.SiteCluster;
+import dev.legate.core.RefusedException;
 import dev.legate.core.request.RepeatableIds;
 import dev.legate.core.request.RequestView;
 import dev.legate.federation.Federation;
 
-/** Makes a refusal hold for every attempt of its {@code Idempotency-Key}, whatever the route. */
+/**
+ * Makes a refusal, or a success without an effect, hold for every attempt of its {@code
+ * Idempotency-Key}, whatever the route.
+ */
 public record RefusedKeys(SiteCluster cluster, Federation federation) {
   /** Tells a client that another try needs a new key. */
   private static final String RESPONSE_HEADER = "Idempotency-Key-Refused";
@@ -44,6 +49,44 @@ public record RefusedKeys(SiteCluster cluster, Federation federation) {
     if (error.isDefiniteRefusal() && RepeatableIds.isRepeatable(requestId)) {
       federation.storeRefusal(
           projectId, requestId, Ascii.truncate(error.getMessage(), MAX_REASON_LENGTH, "..."));
+    }
+  }
+
+  /** A request with an effect has a record or a row already, which its other attempts find. */
+  void storeSuccess(Route route, RequestContext request) {
+    String requestId = request.requestId();
+    AccessRule.Kind kind = route.rule().kind();
+    if (!RepeatableIds.isRepeatable(requestId)
+        || cluster.staleCatalog().requests().hasEffect(requestId)) {
+      return;
+    }
+    if ((kind == AccessRule.Kind.PROJECT || kind == AccessRule.Kind.PROJECT_METADATA)
+        && !storeIfUnchanged(request.access().projectId(), requestId)) {
+      return;
+    }
+    // A recovering site has only the operator's routes, whose commands have no request ID.
+    if (federation.isReadable()) {
+      federation.storeSuccess(CATALOG_ID, requestId);
+    }
+  }
+
+  /** Returns false if the request is known to have had an effect on {@code projectId}. */
+  @CanIgnoreReturnValue
+  public boolean storeIfUnchanged(long projectId, String requestId) {
+    if (!RepeatableIds.isRepeatable(requestId) || hasLocalEffect(projectId, requestId)) {
+      return false;
+    }
+    federation.storeSuccess(projectId, requestId);
+    return true;
+  }
+
+  /** Only saves a commit, because the state machine checks again. */
+  private boolean hasLocalEffect(long projectId, String requestId) {
+    try {
+      return cluster.isLocal(projectId)
+          && cluster.read(projectId, view -> view.requests().hasEffect(requestId));
+    } catch (RefusedException _) {
+      return false;
     }
   }
 }

@@ -8,11 +8,13 @@ import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.base.CharMatcher;
+import dev.legate.core.OutcomeUnknownException;
 import dev.legate.core.RefusedException;
 import dev.legate.core.proto.RefChange;
 import dev.legate.core.proto.RefUpdate;
 import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.ref.RefNames;
+import dev.legate.core.request.RepeatableIds;
 import dev.legate.server.browse.CommitInfo;
 import dev.legate.server.browse.TreeEntry;
 import dev.legate.server.http.HttpError;
@@ -22,6 +24,7 @@ import dev.legate.server.http.Routes;
 import dev.legate.server.review.TreeEditor;
 import dev.legate.storage.WritableQuarantine;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
 import java.util.Optional;
@@ -40,6 +43,7 @@ import org.jspecify.annotations.Nullable;
 /** REST routes that create, replace or delete one file with a commit. */
 final class FileWriteRoutes {
   private final RefWriter writer;
+  private final RepositoryRequest.Opener opener;
 
   record Person(String name, String email) {
     Person {
@@ -63,11 +67,12 @@ final class FileWriteRoutes {
       @Nullable Person author,
       @Nullable Person committer) {}
 
-  FileWriteRoutes(RefWriter writer) {
+  FileWriteRoutes(RefWriter writer, RepositoryRequest.Opener opener) {
     this.writer = writer;
+    this.opener = opener;
   }
 
-  void register(Routes routes, RepositoryRequest.Opener opener) {
+  void register(Routes routes) {
     routes.put(PATH + "/contents/<path>", WRITE, opener.wrap(this::putFile));
     routes.delete(PATH + "/contents/<path>", WRITE, opener.wrap(this::deleteFile));
   }
@@ -160,8 +165,30 @@ final class FileWriteRoutes {
               .setNewId(commitId.name())
               .setFastForward(true),
           quarantine.payload(List.of(commitId)));
-      return CommitInfo.from(walk.parseCommit(commitId));
+      return RepeatableIds.isRepeatable(request.context().requestId())
+          ? readAppliedCommit(request.context())
+          : CommitInfo.from(walk.parseCommit(commitId));
     }
+  }
+
+  /** Another attempt with the same key may have committed first, with another commit time. */
+  private CommitInfo readAppliedCommit(RequestContext context) throws IOException {
+    List<CommitInfo> commits = new ArrayList<>();
+    try {
+      opener.serve(
+          context,
+          current -> {
+            RefChange change =
+                RefWriter.findEarlierChange(current)
+                    .orElseThrow(() ->
+                        new OutcomeUnknownException(
+                            "the commit has not reached this site yet; repeat the request"));
+            commits.add(current.resolveCommit(change.getNewId()));
+          });
+    } catch (RefusedException e) {
+      throw new OutcomeUnknownException("the commit cannot be read: " + e.getMessage(), e);
+    }
+    return commits.getFirst();
   }
 
   private static CommitBuilder describeCommit(RepositoryRequest request, FileBody body) {

@@ -41,17 +41,19 @@ record RepositoryRequest(
   /** Adapts handlers to routes by opening the project for the duration of each request. */
   record Opener(SiteLog cluster, BrowseService browser) {
     RouteHandler wrap(Handler handler) {
-      return context -> {
-        Project settings = context.access().project();
-        try (ProjectHandle project = cluster.read(settings.getId());
-            Repository repository =
-                new LegateRepository(
-                    project.objects(), project.view(), settings.getDefaultBranch())) {
-          handler.handle(new RepositoryRequest(context, project, repository, browser));
-        } catch (HistoryTimeoutException e) {
-          throw HttpError.invalid(String.valueOf(e.getMessage()));
-        }
-      };
+      return context -> serve(context, handler);
+    }
+
+    void serve(RequestContext context, Handler handler) throws IOException {
+      Project settings = context.access().project();
+      try (ProjectHandle project = cluster.read(settings.getId());
+          Repository repository =
+              new LegateRepository(
+                  project.objects(), project.view(), settings.getDefaultBranch())) {
+        handler.handle(new RepositoryRequest(context, project, repository, browser));
+      } catch (HistoryTimeoutException e) {
+        throw HttpError.invalid(String.valueOf(e.getMessage()));
+      }
     }
   }
 

@@ -32,6 +32,6 @@ public final class RepositoryRoutes {
     new ReleaseRoutes(store, writer).register(routes, opener);
     new AssetRoutes(store, lfs).register(routes, opener);
     ContentRoutes.register(routes, opener);
-    new FileWriteRoutes(writer).register(routes, opener);
+    new FileWriteRoutes(writer, opener).register(routes);
   }
 }

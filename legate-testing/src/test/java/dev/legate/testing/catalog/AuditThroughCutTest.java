@@ -64,6 +64,23 @@ class AuditThroughCutTest {
   }
 
   @Test
+  void keepsFlagOfATransferAfterALaterGrant(@TempDir Path directory) {
+    TestUser owner = cluster.createUser("ben");
+    TestProject project = cluster.createProject(user);
+    TestProject transferred = new TestProject(owner.login(), project.name());
+    StockGit git = StockGit.init(directory, cluster.replica().remoteUrl(user, project));
+    git.commitFile("file", "text", "Add a file");
+    cluster.cutLinkAndAwaitDetection();
+    admin.post(project.apiPath("/transfer"), Map.of("new_owner", owner.login()));
+    git.run("push", "origin", "HEAD:refs/heads/bangalore/late");
+    healLink();
+
+    admin.put(transferred.apiPath("/collaborators/" + user.login()), Map.of("permission", "push"));
+
+    assertFlagged(transferred, "project_transferred");
+  }
+
+  @Test
   void flagsWebhookOfSuspendedUser() {
     TestProject project = cluster.createProject(user);
     cluster.cutLinkAndAwaitDetection();

@@ -1,6 +1,7 @@
 package dev.legate.testing.catalog;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import dev.legate.cli.client.RestClient;
 import dev.legate.server.http.Json;
@@ -78,6 +79,40 @@ class CredentialIdentityTest {
   }
 
   @Test
+  void givesASessionNoScopeThatOnlyTheRenewalOfItsKeyHas() throws IOException {
+    api.delete("/api/v3/user/keys/" + keyId);
+    ssh.register(site, createToken("read:repo", Duration.ofDays(1)));
+    WebSession session = signInOverSsh();
+
+    ssh.register(site, createLaterToken("repo"));
+    session.post(
+        "/settings/tokens",
+        Map.of(
+            "_csrf",
+            session.readCsrfToken("/settings/tokens"),
+            "note",
+            "wider",
+            "scope",
+            "repo",
+            "lifetime_days",
+            "1"));
+
+    assertThat(listTokenNotes()).doesNotContain("wider");
+  }
+
+  @Test
+  void keepsSessionEndedWhenItsExpiredKeyIsRenewed() throws IOException {
+    api.delete("/api/v3/user/keys/" + keyId);
+    ssh.register(site, createToken("repo", Duration.ofSeconds(20)));
+    WebSession session = signInOverSsh();
+    await().atMost(TestCluster.TIMEOUT).until(() -> session.get("/projects").statusCode() == 303);
+
+    ssh.register(site, createLaterToken("repo"));
+
+    assertThat(session.get("/projects").statusCode()).isEqualTo(303);
+  }
+
+  @Test
   void bindsLfsTicketToItsProjectThroughRenames() throws IOException {
     TestProject project = cluster.createProject(user);
     String ticket =
@@ -140,12 +175,16 @@ class CredentialIdentityTest {
   }
 
   private TestUser createLaterToken(String scope) {
+    return createToken(scope, Duration.ofDays(700));
+  }
+
+  private TestUser createToken(String scope, Duration lifetime) {
     Map<String, Object> request =
         Map.of(
             "scopes",
             List.of("user", scope),
             "expires_at",
-            Instant.now().plus(Duration.ofDays(700)).toString());
+            Instant.now().plus(lifetime).toString());
     return new TestUser(
         user.login(),
         site.api(cluster.admin())

@@ -234,6 +234,29 @@ class SingleSignOnTest {
   }
 
   @Test
+  void movesUserBetweenTeamsAfterACutDespiteARemovalFromAThirdTeam() throws Exception {
+    String teams = "/api/v3/orgs/org-mover/teams";
+    joinMirroredTeam("mover");
+    admin.post(teams, Map.of("name", "next", "external_group", "mover-next"));
+    admin.post(teams, Map.of("name", "third"));
+    admin.put(teams + "/third/memberships/mover", Map.of());
+    cluster.awaitConvergence();
+    cluster.cutLinkAndAwaitDetection();
+    try {
+      signInWithGroups(cluster.replica(), "mover", List.of("mover-next"));
+      cluster.primary().api(cluster.admin()).delete(teams + "/third/memberships/mover");
+    } finally {
+      cluster.recoverFromFaults();
+    }
+
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .untilAsserted(() -> assertThat(listTeamMembers("mover")).isEmpty());
+    assertThat(admin.get(teams + "/next/members").findValuesAsText("login"))
+        .containsExactly("mover");
+  }
+
+  @Test
   void rejectsCallbackThatThisBrowserDidNotStart() {
     HttpResponse<String> response =
         new WebSession(cluster.replica().url()).get("/login/oidc/callback?code=a&state=b");

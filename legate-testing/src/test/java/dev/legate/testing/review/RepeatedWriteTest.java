@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.legate.cli.client.RestClient;
 import dev.legate.cli.client.RestResponse;
+import dev.legate.cluster.concurrent.Parallel;
 import dev.legate.testing.catalog.WebhookReceiver;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -58,6 +59,77 @@ class RepeatedWriteTest {
       assertRepeatKeeps(
           "DELETE", path, null, () -> admin.post(draftPath + "/comments", COMMENT), draftPath);
     }
+  }
+
+  @Test
+  void repeatOfAWriteThatChangedNothingUndoesNoLaterWrite() {
+    String repository = fixture.project.apiPath("");
+    String collaborator = repository + "/collaborators/" + fixture.chen.login();
+    String pull = fixture.formatPullPath(number, "");
+    String ref = repository + "/git/refs/heads/bangalore/unchanged";
+    String mainId = admin.get(pull).at("/base/sha").asText();
+    String headId = admin.get(pull).at("/head/sha").asText();
+    admin.put(collaborator, Map.of("permission", "admin"));
+    admin.post(
+        repository + "/git/refs", Map.of("ref", "refs/heads/bangalore/unchanged", "sha", mainId));
+
+    assertRepeatKeeps(
+        "PUT",
+        collaborator,
+        Map.of("permission", "admin"),
+        () -> admin.delete(collaborator),
+        collaborator + "/permission");
+    assertRepeatKeeps(
+        "PATCH",
+        pull,
+        Map.of("state", "open"),
+        () -> admin.patch(pull, Map.of("state", "closed")),
+        pull);
+    assertRepeatKeeps(
+        "PATCH",
+        ref,
+        Map.of("sha", mainId, "force", true),
+        () -> admin.patch(ref, Map.of("sha", headId)),
+        ref);
+    assertRepeatKeeps(
+        "PATCH",
+        repository,
+        Map.of("archived", false),
+        () -> admin.patch(repository, Map.of("archived", true)),
+        repository);
+  }
+
+  @Test
+  void concurrentAttemptsOfAFileWriteReportTheCommitThatExists() {
+    String path = fixture.project.apiPath("/contents/concurrent.txt");
+    admin.post(
+        fixture.project.apiPath("/git/refs"),
+        Map.of(
+            "ref",
+            "refs/heads/frankfurt/files",
+            "sha",
+            admin.get(fixture.formatPullPath(number, "")).at("/base/sha").asText()));
+
+    // Different messages stand for the different commit times of two attempts.
+    List<String> commitIds =
+        Parallel.mapAll(
+            List.of("First", "Second", "Third", "Fourth"),
+            message ->
+                sendWithKey(
+                        "PUT",
+                        path,
+                        Map.of(
+                            "message", message, "content", "dGV4dAo=", "branch", "frankfurt/files"))
+                    .json()
+                    .at("/commit/sha")
+                    .asText());
+
+    assertThat(commitIds)
+        .containsOnly(
+            admin
+                .get(fixture.project.apiPath("/git/refs/heads/frankfurt/files"))
+                .at("/object/sha")
+                .asText());
   }
 
   @Test
@@ -204,9 +276,11 @@ class RepeatedWriteTest {
       String method, String path, @Nullable Object body, Runnable laterWrite, String statePath) {
     sendWithKey(method, path, body);
     laterWrite.run();
-    JsonNode expected = admin.get(statePath);
+    // An answer can contain its node's SSH port.
+    RestClient reader = fixture.replica.node(0).api(fixture.cluster.admin());
+    JsonNode expected = reader.get(statePath);
     sendWithKey(method, path, body);
-    assertThat(admin.get(statePath)).as(path).isEqualTo(expected);
+    assertThat(reader.get(statePath)).as(path).isEqualTo(expected);
   }
 
   /** Returns the path of the new item. */
