@@ -1,5 +1,8 @@
 package dev.legate.server.browse;
 
+import dev.legate.testsupport.ExpectedFailure;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
@@ -104,5 +107,24 @@ class BrowseServiceTest {
     assertThat(comparison.mergeBase()).isEqualTo(first);
     assertThat(comparison.behindCount()).isEqualTo(1);
     assertThat(comparison.commits()).extracting(CommitInfo::id).containsExactly(second, third);
+  }
+
+  @Test
+  @ExpectedFailure(journal = "bug-blame-misses-rename.md", message = "to contain exactly")
+  void followsRenameThatKeepsJustOverHalfOfTheLines() throws IOException {
+    String kept = formatLines("kept", 55);
+    ObjectId written = repository.createCommit(Map.of("old", kept + formatLines("lost", 45)));
+    ObjectId renamed =
+        repository.createCommit(Map.of("new", kept + formatLines("late", 45)), written);
+
+    assertThat(browse.blameFile(repository, renamed, "new"))
+        .extracting(BlameRange::startIndex, range -> range.commit().id())
+        .containsExactly(tuple(0, written), tuple(55, renamed));
+  }
+
+  private static String formatLines(String word, int count) {
+    return IntStream.range(0, count)
+        .mapToObj(index -> "%s %02d\n".formatted(word, index))
+        .collect(Collectors.joining());
   }
 }
