@@ -1,5 +1,6 @@
 package dev.legate.server.browse;
 
+import static java.util.Objects.requireNonNull;
 import com.google.common.base.Splitter;
 import com.google.common.base.Strings;
 import com.google.common.collect.Iterators;
@@ -52,6 +53,10 @@ public final class BrowseService {
   public static final int MAX_COMPARE_COMMITS = 250;
 
   private static final int MIN_ABBREVIATION_LENGTH = 4;
+
+  /** The similarity in percent at which Git follows a rename. JGit's default is 60. */
+  private static final int GIT_RENAME_SCORE = 50;
+
   private static final Duration HISTORY_TIMEOUT = Duration.ofSeconds(20);
 
   /**
@@ -192,6 +197,7 @@ public final class BrowseService {
     Map<RevCommit, CommitInfo> commits = new HashMap<>();
     try (BlameGenerator generator = new BlameGenerator(repository, path)) {
       generator.setDiffAlgorithm(new BoundedDiff());
+requireNonNull(generator.getRenameDetector()).setRenameScore(GIT_RENAME_SCORE);
       generator.push(null, commitId);
       while (generator.next()) {
         deadline.checkDeadline();

@@ -15,6 +15,11 @@ public record TreeDiff(List<FileDiff> files, int omittedFileCount) {
     return omittedFileCount > 0;
   }
 
+  /** Returns whether {@link #additions} and {@link #deletions} omit a file beyond the limits. */
+  public boolean hasUncountedLines() {
+    return truncated() || files.stream().anyMatch(file -> file.content() == FileDiff.Content.TOO_LARGE);
+  }
+
   public int fileCount() {
     return (int) streamWithoutSupplements().count() + omittedFileCount;
   }

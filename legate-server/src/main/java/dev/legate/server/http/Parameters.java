@@ -76,15 +76,20 @@ public final class Parameters {
   public static Optional<Long> readTimeMillis(RequestContext request, String name) {
     return request
         .queryParam(name)
-        .map(value -> {
-          try {
-            return TIME_FORMAT.parse(value, OffsetDateTime::from).toInstant().toEpochMilli();
-          } catch (DateTimeParseException | ArithmeticException e) {
-            throw HttpError.invalid(
-                "%s must be a time such as 2030-01-31T12:00:00Z, not \"%s\""
-                    .formatted(name, value));
-          }
-        });
+        .map(value -> parseTime(name, value).toInstant().toEpochMilli());
+  }
+
+  /** Parses a time in the format of {@link #readTimeMillis}. */
+  public static OffsetDateTime parseTime(String name, String value) {
+    try {
+      OffsetDateTime time = TIME_FORMAT.parse(value, OffsetDateTime::from);
+      // Throws for a time beyond the range of milliseconds.
+      var _ = time.toInstant().toEpochMilli();
+      return time;
+    } catch (DateTimeParseException | ArithmeticException e) {
+      throw HttpError.invalid(
+          "%s must be a time such as 2030-01-31T12:00:00Z, not \"%s\"".formatted(name, value));
+    }
   }
 
   public static Optional<Long> readLong(RequestContext request, String name) {

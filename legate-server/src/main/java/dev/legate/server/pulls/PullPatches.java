@@ -20,9 +20,10 @@ final class PullPatches {
 
   static void respondWithMailbox(RequestContext request, RenderContext context) throws IOException {
     ObjectReader reader = context.snapshot().reader();
+    Review review = context.getReview(request);
     PatchResponses.respondWithMailbox(
         request,
         reader,
-        RevisionRanges.listCommits(context.snapshot(), context.getReview(request)));
+        RevisionRanges.listCommits(context.snapshot(), review), context.getRange(review, review.getCurrentRevision()));
   }
 }

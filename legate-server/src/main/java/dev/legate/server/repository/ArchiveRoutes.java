@@ -1,5 +1,6 @@
 package dev.legate.server.repository;
 
+import dev.legate.server.merge.threeway.ExportFilter;
 import static dev.legate.server.repository.RepositoryRequest.PATH;
 import static dev.legate.server.repository.RepositoryRequest.READ;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -185,7 +186,8 @@ final class ArchiveRoutes {
     writer.writeEntry(new Entry(prefix, directoryMode, time, null));
     try (TreeWalk walk = new TreeWalk(request.repository())) {
       walk.addTree(commit.getTree());
-      while (walk.next()) {
+ walk.setFilter(new ExportFilter(walk.getObjectReader(), commit.getTree()));
+ while (walk.next()) {
         String path = prefix + walk.getPathString();
         FileMode mode = walk.getFileMode();
         if (mode.getObjectType() == Constants.OBJ_BLOB) {

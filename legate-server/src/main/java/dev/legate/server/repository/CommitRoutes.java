@@ -68,7 +68,7 @@ final class CommitRoutes {
     if (request.acceptsMediaType("sha")) {
       request.context().http().contentType("text/plain").result(commit.id().name());
     } else if (request.acceptsMediaType("patch")) {
-      respondWithMailbox(request, List.of(commit.id()));
+      respondWithMailbox(request, List.of(commit.id()), new CommitRange(commit.firstParentId(), commit.id()));
     } else {
       respondWithDiff(
           request,
@@ -106,7 +106,7 @@ final class CommitRoutes {
               .browser()
               .compareCommits(request.repository(), base.id(), head.id(), ahead -> ahead)
               .commits();
-      respondWithMailbox(request, allCommits.stream().map(CommitInfo::id).toList());
+      respondWithMailbox(request, allCommits.stream().map(CommitInfo::id).toList(), new CommitRange(comparison.mergeBase(), head.id()));
       return;
     }
     String path = "/compare/" + CommitJson.escapePath(range);
@@ -152,10 +152,9 @@ final class CommitRoutes {
     return comparison;
   }
 
-  private static void respondWithMailbox(RepositoryRequest request, List<ObjectId> commitIds)
-      throws IOException {
+  private static void respondWithMailbox(RepositoryRequest request, List<ObjectId> commitIds, CommitRange range) throws IOException {
     try (ObjectReader reader = request.repository().newObjectReader()) {
-      PatchResponses.respondWithMailbox(request.context(), reader, commitIds);
+      PatchResponses.respondWithMailbox(request.context(), reader, commitIds, range);
     }
   }
 
@@ -171,6 +170,9 @@ final class CommitRoutes {
           .put("additions", diff.additions())
           .put("deletions", diff.deletions())
           .put("total", diff.additions() + diff.deletions());
+      if (diff.hasUncountedLines() || diff.files().size() > MAX_FILE_COUNT) {
+        json.put("truncated", true);
+      }
       CommitJson commits = request.createCommitJson();
       ArrayNode files = json.putArray("files");
       for (FileDiff file : Iterables.limit(diff.files(), MAX_FILE_COUNT)) {

@@ -38,28 +38,55 @@ final class Mailboxes {
 
   private Mailboxes() {}
 
-  /** Of several commits, omits merges and empty ones, at which {@code git am} would stop. */
+  /**
+   * Writes the commits of {@code range}, parents first. Of several commits, omits empty ones, at
+   * which {@code git am} would stop. A series cannot express a merge, and becomes one patch then.
+   */
   static void writeCommits(
-      ObjectReader reader, List<? extends ObjectId> commitIds, OutputStream output)
+      ObjectReader reader, List<? extends ObjectId> commitIds, CommitRange range, OutputStream output)
       throws IOException {
+    if (containsMerge(reader, commitIds)) {
+      try (RevWalk walk = new RevWalk(reader)) {
+ RevCommit head = walk.parseCommit(range.head());
+ writeMail(reader, head,
+            commitIds.size() == 1 ? CommitInfo.from(head).subject() : "Squash %d commits".formatted(commitIds.size()),
+            commitIds.size() == 1 ? formatBody(CommitInfo.from(head)) : "The commits %s..%s include a merge, which a series of patches cannot express."
+                .formatted(range.formatBaseId(), range.head().name()),
+            range,
+            output);
+      }
+      return;
+    }
     for (ObjectId commitId : commitIds) {
       try (RevWalk walk = new RevWalk(reader)) {
         RevCommit commit = walk.parseCommit(commitId);
         if (commitIds.size() == 1 || hasOwnChanges(walk, commit)) {
-          writeCommit(reader, commit, output);
+          CommitInfo info = CommitInfo.from(commit);
+          writeMail(reader, commit, info.subject(), formatBody(info), new CommitRange(info.firstParentId(), info.id()), output);
         }
       }
     }
   }
 
+  private static boolean containsMerge(ObjectReader reader, List<? extends ObjectId> commitIds)
+      throws IOException {
+    for (ObjectId commitId : commitIds) {
+      try (RevWalk walk = new RevWalk(reader)) {
+        if (walk.parseCommit(commitId).getParentCount() > 1) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
   private static boolean hasOwnChanges(RevWalk walk, RevCommit commit) throws IOException {
     return commit.getParentCount() == 0
-        || (commit.getParentCount() == 1
-            && !walk.parseCommit(commit.getParent(0)).getTree().equals(commit.getTree()));
+        || !walk.parseCommit(commit.getParent(0)).getTree().equals(commit.getTree());
   }
 
   /** The date in the first line is the constant by which Git recognizes its own mailboxes. */
-  private static void writeCommit(ObjectReader reader, RevCommit parsed, OutputStream output)
+  private static void writeMail(ObjectReader reader, RevCommit parsed, String subject, String body, CommitRange range, OutputStream output)
       throws IOException {
     CommitInfo commit = CommitInfo.from(parsed);
     String header =
@@ -80,11 +107,10 @@ final class Mailboxes {
                 formatName(commit.author().name()),
                 commit.author().email(),
                 DATE.format(commit.author().time().atOffset(new RawCommit(parsed).getAuthorZone())),
-                encodeHeader(commit.subject()),
-                formatBody(commit));
+                encodeHeader(subject), body);
     output.write(header.getBytes(UTF_8));
     new PatchWriter(reader, output, /* forMail= */ true)
-        .writeRange(new CommitRange(commit.firstParentId(), commit.id()));
+        .writeRange(range);
     output.write('\n');
   }
 

@@ -19,9 +19,9 @@ public final class PatchResponses {
   }
 
   public static void respondWithMailbox(
-      RequestContext request, ObjectReader reader, List<? extends ObjectId> commitIds)
+      RequestContext request, ObjectReader reader, List<? extends ObjectId> commitIds, CommitRange range)
       throws IOException {
-    Mailboxes.writeCommits(reader, commitIds, openBody(request));
+    Mailboxes.writeCommits(reader, commitIds, range, openBody(request));
   }
 
   private static OutputStream openBody(RequestContext request) {

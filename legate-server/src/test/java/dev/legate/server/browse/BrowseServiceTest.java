@@ -1,6 +1,5 @@
 package dev.legate.server.browse;
 
-import dev.legate.testsupport.ExpectedFailure;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -110,7 +109,6 @@ class BrowseServiceTest {
   }
 
   @Test
-  @ExpectedFailure(journal = "bug-blame-misses-rename.md", message = "to contain exactly")
   void followsRenameThatKeepsJustOverHalfOfTheLines() throws IOException {
     String kept = formatLines("kept", 55);
     ObjectId written = repository.createCommit(Map.of("old", kept + formatLines("lost", 45)));

@@ -58,7 +58,7 @@ class SearchQueryTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"is:opne", "sort:size"})
+  @ValueSource(strings = {"is:opne", "sort:size", "label:a,b"})
   void namesAnUnknownValue(String text) {
     assertThatThrownBy(() -> SearchQuery.parse(text, "asha"))
         .isInstanceOf(RefusedException.class)

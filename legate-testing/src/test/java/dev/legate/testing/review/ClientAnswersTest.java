@@ -1,5 +1,11 @@
 package dev.legate.testing.review;
 
+import java.util.function.Function;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipInputStream;
+import java.util.ArrayList;
+import java.io.IOException;
+import java.nio.file.Files;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -127,8 +133,8 @@ class ClientAnswersTest {
   }
 
   @Test
-  @ExpectedFailure(journal = "bug-patch-omits-merges.md", message = "added in the merge")
-  void givesPatchWithTheContentOfAMergeOrRefuses() {
+  
+  void givesPatchWithTheContentOfAMerge(@TempDir Path directory) throws IOException {
     int number = fixture.openReview(fixture.primary, "fix", "app.txt", "fixed\n");
     StockGit git = fixture.git;
     String headId = git.resolveRevision("HEAD");
@@ -147,8 +153,16 @@ class ClientAnswersTest {
             null,
             Map.of("Accept", "application/vnd.github.patch"));
 
-    assertThat(response.body())
-        .contains(response.status() == 200 ? "added in the merge" : "merge commit");
+    assertThat(response.body()).contains("added in the merge");
+    String treeId = git.resolveRevision("HEAD^{tree}");
+    String comparePath = project.apiPath("/compare/main..." + git.resolveRevision("HEAD"));
+    assertThat(
+            api.send("GET", comparePath, null, Map.of("Accept", "application/vnd.github.patch"))
+                .body())
+        .isEqualTo(response.body());
+    git.run("switch", "--detach", headId + "~");
+    git.run("am", Files.writeString(directory.resolve("series.patch"), response.body()).toString());
+    assertThat(git.resolveRevision("HEAD^{tree}")).isEqualTo(treeId);
   }
 
   @Test
@@ -202,5 +216,60 @@ class ClientAnswersTest {
     long id = site.post(project.apiPath("/releases"), Map.of("tag_name", tag)).path("id").asLong();
     site.post(project.apiPath("/releases/" + id + "/assets?name=" + assetName), "content");
     return id;
+  }
+
+  @Test
+  void omitsTheFilesThatGitArchiveOmits() throws IOException {
+    StockGit git = fixture.git;
+    git.commitFile(
+        ".gitattributes", "tests/ export-ignore\n*.key export-ignore\ndocs/* export-ignore\n", "Add");
+    git.commitFile("docs/.gitattributes", "kept.md -export-ignore\n", "Add");
+    for (String path :
+        List.of("src/tests/a", "lib/tests", "src/é.key", "docs/kept.md", "docs/draft.md")) {
+      git.commitFile(path, "text", "Add a file");
+    }
+    fixture.push(fixture.primary, "HEAD:refs/heads/export");
+
+    List<String> paths = new ArrayList<>();
+    try (var zip =
+        new ZipInputStream(
+            api.openStream(api.newRequest(project.apiPath("/zipball/export")).build()))) {
+      for (ZipEntry entry = zip.getNextEntry(); entry != null; entry = zip.getNextEntry()) {
+        if (!entry.isDirectory()) {
+          paths.add(entry.getName().substring(entry.getName().indexOf('/') + 1));
+        }
+      }
+    }
+
+    assertThat(paths)
+        .contains("lib/tests", "docs/kept.md")
+        .containsExactlyInAnyOrderElementsOf(
+            git.runInShell("git archive HEAD | tar -t | grep -v '/$'").stdout().lines().toList());
+  }
+
+  @Test
+  void marksLineCountsThatOmitALargeFile() {
+    int number = fixture.openReview(fixture.primary, "large", "data.txt", "line\n".repeat(1 << 20));
+
+    JsonNode pull = api.get(fixture.formatPullPath(number, ""));
+    JsonNode commit = api.get(project.apiPath("/commits/" + pull.at("/head/sha").asText()));
+
+    assertThat(List.of(pull, commit)).allMatch(json -> json.path("truncated").asBoolean());
+  }
+
+  @Test
+  void appliesDateOfFileWriteAndRefusesNulInIdentity() {
+    String date = "2020-02-03T04:05:06Z";
+    Function<String, RestResponse> writeAs =
+        name ->
+            api.send(
+                "PUT",
+                project.apiPath("/contents/dated.txt"),
+                Map.of(
+                    "message", "Add", "content", "", "author",
+                    Map.of("name", name, "email", "a@example.com", "date", date)));
+
+    assertThat(writeAs.apply("A\0").status()).isEqualTo(422);
+    assertThat(writeAs.apply("A").json().at("/commit/author/date").asText()).isEqualTo(date);
   }
 }

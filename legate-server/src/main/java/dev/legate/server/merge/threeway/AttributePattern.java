@@ -30,7 +30,11 @@ final class AttributePattern {
 
   private final List<Element<String>> segments = new ArrayList<>();
 
-  AttributePattern(String pattern) {
+  private final boolean directoryOnly;
+
+  AttributePattern(String text) {
+    directoryOnly = text.endsWith("/");
+    String pattern = directoryOnly ? text.substring(0, text.length() - 1) : text;
     String anchored = pattern.contains("/") ? pattern.replaceFirst("^/", "") : "**/" + pattern;
     List<Element<Character>> tokens = new ArrayList<>();
     for (MatchResult token : TOKEN.matcher(anchored).results().toList()) {
@@ -49,8 +53,7 @@ final class AttributePattern {
   }
 
   /** {@code path} is relative to the directory of the pattern's file. */
-  boolean matchesPath(List<String> path, MergeBudget budget) {
-    return matchesAll(segments, path, budget);
+  boolean matchesPath(List<String> path, boolean isDirectory, MergeBudget budget) { return (isDirectory || !directoryOnly) && matchesAll(segments, path, budget);
   }
 
   private static <T> boolean matchesAll(

@@ -24,6 +24,10 @@ final class Attributes {
 
   private static final String FILE_NAME = ".gitattributes";
   private static final int RETAINED_BYTES_PER_FILE_BYTE = 64;
+
+  /** Bounds the cached directories without attributes, because an archive visits all of a tree. */
+  private static final int MAX_PLAIN_DIRECTORY_COUNT = 100;
+
   private static final Map<String, List<Assignment>> BUILT_IN_MACROS =
       AttributesFile.parse("[attr]binary -diff -merge -text").macros();
 
@@ -40,7 +44,7 @@ final class Attributes {
     this.budget = budget;
   }
 
-  /** Returns the value of {@code attribute} for a file, which the tree need not contain. */
+  /** Returns the value of {@code attribute} for a path, which the tree need not contain. That of a directory ends with a slash. */
   String getValue(String path, String attribute) throws IOException {
     // Only the root directory can define macros.
     Map<String, List<Assignment>> macros = new HashMap<>(BUILT_IN_MACROS);
@@ -59,12 +63,12 @@ final class Attributes {
   /** Returns the assignments of all rules that match {@code path}; a later one takes precedence. */
   private List<Assignment> listAssignments(String path) throws IOException {
     List<Assignment> assignments = new ArrayList<>();
-    List<String> segments = Splitter.on('/').splitToList(path);
+    List<String> segments = Splitter.on('/').omitEmptyStrings().splitToList(path);
     TreeEntry entry = root;
     for (int index = 0; index < segments.size(); index++) {
       Directory directory = readDirectory(entry);
       for (AttributesFile.Rule rule : directory.attributes().rules()) {
-        if (rule.pattern().matchesPath(segments.subList(index, segments.size()), budget)) {
+        if (rule.pattern().matchesPath(segments.subList(index, segments.size()), path.endsWith("/"), budget)) {
           assignments.addAll(rule.assignments());
         }
       }
@@ -80,6 +84,9 @@ final class Attributes {
       TreeEntry file = children.getOrDefault(FILE_NAME, TreeEntry.ABSENT);
       directory =
           new Directory(children, AttributesFile.parse(file.isRegularFile() ? readText(file) : ""));
+      if (directoriesByEntry.size() % MAX_PLAIN_DIRECTORY_COUNT == 0) {
+        directoriesByEntry.values().removeIf(cached -> !cached.children().containsKey(FILE_NAME));
+      }
       directoriesByEntry.put(entry, directory);
     }
     return directory;
