@@ -11,7 +11,7 @@
 @param SearchResult result
 @param String emptyText
 @if(result.incomplete())
-  <p class="notice warning">Some nodes of this site did not answer, so reviews may be missing.</p>
+  <p class="notice warning">Reviews may be missing: a node did not answer, or a review has more text than is searched.</p>
 @endif
 <ul class="item-list">
   @for(ReviewHit hit : result.hits())

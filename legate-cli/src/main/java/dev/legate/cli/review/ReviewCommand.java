@@ -95,7 +95,10 @@ public final class ReviewCommand {
           .printf("Showing %d of %s reviews%n", MAX_LISTED_COUNT, result.path("total_count"));
     }
     if (result.path("incomplete_results").asBoolean()) {
-      options.getErr().println("warning: a shard did not answer, so reviews may be missing");
+      options
+          .getErr()
+          .println(
+              "warning: reviews may be missing, because a shard did not answer or a review is too long");
     }
   }
 

@@ -1,6 +1,7 @@
 package dev.legate.server.browse;
 
 import static java.util.Objects.requireNonNull;
+
 import com.google.common.base.Splitter;
 import com.google.common.base.Strings;
 import com.google.common.collect.Iterators;
@@ -197,7 +198,7 @@ public final class BrowseService {
     Map<RevCommit, CommitInfo> commits = new HashMap<>();
     try (BlameGenerator generator = new BlameGenerator(repository, path)) {
       generator.setDiffAlgorithm(new BoundedDiff());
-requireNonNull(generator.getRenameDetector()).setRenameScore(GIT_RENAME_SCORE);
+      requireNonNull(generator.getRenameDetector()).setRenameScore(GIT_RENAME_SCORE);
       generator.push(null, commitId);
       while (generator.next()) {
         deadline.checkDeadline();

@@ -17,7 +17,8 @@ public record TreeDiff(List<FileDiff> files, int omittedFileCount) {
 
   /** Returns whether {@link #additions} and {@link #deletions} omit a file beyond the limits. */
   public boolean hasUncountedLines() {
-    return truncated() || files.stream().anyMatch(file -> file.content() == FileDiff.Content.TOO_LARGE);
+    return truncated()
+        || files.stream().anyMatch(file -> file.content() == FileDiff.Content.TOO_LARGE);
   }
 
   public int fileCount() {

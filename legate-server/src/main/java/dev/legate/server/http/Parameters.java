@@ -74,9 +74,7 @@ public final class Parameters {
 
   /** Accepts an ISO 8601 date, with an optional time and offset. The default offset is UTC. */
   public static Optional<Long> readTimeMillis(RequestContext request, String name) {
-    return request
-        .queryParam(name)
-        .map(value -> parseTime(name, value).toInstant().toEpochMilli());
+    return request.queryParam(name).map(value -> parseTime(name, value).toInstant().toEpochMilli());
   }
 
   /** Parses a time in the format of {@link #readTimeMillis}. */

@@ -87,8 +87,10 @@ final class PullJson {
             .put("additions", diff.additions())
             .put("deletions", diff.deletions())
             .put("changed_files", diff.fileCount());
-    if (diff.hasUncountedLines()) { pull.put("truncated", true); }
-pull.set("merged_by", merged ? links.renderUser(review.getClosedBy()) : null);
+    if (diff.hasUncountedLines()) {
+      pull.put("truncated", true);
+    }
+    pull.set("merged_by", merged ? links.renderUser(review.getClosedBy()) : null);
     if (!Reviews.isOpen(review)) {
       return pull.putNull("mergeable").put("mergeable_state", "unknown");
     }

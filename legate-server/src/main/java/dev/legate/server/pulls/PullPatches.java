@@ -24,6 +24,7 @@ final class PullPatches {
     PatchResponses.respondWithMailbox(
         request,
         reader,
-        RevisionRanges.listCommits(context.snapshot(), review), context.getRange(review, review.getCurrentRevision()));
+        RevisionRanges.listCommits(context.snapshot(), review),
+        context.getRange(review, review.getCurrentRevision()));
   }
 }

@@ -1,6 +1,5 @@
 package dev.legate.server.repository;
 
-import dev.legate.server.merge.threeway.ExportFilter;
 import static dev.legate.server.repository.RepositoryRequest.PATH;
 import static dev.legate.server.repository.RepositoryRequest.READ;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -9,6 +8,7 @@ import com.google.common.base.Ascii;
 import dev.legate.server.browse.CommitInfo;
 import dev.legate.server.http.HttpError;
 import dev.legate.server.http.Routes;
+import dev.legate.server.merge.threeway.ExportFilter;
 import java.io.IOException;
 import java.nio.file.attribute.FileTime;
 import java.time.Instant;
@@ -186,8 +186,8 @@ final class ArchiveRoutes {
     writer.writeEntry(new Entry(prefix, directoryMode, time, null));
     try (TreeWalk walk = new TreeWalk(request.repository())) {
       walk.addTree(commit.getTree());
- walk.setFilter(new ExportFilter(walk.getObjectReader(), commit.getTree()));
- while (walk.next()) {
+      walk.setFilter(new ExportFilter(walk.getObjectReader(), commit.getTree()));
+      while (walk.next()) {
         String path = prefix + walk.getPathString();
         FileMode mode = walk.getFileMode();
         if (mode.getObjectType() == Constants.OBJ_BLOB) {

@@ -68,7 +68,8 @@ final class CommitRoutes {
     if (request.acceptsMediaType("sha")) {
       request.context().http().contentType("text/plain").result(commit.id().name());
     } else if (request.acceptsMediaType("patch")) {
-      respondWithMailbox(request, List.of(commit.id()), new CommitRange(commit.firstParentId(), commit.id()));
+      respondWithMailbox(
+          request, List.of(commit.id()), new CommitRange(commit.firstParentId(), commit.id()));
     } else {
       respondWithDiff(
           request,
@@ -106,7 +107,10 @@ final class CommitRoutes {
               .browser()
               .compareCommits(request.repository(), base.id(), head.id(), ahead -> ahead)
               .commits();
-      respondWithMailbox(request, allCommits.stream().map(CommitInfo::id).toList(), new CommitRange(comparison.mergeBase(), head.id()));
+      respondWithMailbox(
+          request,
+          allCommits.stream().map(CommitInfo::id).toList(),
+          new CommitRange(comparison.mergeBase(), head.id()));
       return;
     }
     String path = "/compare/" + CommitJson.escapePath(range);
@@ -152,7 +156,8 @@ final class CommitRoutes {
     return comparison;
   }
 
-  private static void respondWithMailbox(RepositoryRequest request, List<ObjectId> commitIds, CommitRange range) throws IOException {
+  private static void respondWithMailbox(
+      RepositoryRequest request, List<ObjectId> commitIds, CommitRange range) throws IOException {
     try (ObjectReader reader = request.repository().newObjectReader()) {
       PatchResponses.respondWithMailbox(request.context(), reader, commitIds, range);
     }

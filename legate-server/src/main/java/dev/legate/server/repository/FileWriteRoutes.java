@@ -1,7 +1,5 @@
 package dev.legate.server.repository;
 
-import dev.legate.server.http.Parameters;
-import java.time.OffsetDateTime;
 import static com.google.common.base.Strings.nullToEmpty;
 import static dev.legate.server.repository.RepositoryRequest.PATH;
 import static dev.legate.server.repository.RepositoryRequest.WRITE;

@@ -43,15 +43,24 @@ final class Mailboxes {
    * which {@code git am} would stop. A series cannot express a merge, and becomes one patch then.
    */
   static void writeCommits(
-      ObjectReader reader, List<? extends ObjectId> commitIds, CommitRange range, OutputStream output)
+      ObjectReader reader,
+      List<? extends ObjectId> commitIds,
+      CommitRange range,
+      OutputStream output)
       throws IOException {
     if (containsMerge(reader, commitIds)) {
       try (RevWalk walk = new RevWalk(reader)) {
- RevCommit head = walk.parseCommit(range.head());
- writeMail(reader, head,
-            commitIds.size() == 1 ? CommitInfo.from(head).subject() : "Squash %d commits".formatted(commitIds.size()),
-            commitIds.size() == 1 ? formatBody(CommitInfo.from(head)) : "The commits %s..%s include a merge, which a series of patches cannot express."
-                .formatted(range.formatBaseId(), range.head().name()),
+        RevCommit head = walk.parseCommit(range.head());
+        writeMail(
+            reader,
+            head,
+            commitIds.size() == 1
+                ? CommitInfo.from(head).subject()
+                : "Squash %d commits".formatted(commitIds.size()),
+            commitIds.size() == 1
+                ? formatBody(CommitInfo.from(head))
+                : "The commits %s..%s include a merge, which a series of patches cannot express."
+                    .formatted(range.formatBaseId(), range.head().name()),
             range,
             output);
       }
@@ -62,7 +71,13 @@ final class Mailboxes {
         RevCommit commit = walk.parseCommit(commitId);
         if (commitIds.size() == 1 || hasOwnChanges(walk, commit)) {
           CommitInfo info = CommitInfo.from(commit);
-          writeMail(reader, commit, info.subject(), formatBody(info), new CommitRange(info.firstParentId(), info.id()), output);
+          writeMail(
+              reader,
+              commit,
+              info.subject(),
+              formatBody(info),
+              new CommitRange(info.firstParentId(), info.id()),
+              output);
         }
       }
     }
@@ -86,7 +101,13 @@ final class Mailboxes {
   }
 
   /** The date in the first line is the constant by which Git recognizes its own mailboxes. */
-  private static void writeMail(ObjectReader reader, RevCommit parsed, String subject, String body, CommitRange range, OutputStream output)
+  private static void writeMail(
+      ObjectReader reader,
+      RevCommit parsed,
+      String subject,
+      String body,
+      CommitRange range,
+      OutputStream output)
       throws IOException {
     CommitInfo commit = CommitInfo.from(parsed);
     String header =
@@ -107,10 +128,10 @@ final class Mailboxes {
                 formatName(commit.author().name()),
                 commit.author().email(),
                 DATE.format(commit.author().time().atOffset(new RawCommit(parsed).getAuthorZone())),
-                encodeHeader(subject), body);
+                encodeHeader(subject),
+                body);
     output.write(header.getBytes(UTF_8));
-    new PatchWriter(reader, output, /* forMail= */ true)
-        .writeRange(range);
+    new PatchWriter(reader, output, /* forMail= */ true).writeRange(range);
     output.write('\n');
   }
 

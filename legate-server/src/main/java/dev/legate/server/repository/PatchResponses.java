@@ -19,7 +19,10 @@ public final class PatchResponses {
   }
 
   public static void respondWithMailbox(
-      RequestContext request, ObjectReader reader, List<? extends ObjectId> commitIds, CommitRange range)
+      RequestContext request,
+      ObjectReader reader,
+      List<? extends ObjectId> commitIds,
+      CommitRange range)
       throws IOException {
     Mailboxes.writeCommits(reader, commitIds, range, openBody(request));
   }

@@ -12,6 +12,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.apache.lucene.analysis.Analyzer;
@@ -31,7 +32,7 @@ import org.apache.lucene.util.QueryBuilder;
 /** The schema of the index: how reviews become documents, and search terms Lucene queries. */
 final class ReviewDocuments {
   /** Raise it with any change to this class, so that nodes rebuild their index. */
-  static final String SCHEMA_VERSION = "4";
+  static final String SCHEMA_VERSION = "5";
 
   static final Analyzer ANALYZER = new TextAnalyzer();
   static final String PROJECT_ID_VALUES = "projectIdValue";
@@ -40,6 +41,7 @@ final class ReviewDocuments {
   static final String UPDATE_TIME_VALUES = "updateTime";
 
   private static final int MAX_TEXT_LENGTH = 1 << 20;
+  private static final Term PARTIAL_TEXT = new Term("partialText", "true");
   private static final int MAX_REVISION_COUNT = 5000;
   private static final Pattern COMMIT_PREFIX = Pattern.compile("[0-9a-f]{7,40}");
 
@@ -73,12 +75,14 @@ final class ReviewDocuments {
                 review.getSourceBranch(),
                 review.getTopic()));
     Set<String> commenters = new HashSet<>();
+    AtomicBoolean partial = new AtomicBoolean();
     view.scanCommentHeaders(
         number,
         header -> {
           if (!header.getDeleted()) {
             commenters.add(header.getAuthor().getLogin());
-            if (text.length() < MAX_TEXT_LENGTH) {
+            partial.set(text.length() >= MAX_TEXT_LENGTH);
+            if (!partial.get()) {
               text.append('\n').append(view.loadBody(header).getBody());
             }
           }
@@ -94,6 +98,9 @@ final class ReviewDocuments {
             createProjectTerm(shardId, projectId),
             createShardTerm(shardId))) {
       document.add(new StringField(term.field(), term.text(), Field.Store.NO));
+    }
+    if (partial.get()) {
+      document.add(new StringField(PARTIAL_TEXT.field(), PARTIAL_TEXT.text(), Field.Store.NO));
     }
     document.add(new NumericDocValuesField(PROJECT_ID_VALUES, projectId));
     document.add(new NumericDocValuesField(NUMBER_VALUES, number));
@@ -124,6 +131,28 @@ final class ReviewDocuments {
       }
     }
     return all.build();
+  }
+
+  /**
+   * Returns the query for the reviews whose omitted text could change the result of {@code query}.
+   */
+  static Optional<Query> createUndecidedQuery(SearchQuery query, Term scope) {
+    List<Condition> others =
+        query.conditions().stream()
+            .filter(condition -> condition.field() != SearchField.TEXT)
+            .toList();
+    if (others.size() == query.conditions().size()) {
+      return Optional.empty();
+    }
+    BooleanQuery.Builder undecided =
+        new BooleanQuery.Builder()
+            .add(new TermQuery(PARTIAL_TEXT), Occur.FILTER)
+            .add(createQuery(new SearchQuery(others, query.order()), scope), Occur.FILTER);
+    if (query.conditions().stream()
+        .noneMatch(condition -> condition.negated() && condition.field() == SearchField.TEXT)) {
+      undecided.add(createQuery(query, scope), Occur.MUST_NOT);
+    }
+    return Optional.of(undecided.build());
   }
 
   /** Returns empty for text without any word, such as a dash. */

@@ -193,7 +193,9 @@ public final class ReviewSearch {
                     .stream())
             .toList(),
         matches.stream().mapToInt(ShardMatches::getTotalCount).sum(),
-        incomplete || page.contains(Optional.<ShardMatch>empty()));
+        incomplete
+            || matches.stream().anyMatch(ShardMatches::getIncomplete)
+            || page.contains(Optional.<ShardMatch>empty()));
   }
 
   private Optional<ShardMatch> loadMatch(ShardMatch match) {

@@ -21,8 +21,10 @@ import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
+import org.apache.lucene.index.DirectoryReader;
 import org.apache.lucene.index.IndexWriter;
 import org.apache.lucene.index.IndexWriterConfig;
+import org.apache.lucene.index.LeafReaderContext;
 import org.apache.lucene.index.Term;
 import org.apache.lucene.search.CollectorManager;
 import org.apache.lucene.search.IndexSearcher;
@@ -68,6 +70,7 @@ final class SearchIndex implements AutoCloseable {
                 .setMaxFullFlushMergeWaitMillis(0));
     try {
       loadPositions();
+      verifyChecksums();
       searchers = new SearcherManager(writer, null);
     } catch (IOException | RuntimeException e) {
       IOUtils.closeWhileHandlingException(writer, directory);
@@ -114,6 +117,15 @@ final class SearchIndex implements AutoCloseable {
   /** Flushes new documents, so that the next search does not have to. */
   void refresh() throws IOException {
     searchers.maybeRefreshBlocking();
+  }
+
+  /** Reads all files, because Lucene searches damaged ones without noticing. */
+  void verifyChecksums() throws IOException {
+    try (DirectoryReader reader = DirectoryReader.open(writer)) {
+      for (LeafReaderContext segment : reader.leaves()) {
+        segment.reader().checkIntegrity();
+      }
+    }
   }
 
   /** Makes the index durable. The stored positions may lag the documents, never lead them. */

@@ -17,6 +17,7 @@ import java.time.Duration;
 import java.util.Objects;
 import java.util.Optional;
 import org.apache.lucene.store.AlreadyClosedException;
+import org.apache.lucene.util.IOConsumer;
 import org.apache.lucene.util.IOUtils;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -27,6 +28,8 @@ public final class SearchIndexer implements AutoCloseable {
   private static final Logger logger = LoggerFactory.getLogger(SearchIndexer.class);
   private static final Duration UPDATE_INTERVAL = Duration.ofSeconds(2);
   private static final Duration COMMIT_INTERVAL = Duration.ofMinutes(1);
+
+  private static final Duration VERIFY_INTERVAL = Duration.ofHours(1);
 
   private final Path directory;
   private final SiteCluster cluster;
@@ -67,6 +70,10 @@ public final class SearchIndexer implements AutoCloseable {
     scheduler.repeat(
         "search-update", UPDATE_INTERVAL, () -> runUnlessClosed(this::updateLocalShards));
     scheduler.repeat("search-commit", COMMIT_INTERVAL, () -> runUnlessClosed(this::commitIfOpen));
+    scheduler.repeat(
+        "search-verify",
+        VERIFY_INTERVAL,
+        () -> runUnlessClosed(() -> useIfOpen(SearchIndex::verifyChecksums)));
   }
 
   @Override
@@ -128,12 +135,7 @@ public final class SearchIndexer implements AutoCloseable {
       }
     }
     // Otherwise the next search would have to flush all documents since the previous search.
-    if (findOpenIndex().isPresent()) {
-      useIndex(open -> {
-        open.refresh();
-        return open;
-      });
-    }
+    useIfOpen(SearchIndex::refresh);
   }
 
   private void updateShard(int shardId) {
@@ -143,9 +145,13 @@ public final class SearchIndexer implements AutoCloseable {
   }
 
   private void commitIfOpen() {
+    useIfOpen(SearchIndex::commit);
+  }
+
+  private void useIfOpen(IOConsumer<SearchIndex> step) {
     if (findOpenIndex().isPresent()) {
       useIndex(open -> {
-        open.commit();
+        step.accept(open);
         return open;
       });
     }

@@ -88,7 +88,9 @@ record SearchQuery(List<Condition> conditions, Order order) {
             Code.INVALID,
             "the qualifier %s: is not supported; quote the term to search for it as text"
                 .formatted(qualifier));
-      } else if (field == SearchField.LABEL && token.group("plain") != null && value.contains(",")) {
+      } else if (field == SearchField.LABEL
+          && token.group("plain") != null
+          && value.contains(",")) {
         throw new RefusedException(
             Code.INVALID,
             "label:%s names alternatives, which is not supported; quote a label with a comma"

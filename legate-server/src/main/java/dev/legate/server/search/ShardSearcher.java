@@ -21,6 +21,7 @@ import java.util.Optional;
 import java.util.function.LongFunction;
 import java.util.function.LongPredicate;
 import org.apache.lucene.index.Term;
+import org.apache.lucene.search.Query;
 
 /** Answers queries on a shard that this node holds. */
 final class ShardSearcher {
@@ -64,7 +65,14 @@ final class ShardSearcher {
           MatchCollector collector =
               new MatchCollector(query.order(), request.getLimit(), projectFilter);
           index.search(ReviewDocuments.createQuery(query, scope), collector);
-          response.addMatches(collector.getMatches());
+          MatchCollector undecided = new MatchCollector(query.order(), 1, projectFilter);
+          Optional<Query> undecidedQuery = ReviewDocuments.createUndecidedQuery(query, scope);
+          if (undecidedQuery.isPresent()) {
+            index.search(undecidedQuery.get(), undecided);
+          }
+          response.addMatches(
+              collector.getMatches().toBuilder()
+                  .setIncomplete(undecided.getMatches().getTotalCount() > 0));
         }
         return response.build();
       });

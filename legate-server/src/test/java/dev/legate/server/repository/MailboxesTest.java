@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.legate.server.ScratchRepository;
 import dev.legate.server.ScratchRepository.TestFile;
+import dev.legate.server.diff.CommitRange;
 import dev.legate.server.diff.DiffService;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -123,7 +124,8 @@ class MailboxesTest {
 
   private String applyAndLog(List<ObjectId> commits, String format) throws IOException {
     ByteArrayOutputStream mailbox = new ByteArrayOutputStream();
-    Mailboxes.writeCommits(repository.reader(), commits, mailbox);
+    Mailboxes.writeCommits(
+        repository.reader(), commits, new CommitRange(root, commits.getLast()), mailbox);
     repository.runScript(
         "git checkout " + root.name() + " && git am", mailbox.toString(ISO_8859_1));
     return formatLog("HEAD", format);

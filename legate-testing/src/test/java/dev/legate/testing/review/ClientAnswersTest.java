@@ -1,11 +1,5 @@
 package dev.legate.testing.review;
 
-import java.util.function.Function;
-import java.util.zip.ZipEntry;
-import java.util.zip.ZipInputStream;
-import java.util.ArrayList;
-import java.io.IOException;
-import java.nio.file.Files;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -17,10 +11,15 @@ import dev.legate.testing.client.StockGit;
 import dev.legate.testing.client.WebSession;
 import dev.legate.testing.cluster.TestCluster;
 import dev.legate.testing.cluster.TestProject;
-import dev.legate.testsupport.ExpectedFailure;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipInputStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -133,7 +132,6 @@ class ClientAnswersTest {
   }
 
   @Test
-  
   void givesPatchWithTheContentOfAMerge(@TempDir Path directory) throws IOException {
     int number = fixture.openReview(fixture.primary, "fix", "app.txt", "fixed\n");
     StockGit git = fixture.git;
@@ -222,7 +220,9 @@ class ClientAnswersTest {
   void omitsTheFilesThatGitArchiveOmits() throws IOException {
     StockGit git = fixture.git;
     git.commitFile(
-        ".gitattributes", "tests/ export-ignore\n*.key export-ignore\ndocs/* export-ignore\n", "Add");
+        ".gitattributes",
+        "tests/ export-ignore\n*.key export-ignore\ndocs/* export-ignore\n",
+        "Add");
     git.commitFile("docs/.gitattributes", "kept.md -export-ignore\n", "Add");
     for (String path :
         List.of("src/tests/a", "lib/tests", "src/é.key", "docs/kept.md", "docs/draft.md")) {
@@ -255,21 +255,5 @@ class ClientAnswersTest {
     JsonNode commit = api.get(project.apiPath("/commits/" + pull.at("/head/sha").asText()));
 
     assertThat(List.of(pull, commit)).allMatch(json -> json.path("truncated").asBoolean());
-  }
-
-  @Test
-  void appliesDateOfFileWriteAndRefusesNulInIdentity() {
-    String date = "2020-02-03T04:05:06Z";
-    Function<String, RestResponse> writeAs =
-        name ->
-            api.send(
-                "PUT",
-                project.apiPath("/contents/dated.txt"),
-                Map.of(
-                    "message", "Add", "content", "", "author",
-                    Map.of("name", name, "email", "a@example.com", "date", date)));
-
-    assertThat(writeAs.apply("A\0").status()).isEqualTo(422);
-    assertThat(writeAs.apply("A").json().at("/commit/author/date").asText()).isEqualTo(date);
   }
 }

@@ -102,6 +102,24 @@ class ReviewSearchTest {
     assertThat(searchTitles(node.api(fixture.ben), "login")).containsExactly("Change login");
   }
 
+  @Test
+  void marksResultThatTextBeyondTheLimitCouldChange() {
+    int number = fixture.openReview(fixture.replica, "login", "a.txt", "a\n");
+    RestClient asha = fixture.replica.api(fixture.asha);
+    String path = fixture.formatIssuePath(number, "/comments");
+    for (int index = 0; index < 17; index++) {
+      asha.post(path, Map.of("body", "log ".repeat(16_000)));
+    }
+    asha.post(path, Map.of("body", "A deadlock"));
+
+    assertThat(List.of("deadlock", "-deadlock"))
+        .allMatch(query ->
+            asha.get("/api/v3/search/issues?q=" + query).path("incomplete_results").asBoolean());
+    assertThat(searchTitles(asha, "login")).containsExactly("Change login");
+    assertThat(searchTitles(asha, "deadlock is:closed")).isEmpty();
+    assertThat(searchTitles(fixture.replica.api(fixture.chen), "deadlock")).isEmpty();
+  }
+
   /** Searches only Asha's projects, because other tests create projects that everyone can read. */
   private List<String> searchTitles(RestClient client, String query) {
     JsonNode result =

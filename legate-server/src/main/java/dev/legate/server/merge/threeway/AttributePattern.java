@@ -53,7 +53,8 @@ final class AttributePattern {
   }
 
   /** {@code path} is relative to the directory of the pattern's file. */
-  boolean matchesPath(List<String> path, boolean isDirectory, MergeBudget budget) { return (isDirectory || !directoryOnly) && matchesAll(segments, path, budget);
+  boolean matchesPath(List<String> path, boolean isDirectory, MergeBudget budget) {
+    return (isDirectory || !directoryOnly) && matchesAll(segments, path, budget);
   }
 
   private static <T> boolean matchesAll(

@@ -44,7 +44,10 @@ final class Attributes {
     this.budget = budget;
   }
 
-  /** Returns the value of {@code attribute} for a path, which the tree need not contain. That of a directory ends with a slash. */
+  /**
+   * Returns the value of {@code attribute} for a path, which the tree need not contain. That of a
+   * directory ends with a slash.
+   */
   String getValue(String path, String attribute) throws IOException {
     // Only the root directory can define macros.
     Map<String, List<Assignment>> macros = new HashMap<>(BUILT_IN_MACROS);
@@ -68,7 +71,8 @@ final class Attributes {
     for (int index = 0; index < segments.size(); index++) {
       Directory directory = readDirectory(entry);
       for (AttributesFile.Rule rule : directory.attributes().rules()) {
-        if (rule.pattern().matchesPath(segments.subList(index, segments.size()), path.endsWith("/"), budget)) {
+        if (rule.pattern()
+            .matchesPath(segments.subList(index, segments.size()), path.endsWith("/"), budget)) {
           assignments.addAll(rule.assignments());
         }
       }
