@@ -10,10 +10,10 @@
   </div>
   @template.account.outageNotice(page)
   @if(oidcEnabled)
-    <a class="button primary" href="${Urls.addParameter("/login/oidc", "return_to", returnUrl)}">Continue with single sign-on</a>
+    <a class="button primary" href="${Urls.addParameter("/login/oidc", "return_to", returnUrl)}" data-return-url>Continue with single sign-on</a>
   @endif
   @template.ui.form(page = page, action = "/login", layout = "card card-body stack", content = @`
-    <input type="hidden" name="return_to" value="${returnUrl}">
+    <input type="hidden" data-return-url name="return_to" value="${returnUrl}">
     <label class="field">Access token <input type="password" name="token" autocomplete="current-password" required autofocus="${!oidcEnabled}"></label>
     <button class="button ${oidcEnabled ? "" : "primary"}">Sign in</button>
   `)

@@ -7,6 +7,7 @@
 @param Page page
 @param Slice<AccessToken> tokens
 @param String newSecret
+@param boolean shortened
 @template.account.layout(page = page, title = "Access tokens", content = @`
   <p class="muted">A token is your password for Git over HTTP, and your credential for the REST API and the <code>legate</code> command.</p>
   @if(!newSecret.isEmpty())
@@ -14,6 +15,9 @@
       <strong>Copy your new token now. It cannot be shown again.</strong>
       @template.ui.copyField(newSecret)
     </div>
+  @endif
+  @if(shortened)
+    <p class="notice warning">This token expires earlier than you asked: it cannot outlast the credential with which you signed in.</p>
   @endif
   <ul class="card item-list">
     @for(AccessToken token : tokens.items())

@@ -7,5 +7,6 @@
     <h1>Audit log</h1>
     <p class="muted">Accounts, credentials, projects and permissions. Pushes, merges and leases are in each project's own log, under its settings.</p>
   </div>
-  @template.admin.auditLog(page, log)
+  @template.ui.unreachable(page, page.primary(), "Listing flagged entries")
+  @template.admin.auditLog(page, log, page.primary())
 `)

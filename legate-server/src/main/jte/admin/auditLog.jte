@@ -6,9 +6,11 @@
 @import org.eclipse.jgit.lib.ObjectId
 @param Page page
 @param AuditLog.Page log
+<%-- The site that lists the flagged entries, if it may be another one. --%>
+@param String flaggingSite = null
 <form class="row">
   <input type="search" name="actor" value="${page.getParameter("actor")}" aria-label="User" placeholder="Any user">
-  <label class="choice"><input type="checkbox" name="flagged" value="true" checked="${page.getParameter("flagged").equals("true")}">Only flagged entries</label>
+  <label class="choice"><input type="checkbox" name="flagged" value="true" data-required-site="${flaggingSite}" disabled="${flaggingSite != null && !page.isReachable(flaggingSite)}" checked="${page.getParameter("flagged").equals("true")}">Only flagged entries</label>
   <button class="button">Filter</button>
 </form>
 <ul id="audit-entries" class="card item-list" data-live="${log.entries().stream().allMatch(entry -> entry.path("final").asBoolean()) ? null : "#"}">

@@ -50,7 +50,7 @@
       <form action="/-/sites#projects"><input type="search" name="q" value="${page.getParameter("q")}" aria-label="Find a project" placeholder="Find a project"></form>
     </div>
     <ul class="item-list">
-      @for(Project project : projects)
+      @for(Project project : projects.subList(0, Math.min(projects.size(), SitePages.PROJECT_COUNT)))
         <li>
           <a class="title-link grow" href="${Urls.toProject(project)}/settings/leases">${CatalogNames.formatFullName(project)}</a>
           <%-- Each row is a request of its own, so that it is routed to a node that holds the project. --%>
@@ -59,6 +59,9 @@
       @else
         <li class="muted">No projects found.</li>
       @endfor
+      @if(projects.size() > SitePages.PROJECT_COUNT)
+        <li class="muted">Only the first ${SitePages.PROJECT_COUNT} projects are listed. Search for another by its name.</li>
+      @endif
     </ul>
   </section>
 `)

@@ -10,7 +10,7 @@
 @param List<String> lines
 @param List<BlameRange> ranges
 @template.layout.project(page = page, title = "Blame of " + location.path(), tab = "code", width = "wide", content = @`
-  @template.code.pathBar(page = page, location = location, view = "blame", actions = @`<a class="button" href="${location.getUrl("blob")}">View file</a>`)
+  @template.code.pathBar(page = page, location = location, view = "blame", actions = @`<a class="button" href="${location.getUrl("blob")}?plain=1" data-keep-lines>View file</a>`)
   <div class="card" data-path="${location.path()}">
     <table class="source">
       <colgroup><col class="blame-column"><col class="number-column"><col></colgroup>

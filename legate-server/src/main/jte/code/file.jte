@@ -34,7 +34,7 @@
         @endif
         <a class="button small" href="${location.getUrl("blame")}" data-keep-lines>Blame</a>
       @endif
-      <a class="button small" href="${Urls.toPath(location.project(), "blob", location.commit().id().name(), entry.path())}" data-keep-lines>Permalink</a>
+      <a class="button small" href="${Urls.toPath(location.project(), "blob", location.commit().id().name(), entry.path())}${plain ? "?plain=1" : ""}" data-keep-lines>Permalink</a>
       <a class="button small" href="${location.getUrl("raw")}">Raw</a>
     </div>
     @if(document != null && !plain)

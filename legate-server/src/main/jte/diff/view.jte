@@ -14,7 +14,7 @@
   <strong>${formatCount(changes.fileCount(), "file")}</strong>
   @template.diff.lineCounts(changes.additions(), changes.deletions())
   @if(diff.source().overlay().isReview())
-    <span class="muted"><span id="viewed-count">${diff.source().overlay().viewedPaths().size()}</span> viewed</span>
+    <span class="muted"><span id="viewed-count">${diff.countViewedFiles()}</span> viewed</span>
   @endif
   <div class="segmented push-right" role="group" aria-label="Diff layout">
     <button type="button" data-preference="diff" value="unified" aria-pressed="${String.valueOf(!diff.split())}" data-shortcut="${diff.split() ? "m" : null}">Unified</button>

@@ -1,5 +1,6 @@
 @import static dev.legate.server.web.page.Formats.formatCurrent
 @import static dev.legate.server.web.page.Formats.formatSentence
+@import dev.legate.server.auth.TokenScope
 @import dev.legate.server.web.page.Page
 @import java.util.List
 @param Page page
@@ -24,8 +25,12 @@
       <summary aria-label="Account of ${page.user().login()}">@template.ui.avatar(page.user().login())</summary>
       <div class="menu-panel">
         <a class="menu-item" href="/pulls?q=author:${page.user().login()}"><strong>${page.user().login()}</strong></a>
-        <a class="menu-item" href="/settings/tokens">Access tokens</a>
-        <a class="menu-item" href="/settings/keys">SSH keys</a>
+        @if(page.user().scopes().contains(TokenScope.USER))
+          <a class="menu-item" href="/settings/tokens">Access tokens</a>
+          <a class="menu-item" href="/settings/keys">SSH keys</a>
+        @else
+          <span class="menu-item muted">To manage tokens and keys, sign in with the scope <code>user</code>.</span>
+        @endif
         <button class="menu-item" type="button" data-show-shortcuts>Keyboard shortcuts</button>
         @template.ui.form(page = page, action = "/logout", content = @`<button class="menu-item">Sign out</button>`)
         <div class="segmented" role="group" aria-label="Theme">

@@ -4,6 +4,7 @@
 @param Page page
 !{String url = page.projectUrl() + "/settings";}
 !{boolean active = page.access().project().getLifecycle() == Project.Lifecycle.ACTIVE;}
+!{boolean deleting = page.access().project().getLifecycle() == Project.Lifecycle.DELETING;}
 @template.project.layout(page = page, title = "General settings", content = @`
   @template.ui.unreachable(page, page.primary(), "Changing these settings")
   @template.ui.form(page = page, action = url, layout = "card card-body stack", requiredSite = page.primary(), content = @`
@@ -19,7 +20,7 @@
       <h2>Archive</h2>
       <p class="muted">An archived project is read-only at every site.</p>
     </div>
-    <button class="button" data-confirm="${active ? "Archive this project?" : null}">${active ? "Archive" : "Unarchive"} project</button>
+    <button class="button" hidden="${deleting}" data-confirm="${active ? "Archive this project?" : null}">${active ? "Archive" : "Unarchive"} project</button>
   `)
   @template.ui.form(page = page, action = url + "/delete", layout = "card card-body row", requiredSite = page.primary(), content = @`
     <div class="grow">

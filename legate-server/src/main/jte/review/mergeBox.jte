@@ -20,7 +20,7 @@
 @param MergeView merge
 !{Review review = context.review();}
 !{MergeCheck check = merge.check();}
-!{Mark state = check == null ? Mark.of(review) : check.isMergeable() ? new Mark("check", "success", "Ready to merge") : new Mark("lock", "warning", "Cannot merge yet");}
+!{Mark state = check == null ? Mark.of(review) : check.isMergeable() ? new Mark("check", "success", "Ready to merge") : check.waitsOnlyForStack() ? new Mark("lock", "warning", "Merges only after the reviews below it") : new Mark("lock", "warning", "Cannot merge yet");}
 !{List<Long> unresolved = merge.unresolvedThreadIds();}
 !{String liveUrl = context.url() + "/merge-box?revision=" + merge.shownRevision();}
 <section id="merge" class="card merge-box">

@@ -36,5 +36,14 @@ delegateEvent("click", "a[data-keep-lines]", (link) => {
   }
 });
 
+// The server never sees the fragment of the URL that it redirected to the sign-in page.
+for (const element of location.hash ? findElements("[data-return-url]") : []) {
+  if (element instanceof HTMLAnchorElement) {
+    element.search += encodeURIComponent(location.hash);
+  } else if (element instanceof HTMLInputElement) {
+    element.value += location.hash;
+  }
+}
+
 showSelectedLines();
 addEventListener("hashchange", showSelectedLines);

@@ -19,8 +19,20 @@ let lastPoll = Promise.resolve();
  * @param {AbortSignal} signal
  */
 async function refreshParts(url, signal) {
-  const fragment = await fetchFragment(url, { signal });
+  const parts = findElements(`[data-live="${CSS.escape(url)}"]`);
+  const fragment = await fetchFragment(url, { signal }).catch((error) => {
+    // A deferred part is about another project, whose deletion does not outdate this page.
+    if (error.cause === 404 && parts.every((part) => part.hasAttribute("data-deferred"))) {
+      return null;
+    }
+    throw error;
+  });
   for (const part of findElements(`[data-live="${CSS.escape(url)}"]`)) {
+    if (fragment === null) {
+      lastVersions.delete(part);
+      part.replaceChildren("No longer exists");
+      continue;
+    }
     const replacement = fragment.getElementById(part.id) ?? document.createElement("div");
     // An unchanged part is skipped, so that it keeps the focus and is not announced again.
     if (lastVersions.get(part) !== replacement.outerHTML) {

@@ -82,7 +82,9 @@ public final class ProjectCommand {
         "Removed %s from %s".formatted(login, fullName));
   }
 
-  @Command(name = "rename", description = "Rename a project. The old name stops working.")
+  @Command(
+      name = "rename",
+      description = "Rename a project. The old name works until another project takes it.")
   void renameProject(
       @Mixin ClientOptions options,
       @Parameters(paramLabel = NAME_LABEL) String fullName,

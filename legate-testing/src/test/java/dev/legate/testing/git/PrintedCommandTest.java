@@ -76,6 +76,18 @@ class PrintedCommandTest {
   }
 
   @Test
+  void plainPushWorksAfterTheCommandsOfAnEmptyProjectOnAnotherBranch() {
+    TestProject empty = cluster.createProject(user);
+    git.run("branch", "--move", "master");
+    listPageCommands("/" + empty.fullName()).forEach(git::runInShell);
+    String commitId = git.commitFile("file", "1", "Change");
+
+    git.run("push");
+
+    assertThat(git.listRemoteRefs("origin")).containsEntry("refs/heads/main", commitId);
+  }
+
+  @Test
   void codePageAndReviewPageCloneOpenAndCheckOutAReview() {
     List<String> commands = listPageCommands("/" + project.fullName());
     for (String cloneCommand : commands.subList(0, 2)) {

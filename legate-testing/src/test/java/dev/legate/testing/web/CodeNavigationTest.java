@@ -61,4 +61,15 @@ class CodeNavigationTest extends ReviewBrowserBase {
 
     assertThat(page.locator(".blame a")).isInViewport();
   }
+
+  @Test
+  void keepsRangeOfLinesThroughSignInBlameAndPermalink() {
+    Page page = review.openProjectPage("/blame/main/README.md#L1");
+    assertThat(page).hasURL(Pattern.compile("#L1$"));
+
+    followLink(page, "View file");
+    followLink(page, "Permalink");
+
+    assertThat(page.locator(".linked .code")).hasText("Hello");
+  }
 }

@@ -3,6 +3,7 @@ package dev.legate.server.web.account;
 import dev.legate.server.auth.Principal;
 import dev.legate.server.auth.TokenScope;
 import dev.legate.server.catalog.UserService;
+import dev.legate.server.catalog.UserService.CreatedToken;
 import dev.legate.server.catalog.UserService.TokenRequest;
 import dev.legate.server.http.AccessRule;
 import dev.legate.server.http.HttpError;
@@ -33,7 +34,7 @@ public final class CredentialPages {
 
   public void registerRoutes(Routes routes) {
     AccessRule rule = AccessRule.AUTHENTICATED;
-    routes.get(TOKENS_URL, rule, request -> showTokens(request, ""));
+    routes.get(TOKENS_URL, rule, request -> showTokens(request, "", /* shortened= */ false));
     routes.post(TOKENS_URL, rule, this::createToken);
     routes.post(TOKENS_URL + "/{id}/delete", rule, this::deleteToken);
     routes.get(KEYS_URL, rule, this::showKeys);
@@ -53,7 +54,7 @@ public final class CredentialPages {
     };
   }
 
-  private void showTokens(RequestContext request, String newSecret) {
+  private void showTokens(RequestContext request, String newSecret, boolean shortened) {
     Principal user = request.principal();
     pages.render(
         request,
@@ -62,7 +63,9 @@ public final class CredentialPages {
             "tokens",
             Slice.of(request, users.listTokens(user, user.id()).reversed().stream()),
             "newSecret",
-            newSecret));
+            newSecret,
+            "shortened",
+            shortened));
   }
 
   private void createToken(RequestContext request) {
@@ -74,7 +77,9 @@ public final class CredentialPages {
     Instant expiresAt = clock.instant().plus(Duration.ofDays(form.getInt("lifetime_days")));
     TokenRequest token = new TokenRequest(form.getTrimmed("note"), form.getAll("scope"), expiresAt);
     // The secret is stored nowhere, so it cannot be shown after a redirect.
-    showTokens(request, users.createToken(user, user.id(), token, request.requestId()).secret());
+    CreatedToken created = users.createToken(user, user.id(), token, request.requestId());
+    showTokens(
+        request, created.secret(), created.token().getExpiresAtMillis() < expiresAt.toEpochMilli());
   }
 
   private void deleteToken(RequestContext request) {

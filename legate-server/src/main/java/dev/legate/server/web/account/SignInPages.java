@@ -44,7 +44,9 @@ public final class SignInPages {
     String cookie =
         sessions
             .signInWithToken(form.getTrimmed("token"), request.clientAddress())
-            .orElseThrow(() -> HttpError.forbidden("This token is unknown, expired or revoked."));
+            .orElseThrow(() ->
+                HttpError.forbidden(
+                    "This token is unknown, expired or revoked, or its user is suspended."));
     SignInResponses.setSessionCookie(request, cookie);
     pages.redirect(request, SignInResponses.sanitizeReturnUrl(form.get("return_to")));
   }

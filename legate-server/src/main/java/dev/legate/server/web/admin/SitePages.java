@@ -20,7 +20,7 @@ import java.util.function.Predicate;
 
 /** The operators' overview of this site and its links. Nothing on it crosses a link. */
 public final class SitePages {
-  private static final int PROJECT_COUNT = 10;
+  public static final int PROJECT_COUNT = 10;
 
   private final ClusterNode cluster;
   private final Federation federation;
@@ -73,7 +73,7 @@ public final class SitePages {
         .view()
         .streamProjects()
         .filter(project -> query.test(CatalogNames.formatFullName(project)))
-        .limit(PROJECT_COUNT)
+        .limit(PROJECT_COUNT + 1)
         .toList();
   }
 

@@ -57,6 +57,12 @@ public final class CommitPages {
 
   private void showHistory(RequestContext request, ProjectView view, Repository repository)
       throws IOException {
+    Project project = request.access().project();
+    if (!request.http().pathParamMap().containsKey("location")
+        && view.refs().find(Constants.R_HEADS + project.getDefaultBranch()).isEmpty()) {
+      pages.redirect(request, Urls.toProject(project));
+      return;
+    }
     Location location = Location.resolve(request, view, repository, browse);
     CommitPage history =
         browse.listHistory(

@@ -9,6 +9,7 @@ import dev.legate.core.proto.StatusReporter;
 import dev.legate.core.proto.UpdateProject;
 import dev.legate.server.auth.Catalog;
 import dev.legate.server.auth.Permission;
+import dev.legate.server.auth.ProjectPermissions;
 import dev.legate.server.catalog.ProjectService;
 import dev.legate.server.catalog.ProtectionService;
 import dev.legate.server.catalog.ProtectionService.Matches;
@@ -125,7 +126,10 @@ public final class SettingsPages {
             "owner",
             owner,
             "members",
-            Slice.of(request, projects.listMembers(request.access()).stream())));
+            Slice.of(
+                request,
+                projects.listMembers(request.access()).stream()
+                    .filter(member -> member.team() || member.id() != owner.getId()))));
   }
 
   private void setPermission(RequestContext request) {
@@ -136,6 +140,9 @@ public final class SettingsPages {
         form.get("kind").equals("team")
             ? view.requireTeam(request.access().project().getOwnerId(), name).getId()
             : view.requireUser(name).getId();
+    if (granteeId == request.access().project().getOwnerId()) {
+      throw HttpError.invalid(name + " owns this project, and is always an administrator.");
+    }
     Permission permission =
         form.has("remove")
             ? Permission.NONE
@@ -154,7 +161,11 @@ public final class SettingsPages {
     if (form.has("remove") || toFormValues(stored).readChanges(request).isChanged("permission")) {
       projects.setPermission(request.access(), granteeId, permission, request.requestId());
     }
-    pages.redirect(request, getSettingsUrl(request, "/members"));
+    boolean keepsAccess =
+        new ProjectPermissions(catalog.syncView())
+                .getPermission(request.principal().user(), request.access().project())
+            == Permission.ADMIN;
+    pages.redirect(request, keepsAccess ? getSettingsUrl(request, "/members") : "/projects");
   }
 
   private void showRules(RequestContext request) {
