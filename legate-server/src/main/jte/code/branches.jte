@@ -54,7 +54,7 @@
         @if(!tags && !isDefault && ref.reviews().isEmpty())
           <a class="button small" href="${Urls.toComparison(project, project.getDefaultBranch(), ref.name())}">Compare</a>
         @endif
-        @if(!tags && !isDefault && !ref.isProtected() && page.access().has(Permission.WRITE))
+        @if(!tags && !isDefault && !ref.isProtected() && page.access().has(Permission.WRITE) && project.getLifecycle() == Project.Lifecycle.ACTIVE)
           <details class="menu">
             <summary class="button small">Rename</summary>
             <div class="menu-panel form">

@@ -2,6 +2,7 @@ package dev.legate.cli.transfer;
 
 import com.google.common.collect.Streams;
 import dev.legate.cli.CommandException;
+import dev.legate.core.number.ReviewNumbers;
 import dev.legate.core.ref.RefNames;
 import java.util.ArrayList;
 import java.util.List;
@@ -18,17 +19,18 @@ import org.eclipse.jgit.lib.Constants;
  *
  * @param idsByName the refs that the project must have afterwards
  * @param omittedNames the other host's review and bookkeeping refs that are left out
- * @param lastReviewNumber the highest review number of the other host, or 0
+ * @param lastReviewNumbers the other host's highest review number in each of Legate's ranges
  */
 record ImportPlan(
     SortedMap<String, String> idsByName,
     List<String> omittedNames,
     String defaultBranch,
-    int lastReviewNumber) {
+    List<Integer> lastReviewNumbers) {
   static final String IMPORTED_PREFIX = "refs/imported/";
 
   private static final Pattern REVIEW_REF =
-      Pattern.compile("refs/(?:pull|pull-requests|merge-requests|changes/\\d\\d)/(\\d{1,9})/.+");
+      Pattern.compile(
+          "refs/(?:pull|pull-requests|merge-requests|changes/\\d\\d)/(1?\\d{1,9}|20\\d{8})/.+");
 
   /** Names that a host manages, that Legate reserves, or that lack a category, like refs/stash. */
   private static final Pattern HOST_REF =
@@ -38,7 +40,7 @@ record ImportPlan(
   static ImportPlan create(RemoteRefs source, boolean keepHostRefs) {
     SortedMap<String, String> idsByName = new TreeMap<>();
     List<String> omittedNames = new ArrayList<>();
-    int lastReviewNumber = 0;
+    SortedMap<Integer, Integer> lastNumbersByRange = new TreeMap<>();
     for (Map.Entry<String, String> ref : source.idsByName().entrySet()) {
       String name = ref.getKey();
       if (name.contains("\uFFFD")) {
@@ -47,7 +49,8 @@ record ImportPlan(
       }
       Matcher review = REVIEW_REF.matcher(name);
       if (review.matches()) {
-        lastReviewNumber = Math.max(lastReviewNumber, Integer.parseInt(review.group(1)));
+        int number = Integer.parseInt(review.group(1));
+        lastNumbersByRange.merge(ReviewNumbers.getRangeIndex(number), number, Math::max);
       }
       if (!HOST_REF.matcher(name).matches()) {
         idsByName.put(name, ref.getValue());
@@ -67,7 +70,13 @@ record ImportPlan(
             .findFirst()
             .map(RefNames::shortenBranch)
             .orElse("main");
-    return new ImportPlan(idsByName, omittedNames, defaultBranch, lastReviewNumber);
+    return new ImportPlan(
+        idsByName, omittedNames, defaultBranch, List.copyOf(lastNumbersByRange.values()));
+  }
+
+  /** Returns the highest review number of the other host, or 0. */
+  int lastReviewNumber() {
+    return lastReviewNumbers.isEmpty() ? 0 : lastReviewNumbers.getLast();
   }
 
   /** Returns the names whose value in {@code target} is absent or different. */

@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import dev.legate.cli.transfer.ImportSources.Source;
+import dev.legate.core.number.ReviewNumbers;
 import java.io.PrintWriter;
 import java.util.StringJoiner;
 import java.util.stream.Collectors;
@@ -47,7 +48,9 @@ final class ImportReport {
           "left out %d refs of the old host, such as %s (--keep-host-refs keeps them)"
               .formatted(plan.omittedNames().size(), plan.omittedNames().getFirst()));
     }
-    if (plan.lastReviewNumber() > 0) {
+    if (ReviewNumbers.getRangeIndex(plan.lastReviewNumber()) > 0) {
+      text.add("new reviews reuse none of the old host's numbers");
+    } else if (plan.lastReviewNumber() > 0) {
       text.add("new reviews are numbered above " + plan.lastReviewNumber());
     }
     printStep(source, text.toString());

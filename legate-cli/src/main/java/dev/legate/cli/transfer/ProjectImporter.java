@@ -96,11 +96,11 @@ record ProjectImporter(RestClient api, GitProcess git, Options options) {
   }
 
   private void skipReviewNumbers(ProjectName project, ImportPlan plan) {
-    if (plan.lastReviewNumber() > 0) {
+    for (int number : plan.lastReviewNumbers()) {
       api.post(
           "/api/legate/v1/repos/%s/%s/review-numbers/skip"
               .formatted(RestClient.encode(project.owner()), RestClient.encode(project.name())),
-          Map.of("through", plan.lastReviewNumber()));
+          Map.of("through", number));
     }
   }
 }

@@ -61,10 +61,17 @@ public final class ReviewNumbers {
 
   /** Returns the cursor with which an incarnation of the primary starts. */
   public static NumberCursor restartCursor(NumberCursor cursor, int incarnation) {
-    return cursor.toBuilder()
-        .setNextNumber(incarnation * SPAN_SIZE + 1)
-        .setNextOverflowNumber(incarnation * SPAN_SIZE + OVERFLOW_OFFSET)
-        .build();
+    NumberCursor.Builder restarted =
+        cursor.toBuilder()
+            .setNextNumber(incarnation * SPAN_SIZE + 1)
+            .setNextOverflowNumber(incarnation * SPAN_SIZE + OVERFLOW_OFFSET);
+    cursor.getLaterSkippedThroughList().forEach(number -> advanceCursor(restarted, number));
+    return restarted.build();
+  }
+
+  /** Identifies the range of {@code number}: the ordinary or the overflow part of one span. */
+  public static int getRangeIndex(int number) {
+    return number / SPAN_SIZE * 2 + (isOverflow(number) ? 1 : 0);
   }
 
   /** Returns the site's latest known incarnation with its blocks. New blocks go to it. */
@@ -109,14 +116,16 @@ public final class ReviewNumbers {
     }
   }
 
+  /** Never issues the numbers up to {@code number} in its {@linkplain #getRangeIndex range}. */
   public static void skipThrough(CommandContext context, int number) {
     context.requirePrimary(SUBJECT);
-    if (number < 0 || number >= OVERFLOW_OFFSET) {
+    if (number < 0 || number / SPAN_SIZE > MAX_INCARNATION) {
       throw new RefusedException(
           Code.INVALID,
-          "imported review number %d is not below %d".formatted(number, OVERFLOW_OFFSET));
+          "imported review number %d is not between 0 and %d"
+              .formatted(number, (MAX_INCARNATION + 1) * SPAN_SIZE - 1));
     }
-    if (number > context.view().state().getNumberCursor().getSkippedThrough()) {
+    if (!isSkipped(context.view().state().getNumberCursor(), number)) {
       emit(
           context,
           context.requireSite(context.site()),
@@ -187,20 +196,50 @@ public final class ReviewNumbers {
                 .setNextOverflowNumber(change.getOverflowGranted().getEnd()));
       }
       case SKIPPED_THROUGH ->
-          context.updateCounters(state -> {
-            int number = change.getSkippedThrough();
-            state
-                .getNumberCursorBuilder()
-                .setSkippedThrough(number)
-                .setNextNumber(Math.max(cursor.getNextNumber(), number + 1));
-            for (SiteState.Builder site : state.getSitesBuilderList()) {
-              dropReservedThrough(site, number);
-              site.getSuccessorsBuilderList()
-                  .forEach(successor -> dropReservedThrough(successor, number));
-            }
-          });
+          context.updateCounters(state -> applySkip(state, change.getSkippedThrough()));
       case KIND_NOT_SET -> throw new InvariantViolationException("unknown kind of number change");
     }
+  }
+
+  private static void applySkip(ProjectState.Builder state, int number) {
+    NumberCursor.Builder cursor = state.getNumberCursorBuilder();
+    if (getRangeIndex(number) == 0) {
+      cursor.setSkippedThrough(number);
+    } else {
+      List<Integer> others =
+          cursor.getLaterSkippedThroughList().stream()
+              .filter(other -> getRangeIndex(other) != getRangeIndex(number))
+              .toList();
+      cursor
+          .clearLaterSkippedThrough()
+          .addAllLaterSkippedThrough(others)
+          .addLaterSkippedThrough(number);
+    }
+    advanceCursor(cursor, number);
+    for (SiteState.Builder site : state.getSitesBuilderList()) {
+      dropBlocksThrough(site, number);
+      site.getSuccessorsBuilderList().forEach(successor -> dropBlocksThrough(successor, number));
+    }
+  }
+
+  private static void advanceCursor(NumberCursor.Builder cursor, int skipped) {
+    if (!isOverflow(skipped) && coversNumber(skipped, cursor.getNextNumber())) {
+      cursor.setNextNumber(skipped + 1);
+    } else if (isOverflow(skipped) && coversNumber(skipped, cursor.getNextOverflowNumber())) {
+      // Aligned blocks end with their span.
+      cursor.setNextOverflowNumber((skipped / OVERFLOW_BLOCK_SIZE + 1) * OVERFLOW_BLOCK_SIZE);
+    }
+  }
+
+  private static boolean isSkipped(NumberCursor cursor, int number) {
+    return number <= cursor.getSkippedThrough()
+        || cursor.getLaterSkippedThroughList().stream()
+            .anyMatch(last -> coversNumber(last, number));
+  }
+
+  /** Returns whether skipping through {@code last} skips {@code number}. */
+  private static boolean coversNumber(int last, int number) {
+    return number <= last && getRangeIndex(number) == getRangeIndex(last);
   }
 
   private static void applyGrant(
@@ -255,7 +294,7 @@ public final class ReviewNumbers {
           } else {
             // The replica may have used the number before it learned of an import.
             checkInvariant(
-                number <= project.getNumberCursor().getSkippedThrough(),
+                isSkipped(project.getNumberCursor(), number),
                 "%s used review number %d, which is not next in its blocks",
                 origin,
                 number);
@@ -263,11 +302,23 @@ public final class ReviewNumbers {
         });
   }
 
+  private static void dropBlocksThrough(SiteState.Builder site, int last) {
+    dropReservedThrough(site, last);
+    if (site.hasOverflowNumbers()) {
+      site.setOverflowNumbers(dropThrough(site.getOverflowNumbers(), last));
+    }
+  }
+
+  private static NumberRange dropThrough(NumberRange block, int last) {
+    return coversNumber(last, block.getStart())
+        ? block.toBuilder().setStart(Math.min(last + 1, block.getEnd())).build()
+        : block;
+  }
+
   private static void dropReservedThrough(SiteState.Builder site, int number) {
     List<NumberRange> remaining =
         site.getReservedNumbersList().stream()
-            .map(
-                range -> range.toBuilder().setStart(Math.max(range.getStart(), number + 1)).build())
+            .map(range -> dropThrough(range, number))
             .filter(range -> countNumbers(range) > 0)
             .toList();
     site.clearReservedNumbers().addAllReservedNumbers(remaining);

@@ -81,6 +81,33 @@ class ReviewNumbersTest extends TwoSiteFixture {
   }
 
   @Test
+  void skipsImportedNumbersOfOverflowBlocksAndLaterIncarnations() {
+    for (int number : List.of(11_000_005, 100_000_007)) {
+      frankfurt.accept(Command.newBuilder().setSkipNumbersThrough(number));
+    }
+    frankfurt.deliverTo(bangalore);
+
+    assertThat(IntStream.range(0, 21).mapToObj(_ -> bangalore.openReview()))
+        .startsWith(1)
+        .endsWith(20, 12_000_000);
+    assertThat(frankfurt.openReview()).isEqualTo(21);
+    frankfurt.incarnation = 1;
+    assertThat(frankfurt.openReview()).isEqualTo(100_000_008);
+  }
+
+  @Test
+  void convergesIfReplicaUsesOverflowNumbersDuringTheirImport() {
+    IntStream.range(0, 23).forEach(_ -> bangalore.openReview());
+    frankfurt.accept(Command.newBuilder().setSkipNumbersThrough(10_000_001));
+    frankfurt.deliverTo(bangalore);
+    bangalore.deliverTo(frankfurt);
+
+    assertThat(frankfurt.view().findSite("bangalore"))
+        .isEqualTo(bangalore.view().findSite("bangalore"));
+    assertThat(bangalore.openReview()).isEqualTo(10_000_003);
+  }
+
+  @Test
   void skipsImportedNumbersAtEverySite() {
     frankfurt.accept(Command.newBuilder().setSkipNumbersThrough(500));
     frankfurt.deliverTo(bangalore);

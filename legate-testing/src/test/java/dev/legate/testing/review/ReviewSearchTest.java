@@ -117,7 +117,8 @@ class ReviewSearchTest {
             asha.get("/api/v3/search/issues?q=" + query).path("incomplete_results").asBoolean());
     assertThat(searchTitles(asha, "login")).containsExactly("Change login");
     assertThat(searchTitles(asha, "deadlock is:closed")).isEmpty();
-    assertThat(searchTitles(fixture.replica.api(fixture.cluster.createUser("eve")), "deadlock")).isEmpty();
+    assertThat(searchTitles(fixture.replica.api(fixture.cluster.createUser("eve")), "deadlock"))
+        .isEmpty();
   }
 
   /** Searches only Asha's projects, because other tests create projects that everyone can read. */

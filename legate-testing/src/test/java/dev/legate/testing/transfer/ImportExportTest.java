@@ -14,7 +14,6 @@ import dev.legate.testing.cluster.TestNode;
 import dev.legate.testing.cluster.TestProject;
 import dev.legate.testing.cluster.TestSite;
 import dev.legate.testing.cluster.TestUser;
-import dev.legate.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -257,9 +256,6 @@ class ImportExportTest {
   }
 
   @Test
-  @ExpectedFailure(
-      journal = "bug-import-refuses-high-review-number.md",
-      message = "is not below 10000000")
   void importsReviewNumberOfRestoredSite() {
     StockGit source = createSource("app");
     source.commitFile("README", "text", "Start");

@@ -94,7 +94,6 @@ class PageStatementsTest extends ReviewBrowserBase {
   @Test
   void offersNoBranchChangeAfterArchiving() {
     Page page = review.openProjectPage("/settings");
-    
 
     submitForm(page, "Archive project");
     page.navigate(review.project().getPath("/branches"));
