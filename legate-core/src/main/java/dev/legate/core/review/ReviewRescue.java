@@ -1,5 +1,10 @@
 package dev.legate.core.review;
 
+import dev.legate.core.proto.Vote;
+import dev.legate.core.proto.CommentAnchor;
+import dev.legate.core.proto.WriteStamp;
+import dev.legate.core.proto.Revision;
+import dev.legate.core.proto.ProjectRecord;
 import dev.legate.core.CommandContext;
 import dev.legate.core.lease.LeaseRows;
 import dev.legate.core.lease.Scopes;
@@ -24,12 +29,14 @@ import java.util.Optional;
 final class ReviewRescue {
   private final CommandContext context;
   private final ReviewView view;
+  private final ProjectRecord record;
   private final String retiredSite;
 
-  ReviewRescue(CommandContext context, String retiredSite) {
+  ReviewRescue(CommandContext context, ProjectRecord record) {
     this.context = context;
     this.view = new ReviewView(context.view());
-    this.retiredSite = retiredSite;
+    this.record = record;
+    this.retiredSite = record.getOrigin();
   }
 
   void rescueChange(ReviewChange change) {
@@ -46,7 +53,10 @@ final class ReviewRescue {
       }
       case LATEST_VOTE -> {
         if (change.getLatestVote().getQueued().getVerdict() == Verdict.REQUEST_CHANGES) {
-          ReviewEmitter.emit(context, change.getNumber(), change.toBuilder());
+          ReviewChange.Builder veto = change.toBuilder();
+          Vote.Builder vote = veto.getLatestVoteBuilder().getQueuedBuilder();
+          vote.setRevision(findSharedRevision(change.getNumber(), vote.getRevision()));
+          ReviewEmitter.emit(context, change.getNumber(), veto);
         }
       }
       case ATTENTION,
@@ -105,12 +115,14 @@ final class ReviewRescue {
   }
 
   private String createRescueRef(Review late) {
-    // Users cannot write refs/changes/, so no rescued ref has this name.
-    String revisionRef =
-        Reviews.formatRevisionRef(late.getNumber(), late.getCurrentRevision().getNumber());
-    String name = RefNames.RESCUE_PREFIX + retiredSite + revisionRef.substring("refs".length());
+    String name = formatRescueRef(retiredSite, late.getNumber(), late.getCurrentRevision().getNumber());
     Refs.update(context, name, context.view().refs().getObjectId(name), Reviews.getHeadId(late));
     return name;
+  }
+
+  /** Users cannot write refs/changes/, so no rescued ref has this name. */
+  private static String formatRescueRef(String site, int number, int revision) {
+    return RefNames.RESCUE_PREFIX + site + Reviews.formatRevisionRef(number, revision).substring("refs".length());
   }
 
   private void rescueComment(Comment late) {
@@ -123,11 +135,61 @@ final class ReviewRescue {
     ReviewEmitter.emit(
         context,
         late.getReviewNumber(),
-        ReviewChange.newBuilder().setComment(late.toBuilder().setOwnerSite(context.site())));
+        ReviewChange.newBuilder().setComment(adaptToRevisions(late).setOwnerSite(context.site())));
     notifyUsers(
         late.getReviewNumber(),
         List.of(late.getAuthor()),
         "your comment was recovered from the retired site " + retiredSite);
+  }
+
+  /** A revision that became only a rescue ref leaves its number to another commit. */
+  private Comment.Builder adaptToRevisions(Comment late) {
+    int number = late.getReviewNumber();
+    int revision = late.hasAnchor() ? late.getAnchor().getRevision() : late.getRevision();
+    Comment.Builder comment =
+        findSharedRevision(number, revision) == revision
+            ? late.toBuilder()
+            : toGeneralComment(late, formatRescueRef(retiredSite, number, revision));
+    // The queued vote refers to its summary.
+    if (late.getVerdict() == Verdict.REQUEST_CHANGES) {
+      comment.setKind(late.getKind()).setVerdict(late.getVerdict());
+    }
+    return comment.setRevision(findSharedRevision(number, late.getRevision()));
+  }
+
+  /** Returns the latest revision up to {@code maxRevision} that the retired site had too. */
+  private int findSharedRevision(int number, int maxRevision) {
+    return view.listRevisions(number).stream()
+        .filter(revision -> revision.getNumber() <= maxRevision && precedesRecord(revision.getCreated()))
+        .mapToInt(Revision::getNumber)
+        .max()
+        .orElse(Math.min(1, maxRevision));
+  }
+
+  private boolean precedesRecord(WriteStamp stamp) {
+    return stamp.getSite().equals(retiredSite)
+        || stamp.getSequence() <= record.getDependenciesOrDefault(stamp.getSite(), 0);
+  }
+
+  /** Replaces the anchor, the thread and the verdict with a line of text that names {@code commit}. */
+  static Comment.Builder toGeneralComment(Comment comment, String commit) {
+    CommentAnchor anchor = comment.getAnchor();
+    String subject =
+        switch (comment.getVerdict()) {
+          case APPROVE -> "Approval of";
+          case REQUEST_CHANGES -> "Request for changes to";
+          default ->
+              comment.hasAnchor()
+                  ? "Comment on `%s%s` in".formatted(anchor.getPath(), anchor.getLine() > 0 ? ":" + anchor.getLine() : "")
+                  : "Comment on";
+        };
+    return comment.toBuilder()
+        .setKind(Comment.Kind.GENERAL)
+        .setBody(comment.getDeleted() ? "" : "%s `%s`:\n\n%s".formatted(subject, commit, comment.getBody()))
+        .clearAnchor()
+        .clearThreadId()
+        .clearSummaryId()
+        .clearVerdict();
   }
 
   private void notifyUsers(int number, List<ReviewUser> users, String notice) {

@@ -88,7 +88,7 @@ public final class ReviewStateMachine {
 
   /** Keeps a change from a retired site's late {@code record} by emitting the primary's own. */
   public static void rescue(CommandContext context, ProjectRecord record, ReviewChange change) {
-    new ReviewRescue(context, record.getOrigin()).rescueChange(change);
+    new ReviewRescue(context, record).rescueChange(change);
   }
 
   /** Indexes the row of a snapshot with {@code key}, if it can lead to a merge. */

@@ -8,16 +8,12 @@ import dev.legate.core.proto.Change;
 import dev.legate.core.proto.Command;
 import dev.legate.core.proto.Comment;
 import dev.legate.core.proto.ReviewChange;
-import dev.legate.testsupport.ExpectedFailure;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class ReviewRescueTest extends TwoSiteFixture {
   @Test
-  @ExpectedFailure(
-      journal = "bug-rescued-comment-revision.md",
-      message = "revision of the rescued comment")
   void rescuedCommentNamesARevisionOfItsReview() {
     int number = bangalore.accept(buildRevision(2)).getReviews(0).getNumber();
     bangalore.deliverTo(frankfurt);
@@ -51,6 +47,9 @@ class ReviewRescueTest extends TwoSiteFixture {
         .as("revision of the rescued comment")
         .isLessThanOrEqualTo(
             new ReviewView(frankfurt.view()).getReview(number).getCurrentRevision().getNumber());
+    assertThat(rescued.hasAnchor()).isFalse();
+    assertThat(rescued.getBody())
+        .isEqualTo("Comment on `file:1` in `%s`:\n\nText", frankfurt.view().refs().list("refs/rescue/bangalore/changes/").getFirst().getName());
   }
 
   private Command.Builder buildRevision(int commit) {
