@@ -26,7 +26,7 @@ public final class Protection {
       ProtectionRule.newBuilder().setPattern("main").setRequiredApprovals(1).build();
 
   private static final int MAX_RULE_COUNT = 200;
-  private static final int MAX_PATTERN_LENGTH = 255;
+  public static final int MAX_PATTERN_LENGTH = 255;
   private static final BranchPattern QUEUE_PATTERN =
       new BranchPattern(RefNames.shortenBranch(RefNames.QUEUE_PREFIX) + "**");
   private static final String SUBJECT = "branch protection";

@@ -55,6 +55,9 @@ public final class Membership {
     join(context, context.site(), /* index= */ 0, /* incarnation= */ 0);
     if (context.view().projectId() != ProjectView.CATALOG_ID) {
       Protection.protect(context, Protection.DEFAULT_RULE);
+      if (!join.getDefaultBranch().isEmpty()) {
+        Protection.protectDefaultBranch(context, join.getDefaultBranch());
+      }
     }
   }
 

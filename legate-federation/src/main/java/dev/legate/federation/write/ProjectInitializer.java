@@ -82,7 +82,8 @@ public final class ProjectInitializer {
         && (site.catalog().findProject(projectId).isEmpty() || site.isDeleted(projectId))) {
       throw new RefusedException(Code.NOT_FOUND, "project %d does not exist".formatted(projectId));
     }
-    JoinSites sites = createJoinSites(site.loadTopology());
+    JoinSites.Builder sites = createJoinSites(site.loadTopology()).toBuilder();
+    site.catalog().findProject(projectId).map(Project::getDefaultBranch).ifPresent(sites::setDefaultBranch);
     requireAccepted(cluster.submit(site.newCommand(projectId).setJoinSites(sites).build()));
     return Empty.getDefaultInstance();
   }
@@ -158,7 +159,7 @@ public final class ProjectInitializer {
             || project.getLifecycle() == Project.Lifecycle.DELETED;
     commands.add(
         site.newCommand(project.getId())
-            .setJoinSites(sites.toBuilder().setExistingOnly(erasable))
+            .setJoinSites(sites.toBuilder().setExistingOnly(erasable).setDefaultBranch(project.getDefaultBranch()))
             .build());
     return commands;
   }

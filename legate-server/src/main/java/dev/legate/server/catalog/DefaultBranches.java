@@ -1,9 +1,9 @@
 package dev.legate.server.catalog;
 
+import dev.legate.core.ref.Protection;
 import static dev.legate.core.RefusedException.requireAccepted;
 
 import com.google.common.base.Splitter;
-import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.legate.cluster.ProjectHandle;
 import dev.legate.cluster.SiteLog;
 import dev.legate.core.OutcomeUnknownException;
@@ -107,14 +107,27 @@ public final class DefaultBranches {
   }
 
   /** Returns whether it added a rule. */
-  @CanIgnoreReturnValue
-  boolean protectBranch(ProjectAccess access, String branch) {
+  private boolean protectBranch(ProjectAccess access, String branch) {
     checkName(branch);
     Command command = access.newCommand("").setProtectDefaultBranch(branch).build();
     return requireAccepted(federation.execute(command)).getSequence() != 0;
   }
 
-  void checkName(String branch) {
+  /** Refuses a name that the first record of a project could not protect. */
+  void checkInitialName(String branch) {
+    checkName(branch);
+    if (branch.length() > Protection.MAX_PATTERN_LENGTH) {
+      throw new RefusedException(
+          Code.INVALID,
+          "default_branch has more than %d characters".formatted(Protection.MAX_PATTERN_LENGTH));
+    }
+    if (federation.sites().stream()
+        .anyMatch(site -> !site.equals(federation.primary()) && branch.startsWith(site + "/"))) {
+      throw new RefusedException(Code.INVALID, "default_branch is in the scope of a replica: " + branch);
+    }
+  }
+
+  private void checkName(String branch) {
     if (federation.sites().contains(branch)) {
       throw new RefusedException(Code.INVALID, "default_branch is the name of a site: " + branch);
     }

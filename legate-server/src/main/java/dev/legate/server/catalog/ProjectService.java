@@ -13,7 +13,6 @@ import dev.legate.core.proto.Project;
 import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.proto.Team;
 import dev.legate.core.proto.UpdateProject;
-import dev.legate.core.ref.Protection;
 import dev.legate.federation.Federation;
 import dev.legate.server.auth.Catalog;
 import dev.legate.server.auth.Permission;
@@ -50,7 +49,7 @@ public final class ProjectService {
   public ProjectAccess createProject(Principal caller, Project settings, String requestId) {
     Account owner = requireCreationRight(caller, settings.getOwnerLogin());
     if (!settings.getDefaultBranch().isEmpty()) {
-      defaultBranches.checkName(settings.getDefaultBranch());
+      defaultBranches.checkInitialName(settings.getDefaultBranch());
     }
     long id =
         catalog.execute(
@@ -64,12 +63,7 @@ public final class ProjectService {
           catalog
               .findInSite(view -> view.findProject(id))
               .orElseGet(() -> catalog.view().requireProject(id));
-      ProjectAccess access =
-          new ProjectAccess(project, caller, Permission.ADMIN, catalog.view().getVersion());
-      if (!project.getDefaultBranch().equals(Protection.DEFAULT_RULE.getPattern())) {
-        defaultBranches.protectBranch(access, project.getDefaultBranch());
-      }
-      return access;
+      return new ProjectAccess(project, caller, Permission.ADMIN, catalog.view().getVersion());
     } catch (RefusedException e) {
       // A refusal promises that nothing happened, but the project is in the catalog by now.
       throw new OutcomeUnknownException(
