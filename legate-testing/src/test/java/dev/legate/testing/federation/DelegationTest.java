@@ -99,6 +99,22 @@ class DelegationTest {
     }
   }
 
+  @Test
+  void projectThatIsCreatedInACutProtectsADelegatedDefaultBranch() {
+    learnNames();
+    cluster.awaitConvergence();
+    cluster.cutLinkAndAwaitDetection();
+    String branch = ticketKey + "-trunk";
+
+    var response = frankfurt.api(jonas).send("POST", "/api/v3/user/repos", Map.of("name", "new", "default_branch", branch));
+    cluster.healLink();
+    cluster.awaitConvergence();
+
+    assertThat(response.status()).as("status of the creation").isEqualTo(201);
+    String path = "/api/v3/repos/%s/new/branches/%s/protection".formatted(jonas.login(), branch);
+    assertThat(bangalore.api(jonas).get(path).has("required_pull_request_reviews")).isTrue();
+  }
+
   private void learnNames() {
     TestProject known = cluster.createProjectWithMain(jonas, ravi);
     for (int number = 1; number <= 3; number++) {

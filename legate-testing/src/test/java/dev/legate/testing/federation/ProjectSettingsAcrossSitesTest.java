@@ -35,28 +35,6 @@ class ProjectSettingsAcrossSitesTest {
   }
 
   @Test
-  void projectThatIsCreatedInACutProtectsADelegatedDefaultBranch() {
-    RestClient replicaApi = cluster.replica().api(user);
-    TestProject active = cluster.createProjectWithMain(user);
-    TestProject idle = cluster.createProjectWithMain(user);
-    String branch = user.login() + "/trunk";
-    cluster.awaitConvergence();
-    new TrackedBranch(user, active, user.login() + "/topic").push(cluster.replica());
-    waitUntil(
-        "the delegation of the user's scope",
-        () -> replicaApi.get(idle.legateApiPath("/leases/explain?scope=" + branch)).path("site").asText().equals("bangalore"));
-    cluster.awaitConvergence();
-    cluster.cutLinkAndAwaitDetection();
-
-    var response = api.send("POST", "/api/v3/user/repos", Map.of("name", "new", "default_branch", branch));
-    cluster.healLink();
-    cluster.awaitConvergence();
-
-    assertThat(response.status()).as("status of the creation").isEqualTo(201);
-    assertThat(replicaApi.get("/api/v3/repos/%s/new/branches/%s/protection".formatted(user.login(), branch)).has("required_pull_request_reviews")).isTrue();
-  }
-
-  @Test
   void lateReopeningLeavesAnArchivedProjectClosed() {
     TestProject project = cluster.createProjectWithMain(user);
     String path = project.apiPath("");
