@@ -1,8 +1,9 @@
-# Open: a project that is created in a cut keeps an unprotected default branch
+# A project that was created in a cut kept an unprotected default branch
 
 - **Found by:** An independent tester, which was a model.
-- **Symptom:** If a delegation covers `default_branch`, the creation answers 504 and the branch is never protected. This is a regression
-  of [the fix for unclaimed delegations](bug-unclaimed-delegation.md), which stays because that bug was worse.
-- **Cause:** `createProject` commits the catalog before `protectBranch`, which now needs the delegate and is not repeated.
-- **Fix:** None that is tested. Add a protection rule for the branch.
-- **Test:** None yet.
+- **Symptom:** If a delegation covered `default_branch`, the creation answered 504 and the branch was never protected. This was a regression
+  of [the fix for unclaimed delegations](bug-unclaimed-delegation.md).
+- **Cause:** A second command protected the branch. It needed the delegate, and nothing repeated it after a cut or a crash.
+- **Fix:** The project's first record protects the branch. No site can claim a scope before that record, and `ProjectInitializer` repeats it.
+- **Cost:** A creation is refused if `default_branch` is in a replica's `SITE/` scope or has more than 255 characters. Both answered 504.
+- **Test:** `DelegationTest.projectThatIsCreatedInACutProtectsADelegatedDefaultBranch`.

@@ -1,12 +1,15 @@
-# A rescued comment names a revision that its review lacks (open)
+# A rescued comment named a revision that its review lacked
 
 **Found by** an independent tester, a model.
 
-**Symptom.** After a retired site returns, listing the review's comments answers 404. After the next push, the comment names that other
+**Symptom.** After a retired site returned, listing the review's comments answered 404. After the next push, the comment named that other
 commit.
 
-**Cause.** `ReviewRescue` saves a late revision of a branch review only as a rescue ref, but keeps the revision number of its comments.
+**Cause.** `ReviewRescue` saves a late revision of a branch review only as a rescue ref, but kept the revision number of its comments.
 
-**Open.** Not attempted, for lack of time. Such a comment should lose its anchor and name the rescue ref.
+**Fix.** A comment on a revision that the two sites do not share becomes a general comment, whose first line names the file, the line and
+the rescue ref. A queued request for changes moves to the last shared revision.
 
-**Test.** `ReviewRescueTest` is expected to fail.
+**Cost.** Such comments lose their threads. Comments that an earlier release rescued are not rewritten.
+
+**Test.** `ReviewRescueTest.rescuedCommentNamesARevisionOfItsReview`.

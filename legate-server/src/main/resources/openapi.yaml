@@ -355,6 +355,11 @@ paths:
       summary: Retry a stopped stream. Needs a site administrator
       tags: [Replication]
       x-access: admin
+      parameters:
+        - name: history
+          in: query
+          description: Rescues this replica's history, which its next recovery replaces with the primary's.
+          schema: {type: string, enum: [primary]}
       responses:
         "200":
           description: OK

@@ -1,5 +1,6 @@
 package dev.legate.core;
 
+import dev.legate.core.site.HistoryRescue;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNullElse;
 
@@ -136,6 +137,12 @@ public final class ShardStateMachine {
       case FENCE_DELEGATIONS -> Delegations.raiseFence(tables, command);
       case CLEAR_STREAM_FAULT -> log.setStreamFault("", false);
       case PURGE_PROJECT -> LogRetention.purge(buffer, site, command);
+      case FREEZE_HISTORY -> log.setStreamFault(LogRetention.FROZEN_FAULT, /* rolledBack= */ true);
+      case DISCARD_HISTORY -> LogRetention.discardHistory(buffer, site, command);
+      case RESCUE_HISTORY -> {
+        requireCurrentPruneEpoch(new LogView(tables), command.getObjects());
+        return runHandler(tables, command, context -> HistoryRescue.handle(tables, context, command.getRescueHistory()));
+      }
       default -> {
         return writeRecord(tables, command);
       }

@@ -1,5 +1,7 @@
 package dev.legate.federation;
 
+import dev.legate.federation.stream.HistoryUploader;
+import dev.legate.federation.admin.HistoryReplacer;
 import com.google.common.base.Stopwatch;
 import com.google.protobuf.Message;
 import dev.legate.cluster.SiteCluster;
@@ -64,6 +66,7 @@ public final class FederationNode implements Federation, AutoCloseable {
   private final SiteMonitor monitor;
   private final SiteVerifier verifier;
   private final ContentVerifier contentVerifier;
+  private final HistoryReplacer historyReplacer;
   private final SiteRecovery recovery;
   private final StartupCheck startupCheck;
   private final SiteMembership membership;
@@ -130,7 +133,8 @@ public final class FederationNode implements Federation, AutoCloseable {
     monitor = new SiteMonitor(site, cluster, config, scheduler, clock, links, streams, meters);
     DigestExchange digests = new DigestExchange(site, cluster, config, transport, monitor);
     contentVerifier = new ContentVerifier(site, cluster, scheduler, transport, digests);
-    recovery = new SiteRecovery(site, cluster, scheduler, transport, digests, meters);
+    historyReplacer = new HistoryReplacer(site, cluster, transport, digests, new HistoryUploader(site, cluster, scheduler, transport, receiver));
+    recovery = new SiteRecovery(site, cluster, scheduler, transport, digests, historyReplacer, meters);
     verifier = new SiteVerifier(site, scheduler, links, digests, monitor, recovery, meters);
     startupCheck = new StartupCheck(site, cluster, config, links, verifier);
     membership =
@@ -296,6 +300,10 @@ public final class FederationNode implements Federation, AutoCloseable {
 
   public ContentVerifier getContentVerifier() {
     return contentVerifier;
+  }
+
+  public HistoryReplacer getHistoryReplacer() {
+    return historyReplacer;
   }
 
   public SiteRecovery recovery() {

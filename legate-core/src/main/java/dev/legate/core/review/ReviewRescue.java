@@ -99,19 +99,21 @@ final class ReviewRescue {
 
   private void adoptVersion(Review late, Review current) {
     Review.Builder review =
-        late.toBuilder()
-            .setDetached(!late.getSourceBranch().isEmpty())
-            .clearLoan()
-            .clearVotes()
-            .addAllVotes(current.getVotesList());
-    // The merge moved only a rescue ref.
-    if (late.getState() == Review.State.MERGED) {
-      review.setState(Review.State.OPEN).clearClosed().clearClosedBy().clearMergeCommitId();
-    }
+        detachReview(late).addAllVotes(current.getVotesList());
     ReviewEmitter.emit(
         context,
         late.getNumber(),
         ReviewChange.newBuilder().setUpdate(ReviewUpdate.newBuilder().setReview(review)));
+  }
+
+  /** Returns {@code late} without its branch, its votes and its merge. */
+  static Review.Builder detachReview(Review late) {
+    Review.Builder review = late.toBuilder().setDetached(!late.getSourceBranch().isEmpty()).clearLoan().clearVotes();
+    // The merge moved only a rescue ref.
+    if (late.getState() == Review.State.MERGED) {
+      review.setState(Review.State.OPEN).clearClosed().clearClosedBy().clearMergeCommitId();
+    }
+    return review;
   }
 
   private String createRescueRef(Review late) {

@@ -56,9 +56,7 @@ public final class Retirement {
     for (Change change : record.getChangesList()) {
       if (change.hasRef() && !change.getRef().getNewId().isEmpty()) {
         String name = chooseRescueName(context.view(), record, change.getRef().getName());
-        Refs.update(
-            context, name, context.view().refs().getObjectId(name), change.getRef().getNewId());
-        enqueueNotice(tables, context, record, change.getRef(), name);
+        saveRef(tables, context, record, change.getRef(), name);
       } else if (change.hasReview() && !concernsLostReview(context.view(), change.getReview())) {
         ReviewStateMachine.rescue(context, record, change.getReview());
       } else if (change.hasLfsObject()) {
@@ -79,12 +77,14 @@ public final class Retirement {
         .delete(ShardView.QUEUED_RESCUE_NOTICES, createQueueKey(notice));
   }
 
-  private static void enqueueNotice(
+  /** Points {@code rescueRef} to the commit of {@code change}, and notifies its author. */
+  static void saveRef(
       MutableTables tables,
       CommandContext context,
       ProjectRecord record,
       RefChange change,
       String rescueRef) {
+    Refs.update(context, rescueRef, context.view().refs().getObjectId(rescueRef), change.getNewId());
     RescueNotice notice =
         RescueNotice.newBuilder()
             .setUserId(record.getActor().getUserId())

@@ -30,6 +30,9 @@ import java.util.function.Predicate;
  * audit log reads. Neither stage passes an entry that a peer still lacks.
  */
 public final class LogRetention {
+  public static final String FROZEN_FAULT =
+      "the primary's history is to replace this site's; run `legate site recover` here once `legate site resume --use-primary-history` has succeeded";
+
   /** Bounds the time for which one command occupies the shard. */
   private static final int MAX_ENTRIES_PER_STAGE = 2000;
 
@@ -88,12 +91,44 @@ public final class LogRetention {
       if (command.getCatalogVersion() == 0) {
         requireDelivered(new ProjectView(tables, site));
       }
-      setIndexed(tables, false);
-      ReviewShardIndexes.setIndexed(tables, false);
-      // From here on the project does not exist, however many of its keys remain.
-      buffer.delete(Table.encodeBound(projectId, Table.FIRST_LOCAL_ID - 1));
+      hideProject(buffer, tables);
     }
     deleteSomeRows(buffer, tables);
+  }
+
+  /**
+   * Erases a bounded part of a replica's copy, which then arrives again as at a new site. Refuses
+   * once that is done, or if the copy has changed since it was rescued.
+   */
+  public static void discardHistory(WriteBuffer buffer, String site, Command command) {
+    MutableTables tables = new MutableTables(buffer, command.getProjectId());
+    LogState log = new LogView(tables).state();
+    boolean started = log.getApplied().getHeadsCount() == 0;
+    if (started ? log.getStreamFault().isEmpty() : !log.getApplied().equals(command.getDiscardHistory())) {
+      throw new RefusedException(Code.CONFLICT, "%s does not have the rescued history".formatted(site));
+    }
+    if (!started) {
+      hideProject(buffer, tables);
+    }
+    boolean finished = deleteSomeRows(buffer, tables);
+    // Caches identify a project's state by its position and its epoch, so neither may repeat.
+    tables.put(
+        LogView.STATE,
+        Key.EMPTY,
+        LogState.newBuilder()
+            .setPosition(log.getPosition())
+            .setTrimmedPosition(log.getPosition())
+            .setPayloadTrimmedPosition(log.getPosition())
+            .setPruneEpoch(log.getPruneEpoch() + 1)
+            .setStreamFault(finished ? "" : FROZEN_FAULT)
+            .build());
+  }
+
+  /** Afterwards the project does not exist, however many of its keys remain. */
+  private static void hideProject(WriteBuffer buffer, MutableTables tables) {
+    setIndexed(tables, false);
+    ReviewShardIndexes.setIndexed(tables, false);
+    buffer.delete(Table.encodeBound(tables.projectId(), Table.FIRST_LOCAL_ID - 1));
   }
 
   /** Deletes a bounded number of a project's rows, and returns whether none is left. */

@@ -1,5 +1,9 @@
 package dev.legate.core.review;
 
+import dev.legate.core.proto.Verdict;
+import dev.legate.core.proto.Vote;
+import dev.legate.core.proto.RefState;
+import dev.legate.core.site.HistoryRescue;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.legate.core.TestSite;
@@ -50,6 +54,34 @@ class ReviewRescueTest extends TwoSiteFixture {
     assertThat(rescued.hasAnchor()).isFalse();
     assertThat(rescued.getBody())
         .isEqualTo("Comment on `file:1` in `%s`:\n\nText", frankfurt.view().refs().list("refs/rescue/bangalore/changes/").getFirst().getName());
+  }
+
+  @Test
+  void divergedHistoryKeepsItsRevisionAndVetoOnce() {
+    int number = bangalore.accept(buildRevision(2)).getReviews(0).getNumber();
+    bangalore.deliverTo(frankfurt);
+    bangalore.accept(buildRevision(3));
+    Command.Builder veto = Command.newBuilder().setActor(TestSite.ADMIN.toBuilder().setUserId(77).setLogin("ravi"));
+    veto.getReviewBuilder().setNumber(number).getPublishBuilder().setBody("No").setVerdict(Verdict.REQUEST_CHANGES);
+    bangalore.accept(veto);
+    Command.Builder rescue = Command.newBuilder();
+    HistoryRescue.forEachItem(bangalore.view(), item -> {
+      if (HistoryRescue.isMissing(frankfurt.view(), "bangalore", item)) {
+        rescue.getRescueHistoryBuilder().setSite("bangalore").addItems(item);
+      }
+    });
+
+    frankfurt.accept(rescue);
+
+    assertThat(frankfurt.accept(rescue).getSequence()).as("record of the repeat").isZero();
+    assertThat(frankfurt.view().refs().list("refs/rescue/"))
+        .extracting(RefState::getObjectId)
+        .containsExactly(TestSite.formatId(3), TestSite.formatId(3));
+    ReviewView view = new ReviewView(frankfurt.view());
+    assertThat(view.listNumbers()).containsExactly(number);
+    Vote vote = Reviews.findVote(view.getReview(number), 77).orElseThrow();
+    assertThat(vote.getVerdict()).isEqualTo(Verdict.REQUEST_CHANGES);
+    assertThat(view.getComment(vote.getSummaryId()).getBody()).endsWith("No");
   }
 
   private Command.Builder buildRevision(int commit) {

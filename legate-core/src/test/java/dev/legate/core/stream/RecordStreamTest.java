@@ -14,7 +14,6 @@ import dev.legate.core.proto.RefHistoryEntry;
 import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.proto.TrimLog;
 import dev.legate.core.proto.VersionVector;
-import dev.legate.testsupport.ExpectedFailure;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -249,18 +248,20 @@ class RecordStreamTest extends TwoSiteFixture {
   }
 
   @Test
-  @ExpectedFailure(journal = "bug-rollback-reuses-numbers.md", message = "was rolled back")
-  void projectWithTwoHistoriesCanBeResumed() {
-    MemoryStore oldDisk = bangalore.store.copy();
-    bangalore.accept(bangalore.buildPush("bangalore/first", 2));
-    bangalore.deliverTo(frankfurt);
-    bangalore.store = oldDisk;
-    bangalore.accept(bangalore.buildPush("bangalore/second", 3));
-    bangalore.expectRefusal(frankfurt.buildAcknowledgement(), Code.STREAM_FAULT);
+  void discardsOnlyTheHistoryThatWasRescued() {
+    Command.Builder outdated = Command.newBuilder().setDiscardHistory(bangalore.view().log().getApplied());
+    bangalore.accept(bangalore.buildPush("bangalore/topic", 2));
+    bangalore.accept(Command.newBuilder().setFreezeHistory(true));
+    bangalore.expectRefusal(bangalore.buildPush("bangalore/topic", 3), Code.STREAM_FAULT);
+    bangalore.expectRefusal(outdated, Code.CONFLICT);
+    Command.Builder discard = Command.newBuilder().setDiscardHistory(bangalore.view().log().getApplied());
 
-    bangalore.accept(Command.newBuilder().setClearStreamFault(true));
-    bangalore.deliverTo(frankfurt);
+    bangalore.accept(discard);
 
-    assertThat(frankfurt.view().refs().list("refs/rescue/")).hasSize(1);
+    assertThat(bangalore.view().exists()).isFalse();
+    assertThat(new ShardView(bangalore.store).listStoppedProjects()).isEmpty();
+    frankfurt.buildDeliveries(bangalore).forEach(bangalore::accept);
+    bangalore.expectRefusal(discard, Code.CONFLICT);
+    assertThat(bangalore.view().refs().list("")).isEqualTo(frankfurt.view().refs().list(""));
   }
 }

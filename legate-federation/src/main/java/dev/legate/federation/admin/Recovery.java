@@ -41,6 +41,8 @@ public final class Recovery {
     List<Long> listProjectIds();
 
     boolean isPurged(long projectId);
+
+    boolean hasRescuedHistories();
   }
 
   /** Each phase starts when the effects of the previous one have ended. */
@@ -137,6 +139,9 @@ public final class Recovery {
         // The catalog now names the projects and the sites that were added after the backup.
         if (!fencedPeers.containsAll(environment.listRequiredPeers())) {
           yield Phase.FENCING;
+        }
+        if (environment.hasRescuedHistories()) {
+          effects.add(new RecoveryEffect.DiscardRescuedHistories());
         }
         recoverProjects(environment.listProjectIds());
         yield Phase.RECOVERING_PROJECTS;

@@ -39,9 +39,11 @@ final class RecoveryDriver implements Recovery.Environment {
   private final SiteLog log;
   private final SiteTransport transport;
   private final DigestExchange digests;
+  private final HistoryReplacer replacer;
   private final Recovery recovery = new Recovery(this);
 
-  RecoveryDriver(LocalSite site, SiteLog log, SiteTransport transport, DigestExchange digests) {
+  RecoveryDriver(LocalSite site, SiteLog log, SiteTransport transport, DigestExchange digests, HistoryReplacer replacer) {
+    this.replacer = replacer;
     this.site = site;
     this.log = log;
     this.transport = transport;
@@ -113,6 +115,11 @@ final class RecoveryDriver implements Recovery.Environment {
     return site.isPurged(projectId);
   }
 
+  @Override
+  public boolean hasRescuedHistories() {
+    return replacer.hasRescuedHistories();
+  }
+
   private void runEffect(RecoveryEffect effect, RestoreMarker marker) {
     switch (effect) {
       case RecoveryEffect.AnnounceIncarnation(
@@ -132,6 +139,7 @@ final class RecoveryDriver implements Recovery.Environment {
         log.syncCatalog();
         logger.info("Site {} is recovering as incarnation {}", site.name(), incarnation);
       }
+      case RecoveryEffect.DiscardRescuedHistories _ -> replacer.discardRescuedHistories();
       case RecoveryEffect.ExchangeDigests exchange -> {
         DigestRequest options =
             exchange.options().toBuilder()

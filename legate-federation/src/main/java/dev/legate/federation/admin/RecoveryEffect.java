@@ -32,6 +32,9 @@ public sealed interface RecoveryEffect {
   /** Commits {@code command} in each project. A lasting refusal is no failure. */
   record Commit(List<Long> projectIds, Command command) implements RecoveryEffect {}
 
+  /** Erases the copies that an administrator has chosen to replace with the primary's. */
+  record DiscardRescuedHistories() implements RecoveryEffect {}
+
   /** Leaves the streams time to deliver the projects that are listed by peer. */
   record Pause(List<Map.Entry<String, Long>> incompleteProjects) implements RecoveryEffect {}
 

@@ -53,11 +53,12 @@ public final class SiteRecovery {
       Scheduler scheduler,
       SiteTransport transport,
       DigestExchange digests,
+      HistoryReplacer replacer,
       MeterRegistry meters) {
     this.site = site;
     this.cluster = cluster;
     this.scheduler = scheduler;
-    this.driver = new RecoveryDriver(site, cluster, transport, digests);
+    this.driver = new RecoveryDriver(site, cluster, transport, digests, replacer);
     Gauge.builder("legate.site.recovering", () -> readOnly ? 1 : 0).register(meters);
     cluster
         .rpcServer()

@@ -54,6 +54,11 @@ class RecoveryTargetTest implements Recovery.Environment {
   }
 
   @Override
+  public boolean hasRescuedHistories() {
+    return false;
+  }
+
+  @Override
   public boolean isPurged(long projectId) {
     return false;
   }

@@ -1,5 +1,6 @@
 package dev.legate.server.site;
 
+import dev.legate.federation.admin.HistoryReplacer;
 import static dev.legate.core.RefusedException.requireAccepted;
 import static dev.legate.server.site.SiteModule.PROJECT_PATH;
 
@@ -36,8 +37,10 @@ final class ReplicationRoutes {
 
   private final SiteLog cluster;
   private final Federation federation;
+  private final HistoryReplacer historyReplacer;
 
-  ReplicationRoutes(SiteLog cluster, Federation federation) {
+  ReplicationRoutes(SiteLog cluster, Federation federation, HistoryReplacer historyReplacer) {
+    this.historyReplacer = historyReplacer;
     this.cluster = cluster;
     this.federation = federation;
   }
@@ -108,11 +111,19 @@ final class ReplicationRoutes {
 
   private void resumeStreams(RequestContext request) {
     request.principal().requireSiteAdmin();
+    if (request.queryParam("history").isPresent()) {
+      if (!request.queryParam("history").get().equals("primary")) {
+        throw HttpError.invalid("history must be primary");
+      }
+      historyReplacer.rescueHistory(request.access().projectId());
+      getOutbox(request);
+      return;
+    }
     try (ProjectHandle project = cluster.read(request.access().projectId())) {
       if (project.view().log().state().getRolledBack()) {
         throw new RefusedException(
             Code.CONFLICT,
-            "this site was rolled back, so new writes would reuse numbers; run `legate site recover`");
+            "this site was rolled back, so new writes would reuse numbers; run `legate site recover`, and if the project stays stopped, resume it at the replica with --use-primary-history");
       }
     }
     requireAccepted(

@@ -41,7 +41,7 @@ public final class RescueNotices {
     /** Completes a sentence about the subject. */
     public String describeOutcome() {
       if (!isProjectDeleted()) {
-        return "is saved as %s, because %s was retired"
+        return "is saved as %s, because %s was retired or its history was replaced"
             .formatted(notice.getRescueRef(), notice.getSite());
       }
       return project.getPurged()

@@ -107,6 +107,7 @@ final class SimulatedRecovery implements Recovery.Environment {
         site.setRecoveryState(SimulatedSite.RecoveryState.ADOPTED);
       }
       case RecoveryEffect.Commit commit -> installation.execute(site, commit.command().toBuilder());
+      case RecoveryEffect.DiscardRescuedHistories _ -> throw new IllegalStateException("no simulated site rescues a history");
       case RecoveryEffect.Pause _ -> {
         return false;
       }
@@ -140,6 +141,11 @@ final class SimulatedRecovery implements Recovery.Environment {
 
   @Override
   public boolean isPurged(long projectId) {
+    return false;
+  }
+
+  @Override
+  public boolean hasRescuedHistories() {
     return false;
   }
 

@@ -1,5 +1,12 @@
 package dev.legate.testing.federation;
 
+import static dev.legate.testing.federation.Conditions.waitUntil;
+import static org.assertj.core.api.Assertions.entry;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import com.fasterxml.jackson.databind.JsonNode;
+import java.util.HashMap;
+import java.util.Map;
+import java.io.IOException;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.legate.testing.benchmark.federation.TrackedBranch;
@@ -8,6 +15,7 @@ import dev.legate.testing.cluster.TestProject;
 import dev.legate.testing.cluster.TestSite;
 import dev.legate.testing.cluster.TestUser;
 import java.util.List;
+import org.eclipse.jgit.lib.ObjectId;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -46,5 +54,71 @@ class RollbackTest {
       cluster.sites().forEach(branch::verifyContent);
       site.runCli(cluster.admin(), "site", "verify").requireSuccess();
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"frankfurt", "bangalore"})
+  void projectWithTwoHistoriesResumesAndKeepsTheWorkOfBoth(String siteName) throws IOException {
+    try (TestCluster cluster = TestCluster.builder().nodesPerSite(1).start()) {
+      TestSite site = cluster.site(siteName);
+      TestSite replica = cluster.replica();
+      TestUser admin = cluster.admin();
+      TestProject project = cluster.createProject(admin);
+      TrackedBranch main = new TrackedBranch(admin, project, "main");
+      main.push(cluster.primary());
+      cluster.awaitConvergence();
+      cluster.killSite(site);
+      cluster.saveDisk(site.node(0));
+      cluster.startSite(site);
+      TrackedBranch first = main.fork(siteName + "/first");
+      int reusedNumber = openReview(site, admin, first);
+      cluster.awaitConvergence();
+      cluster.cutLink();
+      cluster.rollBackDisk(site.node(0));
+      cluster.startSite(site);
+      TrackedBranch second = main.fork(siteName + "/second");
+      assertThat(openReview(site, admin, second)).isEqualTo(reusedNumber);
+      cluster.healLink();
+      waitUntil(
+          "the recovery that the handshake starts",
+          () -> site.api(admin).get("/api/legate/v1/sites").findValuesAsText("incarnation").contains("1") && site.node(0).isReady());
+      TrackedBranch kept = site.equals(replica) ? first : second;
+      TrackedBranch rescued = site.equals(replica) ? second : first;
+      ObjectId rescuedId = replica.smartHttp(admin, project).listRefs().get(rescued.ref());
+
+      for (int attempt = 0; attempt < 2; attempt++) {
+        replica.runCli(admin, "site", "resume", project.fullName(), "--use-primary-history").requireSuccess();
+      }
+      replica.runCli(admin, "site", "recover").requireSuccess();
+      cluster.awaitConvergence();
+
+      for (TestSite reader : cluster.sites()) {
+        kept.verifyContent(reader);
+        assertThat(reader.smartHttp(admin, project).listRefs()).doesNotContainKey(rescued.ref());
+        assertThat(reader.smartHttp(admin, project).listRefs("refs/rescue/"))
+            .containsExactly(entry("refs/rescue/bangalore/%s/%s".formatted(rescuedId.name().substring(0, 12), rescued.ref().substring("refs/".length())), rescuedId));
+        Map<String, Integer> numbersByComment = new HashMap<>();
+        for (JsonNode review : reader.api(admin).get(project.apiPath("/pulls"))) {
+          int number = review.path("number").asInt();
+          JsonNode comments = reader.api(admin).get(project.apiPath("/issues/" + number + "/comments"));
+          assertThat(comments).hasSize(1);
+          assertThat(reader.api(admin).get(project.apiPath("/pulls/" + number + "/files"))).isNotEmpty();
+          assertThat(numbersByComment.put(comments.get(0).path("body").asText(), number)).isNull();
+        }
+        assertThat(numbersByComment).containsOnlyKeys(kept.ref(), rescued.ref()).containsEntry(kept.ref(), reusedNumber);
+      }
+      cluster.sites().forEach(writer -> openReview(writer, admin, main.fork(writer.name() + "/later")));
+      cluster.awaitConvergence();
+      assertThat(replica.api(admin).get(project.apiPath("/pulls"))).hasSize(4);
+      replica.runCli(admin, "site", "verify").requireSuccess();
+    }
+  }
+
+  /** Adds a comment that names the branch. */
+  @CanIgnoreReturnValue
+  private static int openReview(TestSite site, TestUser user, TrackedBranch branch) {
+    int number = branch.push(site, "review.create").reviewNumbers().getFirst();
+    site.api(user).post(branch.project().apiPath("/issues/" + number + "/comments"), Map.of("body", branch.ref()));
+    return number;
   }
 }

@@ -47,7 +47,7 @@ public record EventView(ReviewEvent event, Mark mark, String subject) implements
           case REVISION_PURGED -> new Mark("branch", "neutral", "purged revision");
           case BRANCH_RENAMED -> new Mark("branch", "neutral", "renamed the branch");
           case SOURCE_DELETED -> new Mark("branch", "neutral", "deleted the branch");
-          case RESCUED -> new Mark("warning", "warning", "has work from a retired site:");
+          case RESCUED -> new Mark("warning", "warning", "has rescued work:");
           case STATUS_MISSED ->
               new Mark(
                   "warning",
