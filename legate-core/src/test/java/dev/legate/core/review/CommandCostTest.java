@@ -1,5 +1,7 @@
 package dev.legate.core.review;
 
+import dev.legate.core.proto.Review;
+import dev.legate.core.proto.RescueBatch;
 import static dev.legate.core.TestSite.formatId;
 import static dev.legate.core.review.ReviewCommands.ASHA;
 import static dev.legate.core.review.ReviewCommands.BEN;
@@ -61,6 +63,7 @@ class CommandCostTest extends TwoSiteFixture {
             KindCase.STORE_RECORD_PART,
             KindCase.TRIM_LOG,
             KindCase.PURGE_PROJECT,
+            KindCase.DISCARD_HISTORY,
             KindCase.INSTALL_SNAPSHOT,
             KindCase.PLACEMENT_STEP));
   }
@@ -129,6 +132,24 @@ class CommandCostTest extends TwoSiteFixture {
     }
     assertThat(feed.listAfter(0, 20_000)).hasSize(1);
     assertThat(frankfurt.view().tables().isEmpty()).isTrue();
+  }
+
+  @Test
+  void historyWithManyReviewsIsDiscardedInSteps() {
+    for (int index = 0; index < 11_000; index++) {
+      bangalore.accept(bangalore.buildUpload());
+    }
+    Command.Builder step = Command.newBuilder().setDiscardHistory(bangalore.view().log().getApplied());
+
+    int stepCount = 0;
+    while (stepCount < 100 && !bangalore.apply(step).hasRefusal()) {
+      assertThat(bangalore.view().exists()).isFalse();
+      stepCount++;
+    }
+
+    assertThat(stepCount).isBetween(2, 99);
+    assertThat(new ReviewView(bangalore.view()).listNumbers()).isEmpty();
+    assertThat(bangalore.view().log().state().getStreamFault()).isEmpty();
   }
 
   /** A project with {@code size} of everything that accumulates around one branch. */
@@ -248,7 +269,15 @@ class CommandCostTest extends TwoSiteFixture {
       measure(command ->
           command.setAttemptId("attempt").getRequestStepBuilder().setCloseWithReason("canceled"));
       measure(command -> command.setExpireRequests(true));
+      costs.measure(frankfurt, Command.newBuilder().setFreezeHistory(true));
       measure(command -> command.setClearStreamFault(true));
+      measure(command -> {
+        RescueBatch.Builder batch = command.getRescueHistoryBuilder().setSite(bangalore.name);
+        batch.addItemsBuilder().getRefBuilder().setName("refs/heads/" + BRANCH).setNewId(formatId(9));
+        Review review = new ReviewView(frankfurt.view()).getReview(number);
+        batch.addItemsBuilder().setWholeReview(true).setReview(review.toBuilder().clearCreated());
+        batch.addItemsBuilder().setReview(review).getCommentBuilder().setBody("Text");
+      });
       measure(command ->
           command.getJoinSitesBuilder().addSites(frankfurt.name).addSites(bangalore.name));
       measure(command -> command.getLocalWriteBuilder().addMutationsBuilder().setKey("key"));
