@@ -15,7 +15,6 @@ import dev.legate.core.ref.BranchPattern;
 import dev.legate.core.ref.RefView;
 import dev.legate.core.request.RequestView;
 import dev.legate.core.stream.EarlyAcknowledgements;
-import dev.legate.core.stream.EarlyRecords;
 import dev.legate.core.stream.LogView;
 import dev.legate.core.stream.VersionVectors;
 import java.util.List;
@@ -121,7 +120,7 @@ public final class ProjectView {
         || sequence
             <= VersionVectors.getSequence(log().getOutbox(primary).getAcknowledged(), origin)
         || EarlyAcknowledgements.contains(tables(), sequence)
-        || EarlyRecords.isRecovered(this, sequence);
+        || EarlyAcknowledgements.isRecovered(tables(), site, sequence);
   }
 
   /** Returns the rules that protect the fully qualified {@code refName}. */

@@ -1,6 +1,5 @@
 package dev.legate.core;
 
-import dev.legate.core.site.HistoryRescue;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNullElse;
 
@@ -24,6 +23,7 @@ import dev.legate.core.proto.StoredFile;
 import dev.legate.core.request.RequestTable;
 import dev.legate.core.review.LentReviews;
 import dev.legate.core.review.ReviewLoans;
+import dev.legate.core.site.HistoryRescue;
 import dev.legate.core.site.Membership;
 import dev.legate.core.site.Retirement;
 import dev.legate.core.stream.Divergence;
@@ -141,7 +141,10 @@ public final class ShardStateMachine {
       case DISCARD_HISTORY -> LogRetention.discardHistory(buffer, site, command);
       case RESCUE_HISTORY -> {
         requireCurrentPruneEpoch(new LogView(tables), command.getObjects());
-        return runHandler(tables, command, context -> HistoryRescue.handle(tables, context, command.getRescueHistory()));
+        return runHandler(
+            tables,
+            command,
+            context -> HistoryRescue.handle(tables, context, command.getRescueHistory()));
       }
       default -> {
         return writeRecord(tables, command);

@@ -1,7 +1,5 @@
 package dev.legate.federation;
 
-import dev.legate.federation.stream.HistoryUploader;
-import dev.legate.federation.admin.HistoryReplacer;
 import com.google.common.base.Stopwatch;
 import com.google.protobuf.Message;
 import dev.legate.cluster.SiteCluster;
@@ -12,6 +10,7 @@ import dev.legate.core.proto.CommandResult;
 import dev.legate.core.proto.Refusal;
 import dev.legate.federation.admin.ContentVerifier;
 import dev.legate.federation.admin.DigestExchange;
+import dev.legate.federation.admin.HistoryReplacer;
 import dev.legate.federation.admin.RescueNotifier;
 import dev.legate.federation.admin.SiteMembership;
 import dev.legate.federation.admin.SiteMonitor;
@@ -30,6 +29,7 @@ import dev.legate.federation.placement.PersonalScopes;
 import dev.legate.federation.site.LocalSite;
 import dev.legate.federation.site.ProjectWatcher;
 import dev.legate.federation.stream.EarlyDelivery;
+import dev.legate.federation.stream.HistoryUploader;
 import dev.legate.federation.stream.StreamReceiver;
 import dev.legate.federation.stream.StreamScheduler;
 import dev.legate.federation.write.CallOrdering;
@@ -133,8 +133,15 @@ public final class FederationNode implements Federation, AutoCloseable {
     monitor = new SiteMonitor(site, cluster, config, scheduler, clock, links, streams, meters);
     DigestExchange digests = new DigestExchange(site, cluster, config, transport, monitor);
     contentVerifier = new ContentVerifier(site, cluster, scheduler, transport, digests);
-    historyReplacer = new HistoryReplacer(site, cluster, transport, digests, new HistoryUploader(site, cluster, scheduler, transport, receiver));
-    recovery = new SiteRecovery(site, cluster, scheduler, transport, digests, historyReplacer, meters);
+    historyReplacer =
+        new HistoryReplacer(
+            site,
+            cluster,
+            transport,
+            digests,
+            new HistoryUploader(site, cluster, scheduler, transport, receiver));
+    recovery =
+        new SiteRecovery(site, cluster, scheduler, transport, digests, historyReplacer, meters);
     verifier = new SiteVerifier(site, scheduler, links, digests, monitor, recovery, meters);
     startupCheck = new StartupCheck(site, cluster, config, links, verifier);
     membership =

@@ -252,13 +252,19 @@ public final class SiteCommand {
       name = "resume",
       description = "Retry the replication of a project that is stopped at this site.")
   void resumeProject(
-      @Mixin ClientOptions options, @Parameters(paramLabel = "OWNER/NAME") String project,
-      @Option(names = "--use-primary-history", description = "At a replica whose history differs, rescue its pushes and reviews at the primary.") boolean usePrimaryHistory) {
+      @Mixin ClientOptions options,
+      @Parameters(paramLabel = "OWNER/NAME") String project,
+      @Option(
+              names = "--use-primary-history",
+              description =
+                  "At a replica whose history differs, rescue its pushes and reviews at the primary.")
+          boolean usePrimaryHistory) {
     String path = LeaseCommand.toProjectPath(project) + "/outbox/resume";
     options.printResult(
         options.createClient().post(usePrimaryHistory ? path + "?history=primary" : path, null),
         usePrimaryHistory
-            ? "Rescued this site's work in %s. After the last such project, run `legate site recover` here.".formatted(project)
+            ? "Rescued this site's work in %s. After the last such project, run `legate site recover` here."
+                .formatted(project)
             : "Resumed %s. It stops again if the cause remains.".formatted(project));
   }
 

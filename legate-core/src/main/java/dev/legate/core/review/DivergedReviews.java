@@ -1,8 +1,5 @@
 package dev.legate.core.review;
 
-import dev.legate.core.proto.Verdict;
-import dev.legate.core.proto.Vote;
-import dev.legate.core.proto.LatestVote;
 import dev.legate.core.CommandContext;
 import dev.legate.core.ProjectView;
 import dev.legate.core.kv.Key;
@@ -11,17 +8,20 @@ import dev.legate.core.kv.Table;
 import dev.legate.core.lease.LeaseRows;
 import dev.legate.core.lease.Scopes;
 import dev.legate.core.number.ReviewNumbers;
-import dev.legate.core.ref.RefNames;
-import dev.legate.core.ref.Refs;
-import java.util.Optional;
-import java.util.function.Consumer;
 import dev.legate.core.proto.Comment;
+import dev.legate.core.proto.LatestVote;
 import dev.legate.core.proto.RescueItem;
 import dev.legate.core.proto.Review;
 import dev.legate.core.proto.ReviewChange;
 import dev.legate.core.proto.ReviewEvent;
 import dev.legate.core.proto.ReviewUpdate;
+import dev.legate.core.proto.Verdict;
+import dev.legate.core.proto.Vote;
 import dev.legate.core.proto.WriteStamp;
+import dev.legate.core.ref.RefNames;
+import dev.legate.core.ref.Refs;
+import java.util.Optional;
+import java.util.function.Consumer;
 
 /**
  * Copies the reviews and comments of a replica's diverged history to the primary's. Both histories
@@ -46,9 +46,12 @@ public final class DivergedReviews {
                 .setReview(Review.newBuilder().setNumber(number).setCreated(review.getCreated()))
                 .setCurrentVeto(
                     header.getVerdict() == Verdict.REQUEST_CHANGES
-                        && review.getVotesList().stream().anyMatch(vote -> vote.getSummaryId() == header.getId()))
+                        && review.getVotesList().stream()
+                            .anyMatch(vote -> vote.getSummaryId() == header.getId()))
                 .setCommitId(
-                    replica.tables().find(ReviewTables.REVISIONS, Key.of(number).add(revision))
+                    replica
+                        .tables()
+                        .find(ReviewTables.REVISIONS, Key.of(number).add(revision))
                         .orElse(review.getCurrentRevision())
                         .getHeadId())
                 .build());
@@ -63,18 +66,23 @@ public final class DivergedReviews {
       return primary.tables().find(COPIES, createKey(late)).isEmpty()
           && view.findComment(late.getId())
               .filter(current -> current.getCreated().equals(late.getCreated()))
-              .filter(current -> StampOrder.ASCENDING.compare(current.getEdited(), late.getEdited()) >= 0)
+              .filter(current ->
+                  StampOrder.ASCENDING.compare(current.getEdited(), late.getEdited()) >= 0)
               .isEmpty();
     }
     String headId = Reviews.getHeadId(item.getReview());
     return findCounterpart(view, item.getReview())
         .filter(current ->
             view.hasRevisionWithHead(current, headId)
-                || primary.tables().find(COPIES, createKey(item.getReview()).add(headId)).isPresent())
+                || primary
+                    .tables()
+                    .find(COPIES, createKey(item.getReview()).add(headId))
+                    .isPresent())
         .isEmpty();
   }
 
-  public static void rescue(MutableTables tables, CommandContext context, String site, RescueItem item) {
+  public static void rescue(
+      MutableTables tables, CommandContext context, String site, RescueItem item) {
     if (!isMissing(context.view(), item)) {
       return;
     }
@@ -90,14 +98,19 @@ public final class DivergedReviews {
     if (current.isPresent()) {
       number = current.get().getNumber();
       String headId = Reviews.getHeadId(late);
-      String name = "%s%s/%s/changes/%d".formatted(RefNames.RESCUE_PREFIX, site, headId.substring(0, 12), number);
+      String name =
+          "%s%s/%s/changes/%d"
+              .formatted(RefNames.RESCUE_PREFIX, site, headId.substring(0, 12), number);
       Refs.update(context, name, context.view().refs().getObjectId(name), headId);
       tables.put(COPIES, createKey(late).add(headId), (long) number);
-      notice = "a revision recovered from the replaced history of %s is at %s".formatted(site, name);
+      notice =
+          "a revision recovered from the replaced history of %s is at %s".formatted(site, name);
     } else {
       number = copyReview(context, late);
       tables.put(COPIES, createKey(late), (long) number);
-      notice = "recovered from the replaced history of %s, where its number was %d".formatted(site, late.getNumber());
+      notice =
+          "recovered from the replaced history of %s, where its number was %d"
+              .formatted(site, late.getNumber());
     }
     ReviewEvents.emit(context, view.getReview(number), ReviewEvent.Kind.RESCUED, notice);
     AttentionSet attention = new AttentionSet(context, number);
@@ -109,7 +122,11 @@ public final class DivergedReviews {
   private static Optional<Review> findCounterpart(ReviewView view, Review late) {
     return view.findReview(late.getNumber())
         .filter(current -> current.getCreated().equals(late.getCreated()))
-        .or(() -> view.project().tables().find(COPIES, createKey(late)).map(number -> view.getReview(number.intValue())));
+        .or(() ->
+            view.project()
+                .tables()
+                .find(COPIES, createKey(late))
+                .map(number -> view.getReview(number.intValue())));
   }
 
   private static int copyReview(CommandContext context, Review late) {
@@ -123,14 +140,20 @@ public final class DivergedReviews {
             .clearPreviousUpdate();
     review.getCurrentRevisionBuilder().setNumber(1).clearParentReview();
     LeaseRows.setRow(context, Scopes.ofReview(number), context.site());
-    ReviewEmitter.emit(context, number, ReviewChange.newBuilder().setUpdate(ReviewUpdate.newBuilder().setReview(review)));
+    ReviewEmitter.emit(
+        context,
+        number,
+        ReviewChange.newBuilder().setUpdate(ReviewUpdate.newBuilder().setReview(review)));
     return number;
   }
 
-  private static void copyComment(MutableTables tables, CommandContext context, Review review, RescueItem item) {
+  private static void copyComment(
+      MutableTables tables, CommandContext context, Review review, RescueItem item) {
     Comment late = item.getComment();
     Comment.Builder copy =
-        late.getKind() == Comment.Kind.GENERAL ? late.toBuilder() : ReviewRescue.toGeneralComment(late, item.getCommitId());
+        late.getKind() == Comment.Kind.GENERAL
+            ? late.toBuilder()
+            : ReviewRescue.toGeneralComment(late, item.getCommitId());
     copy.setId(context.allocateId())
         .setReviewNumber(review.getNumber())
         .setRevision(review.getCurrentRevision().getNumber())
@@ -162,7 +185,9 @@ public final class DivergedReviews {
   }
 
   private static Key createKey(Comment comment) {
-    return addStamp(addStamp(Key.of("comment").add(comment.getId()), comment.getCreated()), comment.getEdited());
+    return addStamp(
+        addStamp(Key.of("comment").add(comment.getId()), comment.getCreated()),
+        comment.getEdited());
   }
 
   private static Key addStamp(Key prefix, WriteStamp stamp) {

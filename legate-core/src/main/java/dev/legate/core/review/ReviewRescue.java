@@ -1,20 +1,20 @@
 package dev.legate.core.review;
 
-import dev.legate.core.proto.Vote;
-import dev.legate.core.proto.CommentAnchor;
-import dev.legate.core.proto.WriteStamp;
-import dev.legate.core.proto.Revision;
-import dev.legate.core.proto.ProjectRecord;
 import dev.legate.core.CommandContext;
 import dev.legate.core.lease.LeaseRows;
 import dev.legate.core.lease.Scopes;
 import dev.legate.core.proto.Comment;
+import dev.legate.core.proto.CommentAnchor;
+import dev.legate.core.proto.ProjectRecord;
 import dev.legate.core.proto.Review;
 import dev.legate.core.proto.ReviewChange;
 import dev.legate.core.proto.ReviewEvent;
 import dev.legate.core.proto.ReviewUpdate;
 import dev.legate.core.proto.ReviewUser;
+import dev.legate.core.proto.Revision;
 import dev.legate.core.proto.Verdict;
+import dev.legate.core.proto.Vote;
+import dev.legate.core.proto.WriteStamp;
 import dev.legate.core.ref.RefNames;
 import dev.legate.core.ref.Refs;
 import java.util.List;
@@ -98,8 +98,7 @@ final class ReviewRescue {
   }
 
   private void adoptVersion(Review late, Review current) {
-    Review.Builder review =
-        detachReview(late).addAllVotes(current.getVotesList());
+    Review.Builder review = detachReview(late).addAllVotes(current.getVotesList());
     ReviewEmitter.emit(
         context,
         late.getNumber(),
@@ -108,7 +107,8 @@ final class ReviewRescue {
 
   /** Returns {@code late} without its branch, its votes and its merge. */
   static Review.Builder detachReview(Review late) {
-    Review.Builder review = late.toBuilder().setDetached(!late.getSourceBranch().isEmpty()).clearLoan().clearVotes();
+    Review.Builder review =
+        late.toBuilder().setDetached(!late.getSourceBranch().isEmpty()).clearLoan().clearVotes();
     // The merge moved only a rescue ref.
     if (late.getState() == Review.State.MERGED) {
       review.setState(Review.State.OPEN).clearClosed().clearClosedBy().clearMergeCommitId();
@@ -117,14 +117,17 @@ final class ReviewRescue {
   }
 
   private String createRescueRef(Review late) {
-    String name = formatRescueRef(retiredSite, late.getNumber(), late.getCurrentRevision().getNumber());
+    String name =
+        formatRescueRef(retiredSite, late.getNumber(), late.getCurrentRevision().getNumber());
     Refs.update(context, name, context.view().refs().getObjectId(name), Reviews.getHeadId(late));
     return name;
   }
 
   /** Users cannot write refs/changes/, so no rescued ref has this name. */
   private static String formatRescueRef(String site, int number, int revision) {
-    return RefNames.RESCUE_PREFIX + site + Reviews.formatRevisionRef(number, revision).substring("refs".length());
+    return RefNames.RESCUE_PREFIX
+        + site
+        + Reviews.formatRevisionRef(number, revision).substring("refs".length());
   }
 
   private void rescueComment(Comment late) {
@@ -162,7 +165,8 @@ final class ReviewRescue {
   /** Returns the latest revision up to {@code maxRevision} that the retired site had too. */
   private int findSharedRevision(int number, int maxRevision) {
     return view.listRevisions(number).stream()
-        .filter(revision -> revision.getNumber() <= maxRevision && precedesRecord(revision.getCreated()))
+        .filter(revision ->
+            revision.getNumber() <= maxRevision && precedesRecord(revision.getCreated()))
         .mapToInt(Revision::getNumber)
         .max()
         .orElse(Math.min(1, maxRevision));
@@ -173,7 +177,9 @@ final class ReviewRescue {
         || stamp.getSequence() <= record.getDependenciesOrDefault(stamp.getSite(), 0);
   }
 
-  /** Replaces the anchor, the thread and the verdict with a line of text that names {@code commit}. */
+  /**
+   * Replaces the anchor, the thread and the verdict with a line of text that names {@code commit}.
+   */
   static Comment.Builder toGeneralComment(Comment comment, String commit) {
     CommentAnchor anchor = comment.getAnchor();
     String subject =
@@ -182,12 +188,17 @@ final class ReviewRescue {
           case REQUEST_CHANGES -> "Request for changes to";
           default ->
               comment.hasAnchor()
-                  ? "Comment on `%s%s` in".formatted(anchor.getPath(), anchor.getLine() > 0 ? ":" + anchor.getLine() : "")
+                  ? "Comment on `%s%s` in"
+                      .formatted(
+                          anchor.getPath(), anchor.getLine() > 0 ? ":" + anchor.getLine() : "")
                   : "Comment on";
         };
     return comment.toBuilder()
         .setKind(Comment.Kind.GENERAL)
-        .setBody(comment.getDeleted() ? "" : "%s `%s`:\n\n%s".formatted(subject, commit, comment.getBody()))
+        .setBody(
+            comment.getDeleted()
+                ? ""
+                : "%s `%s`:\n\n%s".formatted(subject, commit, comment.getBody()))
         .clearAnchor()
         .clearThreadId()
         .clearSummaryId()

@@ -1,22 +1,22 @@
 package dev.legate.core.site;
 
-import dev.legate.core.ref.RefNames;
 import dev.legate.core.CommandContext;
 import dev.legate.core.ProjectView;
 import dev.legate.core.RefusedException;
 import dev.legate.core.kv.MutableTables;
-import dev.legate.core.ref.RefView;
-import dev.legate.core.review.DivergedReviews;
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.Consumer;
 import dev.legate.core.proto.Actor;
 import dev.legate.core.proto.Change;
 import dev.legate.core.proto.ProjectRecord;
 import dev.legate.core.proto.RefChange;
 import dev.legate.core.proto.RefHistoryEntry;
+import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.proto.RescueBatch;
 import dev.legate.core.proto.RescueItem;
-import dev.legate.core.proto.Refusal.Code;
+import dev.legate.core.ref.RefNames;
+import dev.legate.core.ref.RefView;
+import dev.legate.core.review.DivergedReviews;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
 
 /**
  * Keeps the work of a replica whose history of a project differs from the primary's. It compares
@@ -31,12 +31,15 @@ public final class HistoryRescue {
       visitor.accept(RescueItem.newBuilder().setLfsObject(object).build());
       return true;
     });
-    replica.refs().stream("").forEach(ref ->
-        visitor.accept(
-            RescueItem.newBuilder()
-                .setRef(RefChange.newBuilder().setName(ref.getName()).setNewId(ref.getObjectId()))
-                .setRefUpdate(replica.refs().listHistory(ref.getName(), ref.getVersion(), 1).getFirst())
-                .build()));
+    replica.refs().stream("")
+        .forEach(ref ->
+            visitor.accept(
+                RescueItem.newBuilder()
+                    .setRef(
+                        RefChange.newBuilder().setName(ref.getName()).setNewId(ref.getObjectId()))
+                    .setRefUpdate(
+                        replica.refs().listHistory(ref.getName(), ref.getVersion(), 1).getFirst())
+                    .build()));
     DivergedReviews.forEachItem(replica, visitor);
   }
 
@@ -45,7 +48,10 @@ public final class HistoryRescue {
     return switch (item.getKindCase()) {
       case REF ->
           !hasEverPointedTo(primary.refs(), item.getRef())
-              && !primary.refs().getObjectId(formatRescueRef(site, item)).equals(item.getRef().getNewId());
+              && !primary
+                  .refs()
+                  .getObjectId(formatRescueRef(site, item))
+                  .equals(item.getRef().getNewId());
       case LFS_OBJECT -> primary.findLfsObject(item.getLfsObject().getSha256()).isEmpty();
       case WHOLE_REVIEW, COMMENT -> DivergedReviews.isMissing(primary, item);
       case KIND_NOT_SET -> false;
@@ -63,13 +69,16 @@ public final class HistoryRescue {
             context.emit(Change.newBuilder().setLfsObject(item.getLfsObject()));
           }
         }
-        case WHOLE_REVIEW, COMMENT -> DivergedReviews.rescue(tables, context, batch.getSite(), item);
-        case KIND_NOT_SET -> throw new RefusedException(Code.INVALID, "a rescued item is of an unknown kind");
+        case WHOLE_REVIEW, COMMENT ->
+            DivergedReviews.rescue(tables, context, batch.getSite(), item);
+        case KIND_NOT_SET ->
+            throw new RefusedException(Code.INVALID, "a rescued item is of an unknown kind");
       }
     }
   }
 
-  private static void rescueRef(MutableTables tables, CommandContext context, String site, RescueItem item) {
+  private static void rescueRef(
+      MutableTables tables, CommandContext context, String site, RescueItem item) {
     RefHistoryEntry update = item.getRefUpdate();
     ProjectRecord source =
         ProjectRecord.newBuilder()
@@ -83,7 +92,12 @@ public final class HistoryRescue {
 
   /** The name has the commit ID, so a later rescue neither replaces it nor conflicts with it. */
   private static String formatRescueRef(String site, RescueItem item) {
-    return "%s%s/%s/%s".formatted(RefNames.RESCUE_PREFIX, site, item.getRef().getNewId().substring(0, 12), item.getRef().getName().substring("refs/".length()));
+    return "%s%s/%s/%s"
+        .formatted(
+            RefNames.RESCUE_PREFIX,
+            site,
+            item.getRef().getNewId().substring(0, 12),
+            item.getRef().getName().substring("refs/".length()));
   }
 
   private static boolean hasEverPointedTo(RefView refs, RefChange ref) {

@@ -84,7 +84,8 @@ public final class Retirement {
       ProjectRecord record,
       RefChange change,
       String rescueRef) {
-    Refs.update(context, rescueRef, context.view().refs().getObjectId(rescueRef), change.getNewId());
+    Refs.update(
+        context, rescueRef, context.view().refs().getObjectId(rescueRef), change.getNewId());
     RescueNotice notice =
         RescueNotice.newBuilder()
             .setUserId(record.getActor().getUserId())

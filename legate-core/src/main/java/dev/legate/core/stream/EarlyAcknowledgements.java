@@ -10,6 +10,9 @@ import java.util.List;
 
 /** This site's records that the primary has applied ahead of their stream. They are final. */
 public final class EarlyAcknowledgements {
+  /** The sequence number, by record hash, of each record that its stream has yet to reach. */
+  static final Table<Long> APPLIED_EARLY = Table.ofLongs(0x08);
+
   /** Site-local sequence numbers, each its own key. The empty key has the highest. */
   private static final Table<Long> SEQUENCES = Table.ofLongs(0x8d);
 
@@ -20,6 +23,15 @@ public final class EarlyAcknowledgements {
 
   public static boolean contains(Tables tables, long sequence) {
     return tables.find(SEQUENCES, Key.of(sequence)).isPresent();
+  }
+
+  /**
+   * Returns whether a record that the stream of {@code site} lost has returned inside another
+   * record.
+   */
+  public static boolean isRecovered(Tables tables, String site, long sequence) {
+    return sequence > new LogView(tables).getAppliedSequence(site)
+        && tables.list(APPLIED_EARLY, Key.EMPTY).contains(sequence);
   }
 
   /** Stores the new rows, and deletes those that the stream has reached or a rewind has voided. */

@@ -1,5 +1,7 @@
 package dev.legate.core.stream;
 
+import static dev.legate.core.stream.EarlyAcknowledgements.APPLIED_EARLY;
+
 import com.google.protobuf.ByteString;
 import dev.legate.core.ChangeContext;
 import dev.legate.core.CommandContext;
@@ -8,7 +10,6 @@ import dev.legate.core.ProjectView;
 import dev.legate.core.RefusedException;
 import dev.legate.core.kv.Key;
 import dev.legate.core.kv.MutableTables;
-import dev.legate.core.kv.Table;
 import dev.legate.core.proto.ApplyEarly;
 import dev.legate.core.proto.Change;
 import dev.legate.core.proto.ProjectRecord;
@@ -28,9 +29,6 @@ import java.util.Set;
  * version vector, and relaying, snapshots and recovery need to know nothing of this.
  */
 public final class EarlyRecords {
-  /** The sequence number, by record hash, of each record that its stream has yet to reach. */
-  private static final Table<Long> APPLIED_EARLY = Table.ofLongs(0x08);
-
   private EarlyRecords() {}
 
   public static void handle(CommandContext context, ApplyEarly command) {
@@ -104,12 +102,6 @@ public final class EarlyRecords {
       }
     }
     return records;
-  }
-
-  /** Returns whether a record that this site's stream lost has returned inside another record. */
-  public static boolean isRecovered(ProjectView view, long sequence) {
-    return sequence > view.log().getAppliedSequence(view.site())
-        && view.tables().list(APPLIED_EARLY, Key.EMPTY).contains(sequence);
   }
 
   /** Returns the changes that remain to be applied when a record's stream reaches it. */

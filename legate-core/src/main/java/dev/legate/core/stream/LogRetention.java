@@ -104,8 +104,11 @@ public final class LogRetention {
     MutableTables tables = new MutableTables(buffer, command.getProjectId());
     LogState log = new LogView(tables).state();
     boolean started = log.getApplied().getHeadsCount() == 0;
-    if (started ? log.getStreamFault().isEmpty() : !log.getApplied().equals(command.getDiscardHistory())) {
-      throw new RefusedException(Code.CONFLICT, "%s does not have the rescued history".formatted(site));
+    if (started
+        ? log.getStreamFault().isEmpty()
+        : !log.getApplied().equals(command.getDiscardHistory())) {
+      throw new RefusedException(
+          Code.CONFLICT, "%s does not have the rescued history".formatted(site));
     }
     if (!started) {
       hideProject(buffer, tables);

@@ -1,7 +1,5 @@
 package dev.legate.core.review;
 
-import dev.legate.core.proto.Review;
-import dev.legate.core.proto.RescueBatch;
 import static dev.legate.core.TestSite.formatId;
 import static dev.legate.core.review.ReviewCommands.ASHA;
 import static dev.legate.core.review.ReviewCommands.BEN;
@@ -28,6 +26,8 @@ import dev.legate.core.proto.Delegation;
 import dev.legate.core.proto.MergeQueueEntry;
 import dev.legate.core.proto.ProjectSnapshotChunk;
 import dev.legate.core.proto.Refusal.Code;
+import dev.legate.core.proto.RescueBatch;
+import dev.legate.core.proto.Review;
 import dev.legate.core.proto.ReviewCommand;
 import dev.legate.core.proto.ReviewEdit;
 import dev.legate.core.proto.StoredFile;
@@ -139,7 +139,8 @@ class CommandCostTest extends TwoSiteFixture {
     for (int index = 0; index < 11_000; index++) {
       bangalore.accept(bangalore.buildUpload());
     }
-    Command.Builder step = Command.newBuilder().setDiscardHistory(bangalore.view().log().getApplied());
+    Command.Builder step =
+        Command.newBuilder().setDiscardHistory(bangalore.view().log().getApplied());
 
     int stepCount = 0;
     while (stepCount < 100 && !bangalore.apply(step).hasRefusal()) {
@@ -273,7 +274,11 @@ class CommandCostTest extends TwoSiteFixture {
       measure(command -> command.setClearStreamFault(true));
       measure(command -> {
         RescueBatch.Builder batch = command.getRescueHistoryBuilder().setSite(bangalore.name);
-        batch.addItemsBuilder().getRefBuilder().setName("refs/heads/" + BRANCH).setNewId(formatId(9));
+        batch
+            .addItemsBuilder()
+            .getRefBuilder()
+            .setName("refs/heads/" + BRANCH)
+            .setNewId(formatId(9));
         Review review = new ReviewView(frankfurt.view()).getReview(number);
         batch.addItemsBuilder().setWholeReview(true).setReview(review.toBuilder().clearCreated());
         batch.addItemsBuilder().setReview(review).getCommentBuilder().setBody("Text");

@@ -1,9 +1,5 @@
 package dev.legate.core.review;
 
-import dev.legate.core.proto.Verdict;
-import dev.legate.core.proto.Vote;
-import dev.legate.core.proto.RefState;
-import dev.legate.core.site.HistoryRescue;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.legate.core.TestSite;
@@ -11,7 +7,11 @@ import dev.legate.core.TwoSiteFixture;
 import dev.legate.core.proto.Change;
 import dev.legate.core.proto.Command;
 import dev.legate.core.proto.Comment;
+import dev.legate.core.proto.RefState;
 import dev.legate.core.proto.ReviewChange;
+import dev.legate.core.proto.Verdict;
+import dev.legate.core.proto.Vote;
+import dev.legate.core.site.HistoryRescue;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -53,7 +53,9 @@ class ReviewRescueTest extends TwoSiteFixture {
             new ReviewView(frankfurt.view()).getReview(number).getCurrentRevision().getNumber());
     assertThat(rescued.hasAnchor()).isFalse();
     assertThat(rescued.getBody())
-        .isEqualTo("Comment on `file:1` in `%s`:\n\nText", frankfurt.view().refs().list("refs/rescue/bangalore/changes/").getFirst().getName());
+        .isEqualTo(
+            "Comment on `file:1` in `%s`:\n\nText",
+            frankfurt.view().refs().list("refs/rescue/bangalore/changes/").getFirst().getName());
   }
 
   @Test
@@ -61,15 +63,22 @@ class ReviewRescueTest extends TwoSiteFixture {
     int number = bangalore.accept(buildRevision(2)).getReviews(0).getNumber();
     bangalore.deliverTo(frankfurt);
     bangalore.accept(buildRevision(3));
-    Command.Builder veto = Command.newBuilder().setActor(TestSite.ADMIN.toBuilder().setUserId(77).setLogin("ravi"));
-    veto.getReviewBuilder().setNumber(number).getPublishBuilder().setBody("No").setVerdict(Verdict.REQUEST_CHANGES);
+    Command.Builder veto =
+        Command.newBuilder().setActor(TestSite.ADMIN.toBuilder().setUserId(77).setLogin("ravi"));
+    veto.getReviewBuilder()
+        .setNumber(number)
+        .getPublishBuilder()
+        .setBody("No")
+        .setVerdict(Verdict.REQUEST_CHANGES);
     bangalore.accept(veto);
     Command.Builder rescue = Command.newBuilder();
-    HistoryRescue.forEachItem(bangalore.view(), item -> {
-      if (HistoryRescue.isMissing(frankfurt.view(), "bangalore", item)) {
-        rescue.getRescueHistoryBuilder().setSite("bangalore").addItems(item);
-      }
-    });
+    HistoryRescue.forEachItem(
+        bangalore.view(),
+        item -> {
+          if (HistoryRescue.isMissing(frankfurt.view(), "bangalore", item)) {
+            rescue.getRescueHistoryBuilder().setSite("bangalore").addItems(item);
+          }
+        });
 
     frankfurt.accept(rescue);
 

@@ -249,12 +249,14 @@ class RecordStreamTest extends TwoSiteFixture {
 
   @Test
   void discardsOnlyTheHistoryThatWasRescued() {
-    Command.Builder outdated = Command.newBuilder().setDiscardHistory(bangalore.view().log().getApplied());
+    Command.Builder outdated =
+        Command.newBuilder().setDiscardHistory(bangalore.view().log().getApplied());
     bangalore.accept(bangalore.buildPush("bangalore/topic", 2));
     bangalore.accept(Command.newBuilder().setFreezeHistory(true));
     bangalore.expectRefusal(bangalore.buildPush("bangalore/topic", 3), Code.STREAM_FAULT);
     bangalore.expectRefusal(outdated, Code.CONFLICT);
-    Command.Builder discard = Command.newBuilder().setDiscardHistory(bangalore.view().log().getApplied());
+    Command.Builder discard =
+        Command.newBuilder().setDiscardHistory(bangalore.view().log().getApplied());
 
     bangalore.accept(discard);
 

@@ -42,7 +42,12 @@ final class RecoveryDriver implements Recovery.Environment {
   private final HistoryReplacer replacer;
   private final Recovery recovery = new Recovery(this);
 
-  RecoveryDriver(LocalSite site, SiteLog log, SiteTransport transport, DigestExchange digests, HistoryReplacer replacer) {
+  RecoveryDriver(
+      LocalSite site,
+      SiteLog log,
+      SiteTransport transport,
+      DigestExchange digests,
+      HistoryReplacer replacer) {
     this.replacer = replacer;
     this.site = site;
     this.log = log;

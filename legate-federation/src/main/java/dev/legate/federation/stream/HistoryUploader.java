@@ -3,10 +3,15 @@ package dev.legate.federation.stream;
 import com.google.protobuf.Empty;
 import dev.legate.cluster.ProjectHandle;
 import dev.legate.cluster.SiteLog;
+import dev.legate.core.proto.Command;
+import dev.legate.core.proto.ObjectPayload;
+import dev.legate.core.proto.RescueBatch;
+import dev.legate.core.proto.RescueItem;
 import dev.legate.core.review.Reviews;
 import dev.legate.core.site.HistoryRescue;
 import dev.legate.federation.SiteMethod;
 import dev.legate.federation.link.Route;
+import dev.legate.federation.link.SendWindow.Flow;
 import dev.legate.federation.link.SiteTransport;
 import dev.legate.federation.link.SiteTransport.Callers;
 import dev.legate.federation.proto.MissingItems;
@@ -15,16 +20,11 @@ import dev.legate.federation.site.LocalSite;
 import dev.legate.storage.Closures;
 import dev.legate.storage.FileStore;
 import dev.legate.storage.pack.RawIds;
-import dev.legate.federation.link.SendWindow.Flow;
 import dev.legate.storage.scheduler.Scheduler;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import org.eclipse.jgit.lib.ObjectId;
-import dev.legate.core.proto.Command;
-import dev.legate.core.proto.ObjectPayload;
-import dev.legate.core.proto.RescueBatch;
-import dev.legate.core.proto.RescueItem;
 
 /** Sends the primary what only a replica's history of a project has. See {@link HistoryRescue}. */
 public final class HistoryUploader {
@@ -42,7 +42,12 @@ public final class HistoryUploader {
   private final SiteTransport transport;
   private final StreamReceiver receiver;
 
-  public HistoryUploader(LocalSite site, SiteLog cluster, Scheduler scheduler, SiteTransport transport, StreamReceiver receiver) {
+  public HistoryUploader(
+      LocalSite site,
+      SiteLog cluster,
+      Scheduler scheduler,
+      SiteTransport transport,
+      StreamReceiver receiver) {
     this.site = site;
     this.cluster = cluster;
     this.scheduler = scheduler;
@@ -60,7 +65,8 @@ public final class HistoryUploader {
         project.view(),
         item -> {
           batch.addItems(item);
-          if (byteCount.addAndGet(item.getSerializedSize()) >= MAX_BATCH_BYTES || batch.getItemsCount() == MAX_BATCH_ITEM_COUNT) {
+          if (byteCount.addAndGet(item.getSerializedSize()) >= MAX_BATCH_BYTES
+              || batch.getItemsCount() == MAX_BATCH_ITEM_COUNT) {
             uploadBatch(project, batch.build());
             batch.clear();
             byteCount.set(0);
@@ -78,7 +84,12 @@ public final class HistoryUploader {
     ObjectPayload payload = buildPayload(project, missing);
     Flow flow = new Flow();
     Blocking.await(
-        FileTransfer.sendAll(cluster, scheduler, route, payload.getFilesList(), chunkBytes -> route.link().flowControl().acquireLive(flow, chunkBytes)));
+        FileTransfer.sendAll(
+            cluster,
+            scheduler,
+            route,
+            payload.getFilesList(),
+            chunkBytes -> route.link().flowControl().acquireLive(flow, chunkBytes)));
     route.sendBulk(
         RESCUE,
         Command.newBuilder()
@@ -101,7 +112,10 @@ public final class HistoryUploader {
             tips.add(ObjectId.fromString(targetTipId));
           }
         }
-        case LFS_OBJECT -> files.addFiles(FileStore.describeLfsObject(item.getLfsObject().getSha256(), item.getLfsObject().getSize()));
+        case LFS_OBJECT ->
+            files.addFiles(
+                FileStore.describeLfsObject(
+                    item.getLfsObject().getSha256(), item.getLfsObject().getSize()));
         case COMMENT, KIND_NOT_SET -> {}
       }
     }
@@ -113,7 +127,10 @@ public final class HistoryUploader {
     site.requireWritable();
     try (ProjectHandle project = cluster.read(projectId)) {
       return MissingItems.newBuilder()
-          .addAllItems(batch.getItemsList().stream().filter(item -> HistoryRescue.isMissing(project.view(), sender, item)).toList())
+          .addAllItems(
+              batch.getItemsList().stream()
+                  .filter(item -> HistoryRescue.isMissing(project.view(), sender, item))
+                  .toList())
           .addAllBranchTips(Closures.listBranchTips(project.objects(), MAX_BRANCH_TIP_COUNT))
           .build();
     }

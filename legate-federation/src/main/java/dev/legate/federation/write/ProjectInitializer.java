@@ -83,7 +83,10 @@ public final class ProjectInitializer {
       throw new RefusedException(Code.NOT_FOUND, "project %d does not exist".formatted(projectId));
     }
     JoinSites.Builder sites = createJoinSites(site.loadTopology()).toBuilder();
-    site.catalog().findProject(projectId).map(Project::getDefaultBranch).ifPresent(sites::setDefaultBranch);
+    site.catalog()
+        .findProject(projectId)
+        .map(Project::getDefaultBranch)
+        .ifPresent(sites::setDefaultBranch);
     requireAccepted(cluster.submit(site.newCommand(projectId).setJoinSites(sites).build()));
     return Empty.getDefaultInstance();
   }
@@ -159,7 +162,10 @@ public final class ProjectInitializer {
             || project.getLifecycle() == Project.Lifecycle.DELETED;
     commands.add(
         site.newCommand(project.getId())
-            .setJoinSites(sites.toBuilder().setExistingOnly(erasable).setDefaultBranch(project.getDefaultBranch()))
+            .setJoinSites(
+                sites.toBuilder()
+                    .setExistingOnly(erasable)
+                    .setDefaultBranch(project.getDefaultBranch()))
             .build());
     return commands;
   }

@@ -1,6 +1,5 @@
 package dev.legate.server.catalog;
 
-import dev.legate.core.ref.Protection;
 import static dev.legate.core.RefusedException.requireAccepted;
 
 import com.google.common.base.Splitter;
@@ -15,6 +14,7 @@ import dev.legate.core.proto.Command;
 import dev.legate.core.proto.CommandResult;
 import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.proto.UpdateProject;
+import dev.legate.core.ref.Protection;
 import dev.legate.core.ref.RefNames;
 import dev.legate.federation.Federation;
 import dev.legate.server.auth.Catalog;
@@ -123,7 +123,8 @@ public final class DefaultBranches {
     }
     if (federation.sites().stream()
         .anyMatch(site -> !site.equals(federation.primary()) && branch.startsWith(site + "/"))) {
-      throw new RefusedException(Code.INVALID, "default_branch is in the scope of a replica: " + branch);
+      throw new RefusedException(
+          Code.INVALID, "default_branch is in the scope of a replica: " + branch);
     }
   }
 

@@ -1,6 +1,5 @@
 package dev.legate.server.site;
 
-import dev.legate.federation.admin.HistoryReplacer;
 import static dev.legate.core.RefusedException.requireAccepted;
 import static dev.legate.server.site.SiteModule.PROJECT_PATH;
 
@@ -19,6 +18,7 @@ import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.proto.ReserveNumbers;
 import dev.legate.core.ref.RefNames;
 import dev.legate.federation.Federation;
+import dev.legate.federation.admin.HistoryReplacer;
 import dev.legate.server.auth.Permission;
 import dev.legate.server.http.AccessRule;
 import dev.legate.server.http.HttpError;

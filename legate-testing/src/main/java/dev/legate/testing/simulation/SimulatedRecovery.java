@@ -107,7 +107,8 @@ final class SimulatedRecovery implements Recovery.Environment {
         site.setRecoveryState(SimulatedSite.RecoveryState.ADOPTED);
       }
       case RecoveryEffect.Commit commit -> installation.execute(site, commit.command().toBuilder());
-      case RecoveryEffect.DiscardRescuedHistories _ -> throw new IllegalStateException("no simulated site rescues a history");
+      case RecoveryEffect.DiscardRescuedHistories _ ->
+          throw new IllegalStateException("no simulated site rescues a history");
       case RecoveryEffect.Pause _ -> {
         return false;
       }

@@ -106,7 +106,10 @@ class DelegationTest {
     cluster.cutLinkAndAwaitDetection();
     String branch = ticketKey + "-trunk";
 
-    var response = frankfurt.api(jonas).send("POST", "/api/v3/user/repos", Map.of("name", "new", "default_branch", branch));
+    var response =
+        frankfurt
+            .api(jonas)
+            .send("POST", "/api/v3/user/repos", Map.of("name", "new", "default_branch", branch));
     cluster.healLink();
     cluster.awaitConvergence();
 

@@ -90,6 +90,4 @@ class ProjectSettingsAcrossSitesTest {
         .path("site")
         .asText();
   }
-
-
 }

@@ -1,20 +1,20 @@
 package dev.legate.testing.federation;
 
 import static dev.legate.testing.federation.Conditions.waitUntil;
-import static org.assertj.core.api.Assertions.entry;
-import com.google.errorprone.annotations.CanIgnoreReturnValue;
-import com.fasterxml.jackson.databind.JsonNode;
-import java.util.HashMap;
-import java.util.Map;
-import java.io.IOException;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.entry;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.legate.testing.benchmark.federation.TrackedBranch;
 import dev.legate.testing.cluster.TestCluster;
 import dev.legate.testing.cluster.TestProject;
 import dev.legate.testing.cluster.TestSite;
 import dev.legate.testing.cluster.TestUser;
+import java.io.IOException;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.eclipse.jgit.lib.ObjectId;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -81,13 +81,20 @@ class RollbackTest {
       cluster.healLink();
       waitUntil(
           "the recovery that the handshake starts",
-          () -> site.api(admin).get("/api/legate/v1/sites").findValuesAsText("incarnation").contains("1") && site.node(0).isReady());
+          () ->
+              site.api(admin)
+                      .get("/api/legate/v1/sites")
+                      .findValuesAsText("incarnation")
+                      .contains("1")
+                  && site.node(0).isReady());
       TrackedBranch kept = site.equals(replica) ? first : second;
       TrackedBranch rescued = site.equals(replica) ? second : first;
       ObjectId rescuedId = replica.smartHttp(admin, project).listRefs().get(rescued.ref());
 
       for (int attempt = 0; attempt < 2; attempt++) {
-        replica.runCli(admin, "site", "resume", project.fullName(), "--use-primary-history").requireSuccess();
+        replica
+            .runCli(admin, "site", "resume", project.fullName(), "--use-primary-history")
+            .requireSuccess();
       }
       replica.runCli(admin, "site", "recover").requireSuccess();
       cluster.awaitConvergence();
@@ -96,18 +103,30 @@ class RollbackTest {
         kept.verifyContent(reader);
         assertThat(reader.smartHttp(admin, project).listRefs()).doesNotContainKey(rescued.ref());
         assertThat(reader.smartHttp(admin, project).listRefs("refs/rescue/"))
-            .containsExactly(entry("refs/rescue/bangalore/%s/%s".formatted(rescuedId.name().substring(0, 12), rescued.ref().substring("refs/".length())), rescuedId));
+            .containsExactly(
+                entry(
+                    "refs/rescue/bangalore/%s/%s"
+                        .formatted(
+                            rescuedId.name().substring(0, 12),
+                            rescued.ref().substring("refs/".length())),
+                    rescuedId));
         Map<String, Integer> numbersByComment = new HashMap<>();
         for (JsonNode review : reader.api(admin).get(project.apiPath("/pulls"))) {
           int number = review.path("number").asInt();
-          JsonNode comments = reader.api(admin).get(project.apiPath("/issues/" + number + "/comments"));
+          JsonNode comments =
+              reader.api(admin).get(project.apiPath("/issues/" + number + "/comments"));
           assertThat(comments).hasSize(1);
-          assertThat(reader.api(admin).get(project.apiPath("/pulls/" + number + "/files"))).isNotEmpty();
+          assertThat(reader.api(admin).get(project.apiPath("/pulls/" + number + "/files")))
+              .isNotEmpty();
           assertThat(numbersByComment.put(comments.get(0).path("body").asText(), number)).isNull();
         }
-        assertThat(numbersByComment).containsOnlyKeys(kept.ref(), rescued.ref()).containsEntry(kept.ref(), reusedNumber);
+        assertThat(numbersByComment)
+            .containsOnlyKeys(kept.ref(), rescued.ref())
+            .containsEntry(kept.ref(), reusedNumber);
       }
-      cluster.sites().forEach(writer -> openReview(writer, admin, main.fork(writer.name() + "/later")));
+      cluster
+          .sites()
+          .forEach(writer -> openReview(writer, admin, main.fork(writer.name() + "/later")));
       cluster.awaitConvergence();
       assertThat(replica.api(admin).get(project.apiPath("/pulls"))).hasSize(4);
       replica.runCli(admin, "site", "verify").requireSuccess();
@@ -118,7 +137,10 @@ class RollbackTest {
   @CanIgnoreReturnValue
   private static int openReview(TestSite site, TestUser user, TrackedBranch branch) {
     int number = branch.push(site, "review.create").reviewNumbers().getFirst();
-    site.api(user).post(branch.project().apiPath("/issues/" + number + "/comments"), Map.of("body", branch.ref()));
+    site.api(user)
+        .post(
+            branch.project().apiPath("/issues/" + number + "/comments"),
+            Map.of("body", branch.ref()));
     return number;
   }
 }
