@@ -7,6 +7,8 @@ models. Each `bug-*.md` file here gives one bug's state.
 
 ### With a test that is expected to fail
 
+- [A snapshot starts again when its sender's leader changes](bug-snapshot-restarts.md)
+- [A pinned scope with a delegation has no writer in a cut](bug-pinned-scope-has-no-writer.md)
 - [Open: import refuses an export with a review number of 10,000,000 or more](bug-import-refuses-high-review-number.md)
 - [Open: a patch series gives other content than the review's head](bug-patch-omits-merges.md)
 - [A proxied write fails with the node that serves it (partly open)](bug-proxied-write-fails.md)
@@ -20,8 +22,6 @@ models. Each `bug-*.md` file here gives one bug's state.
 
 - The README's bugs under Merges, Restores and Between sites, and those of search, webhook order, archives, blame and the pages.
 - [An unprotected default branch](bug-new-project-default-branch-unprotected.md), [ignored fields](bug-ignored-fields.md) and [push events](bug-push-event-omits-content.md).
-- A comment on a revision that only a retired site had makes the review's comments answer 404 and fails the export. After the next push
-  it names that other commit (`ReviewRescue`).
 - A project that is archived or gets a new default branch during a backup is writable or unprotected after a restore without peers,
   because `BackupWriter` copies the catalog last.
 - Partly fixed: [a wrong clock](bug-wrong-clock-deletes-history.md) and [a file on one disk](bug-move-leaves-one-file-copy.md).
@@ -34,7 +34,6 @@ models. Each `bug-*.md` file here gives one bug's state.
 
 These commits are in the history, but their changes are not applied, because their tests have not passed. Cherry-pick them.
 
-- `3121b325..3bd1d7e0`: restores, recoveries, snapshots, late changes of settings and the unprotected default branch.
 - `9a294a6f..44b9c036`: merge rules.
 
 ### Leads
@@ -78,9 +77,8 @@ No checker run lost an acknowledged write. [Testing](../docs/testing.md) lists t
   search then found. That search's largest case did not finish.
 - A paused node can apply a REST request after its repeat under the same `Idempotency-Key` was refused. The first attempt had ended as
   unknown. The checker saw this once in 1.5 million operations, and now exempts it.
-- If all sites are restored together to before an earlier restore, they can reuse review numbers, unless the operator passes
-  `--restores-since-backup`. That procedure has not run on a cluster.
-- A commit that is already proposed when a restored peer announces its incarnation is not stopped. The project then stops with both histories.
+- A commit that is already proposed when a restored peer announces its incarnation is not stopped. The project then stops until an operator
+  [resumes it](bug-rollback-reuses-numbers.md).
 - An acknowledged or unknown atomic push with several owners locks its borrowed branches if the link drops within a round trip and its
   transfer. After an unanswered merge, the review takes no votes until the link returns.
 
@@ -104,7 +102,6 @@ No checker run lost an acknowledged write. [Testing](../docs/testing.md) lists t
 - A restore loses the drafts, sessions and unsent queued votes from after the backup.
 - A forwarded push waits for all earlier LFS objects.
   Pushes over 512 KiB, LFS objects and cancellations wait for the backlog. Nothing overtakes records of format 3.
-- Read: a project that is purged after a backup may never be erased at a restored site.
 - Read: a loan that returns in the last moments of a recovery ends only at the project's next lease change.
 - Each kind of change that brings objects must be listed in `Records.listTipIds`. No test enforces that, and an omission once made a
   restored site lack the commits of uploads.
