@@ -115,6 +115,10 @@ public final class ReviewView {
     return listIndexed(ReviewIndex.openByTarget(branch));
   }
 
+  public List<Review> listByChangeId(String changeId) {
+    return listIndexed(ReviewIndex.byChangeId(changeId));
+  }
+
   /** Returns the reviews that have a revision whose head is {@code commitId}. */
   public List<Review> listByHead(String commitId) {
     return listIndexed(ReviewIndex.byHead(commitId));

@@ -70,7 +70,8 @@ final class UploadHandler {
             case Keep keep ->
                 ReviewWriter.addResult(context, keep.review()).setOutdatedUpload(keep.outdated());
           };
-      if (!(step instanceof Keep)) {
+      if (step instanceof Create
+          || (step instanceof Update update && takesOptions(update.review(), update.commit()))) {
         AutoMerges.enableIfRequested(context, result.getNumber(), upload);
       }
       parentNumber = result.getNumber();
@@ -89,12 +90,11 @@ final class UploadHandler {
     if (matches.isEmpty()) {
       return new Create(commit, 0);
     }
-    boolean tip = commit.getId().equals(upload.getCommitsList().getLast().getId());
     Optional<Review> known =
         matches.stream()
             .filter(match -> view.hasRevisionWithHead(match, commit.getId()))
             .findFirst();
-    if (known.isPresent() && !tip) {
+    if (known.isPresent() && !isTip(commit)) {
       return isEditableAncestor(known.get(), commit)
           ? new Update(commit, known.get())
           : new Keep(known.get(), /* outdated= */ false);
@@ -124,12 +124,34 @@ final class UploadHandler {
         : new Create(commit, review.getNumber());
   }
 
+  private boolean isTip(UploadedCommit commit) {
+    return commit.getId().equals(upload.getCommitsList().getLast().getId());
+  }
+
   /** Options apply to the pusher's whole stack, but never to a colleague's review below it. */
+  private boolean takesOptions(Review review, UploadedCommit commit) {
+    return isTip(commit) || review.getAuthor().getId() == context.actor().getUserId();
+  }
+
+  /** Refuses to replace a colleague's revision that the pusher's node had not received. */
+  private void requireCheckedHead(Review review) {
+    Revision current = review.getCurrentRevision();
+    if (Reviews.isSingleCommit(review)
+        && current.getNumber() > 1
+        && current.getUploader().getId() != context.actor().getUserId()
+        && !upload.getCheckedHeadIdsList().contains(current.getHeadId())) {
+      throw new RefusedException(
+          Code.CONFLICT,
+          "%s has just uploaded revision %d of review #%d; fetch it, or push again"
+              .formatted(current.getUploader().getLogin(), current.getNumber(), review.getNumber()));
+    }
+  }
+
   private boolean isEditableAncestor(Review review, UploadedCommit commit) {
     return hasOptions()
         && Reviews.isOpen(review)
         && isReachable(review)
-        && review.getAuthor().getId() == context.actor().getUserId()
+        && takesOptions(review, commit)
         && commit.getId().equals(Reviews.getHeadId(review));
   }
 
@@ -186,12 +208,16 @@ final class UploadHandler {
     ReviewWriter writer = ReviewWriter.open(context, review);
     ReviewEdit.Builder edit = ReviewEdit.newBuilder();
     if (!commit.getId().equals(Reviews.getHeadId(review))) {
+      requireCheckedHead(review);
       writer.addRevision(toRevision(commit, parentNumber));
       if (Reviews.isSingleCommit(review)) {
         edit.setTitle(commit.getSubject()).setDescription(commit.getBody());
       }
     }
-    writer.applyEdit(edit.mergeFrom(upload.getEdit()).build());
+    if (takesOptions(review, commit)) {
+      edit.mergeFrom(upload.getEdit());
+    }
+    writer.applyEdit(edit.build());
     return writer.commit();
   }
 

@@ -1,5 +1,6 @@
 package dev.legate.core.review;
 
+import dev.legate.core.proto.ReviewUpload;
 import static dev.legate.core.TestSite.formatId;
 import static dev.legate.core.review.ReviewCommands.ASHA;
 import static dev.legate.core.review.ReviewCommands.BEN;
@@ -93,6 +94,21 @@ class ReviewStateMachineTest extends TwoSiteFixture {
 
     assertThat(viewReviews(bangalore).getReview(number).getCurrentRevision().getTargetTipId())
         .isEqualTo(formatId(7));
+  }
+
+  @Test
+  void uploadKeepsARevisionThatItsNodeHadNotChecked() {
+    frankfurt.accept(buildUpload(createCommit(2, "Ia")));
+    frankfurt.accept(buildUpload(createCommit(3, "Ia")));
+    Command.Builder upload = buildUpload(createCommit(4, "Ia"), createCommit(5, "Ib"));
+    upload.getActorBuilder().setUserId(BEN.getId()).setLogin(BEN.getLogin());
+    ReviewUpload.Builder commits =
+        upload.getPushBuilder().getUpdatesBuilder(0).getReviewUploadBuilder();
+
+    commits.addCheckedHeadIds(formatId(2));
+    frankfurt.expectRefusal(upload, Code.CONFLICT);
+    commits.addCheckedHeadIds(formatId(3));
+    assertThat(frankfurt.accept(upload).getReviews(0).getRevision()).isEqualTo(3);
   }
 
   @Test

@@ -1,5 +1,7 @@
 package dev.legate.server.merge;
 
+import dev.legate.core.proto.Refusal.Code;
+import dev.legate.core.RefusedException;
 import static dev.legate.core.RefusedException.requireAccepted;
 
 import com.google.common.primitives.Ints;
@@ -53,6 +55,12 @@ public final class MergePreviews {
           ? Optional.empty()
           : Optional.of(storeMerge(federation, snapshot, review.orElseThrow(), targetId.get()));
     } catch (MergeConflictException _) {
+      return Optional.empty();
+    } catch (RefusedException e) {
+      if (e.getCode() != Code.PROJECT_CLOSED) {
+        throw e;
+      }
+      // A read-only project cannot store the commit, and the fetch may name other refs too.
       return Optional.empty();
     }
   }

@@ -31,7 +31,7 @@ public record ReviewServices(
     return new ReviewServices(
         store,
         users,
-        new ReviewUploads(federation, users),
+        new ReviewUploads(federation, users, diffs),
         ranges,
         diffs,
         anchors,

@@ -1,5 +1,7 @@
 package dev.legate.server.review;
 
+import dev.legate.core.review.ReviewView;
+import dev.legate.server.diff.DiffService;
 import com.google.common.base.Ascii;
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Splitter;
@@ -31,8 +33,10 @@ public final class ReviewUploads {
 
   private final Federation federation;
   private final ReviewUsers users;
+  private final DiffService diffs;
 
-  public ReviewUploads(Federation federation, ReviewUsers users) {
+  public ReviewUploads(Federation federation, ReviewUsers users, DiffService diffs) {
+    this.diffs = diffs;
     this.federation = federation;
     this.users = users;
   }
@@ -54,7 +58,10 @@ public final class ReviewUploads {
       throws IOException {
     UploadOptions options = new UploadOptions(name -> users.requireReader(access.project(), name));
     if (RefNames.isUpload(refName)) {
-      return Optional.of(prepareStack(view, reader, refName, newId, options, pushOptions));
+      ReviewUpload.Builder upload = prepareStack(view, reader, refName, newId, options, pushOptions);
+      new RevisionGuard(new ReviewView(view), reader, diffs, access.toActor().getUserId())
+          .checkUpload(upload);
+      return Optional.of(upload.build());
     }
     if (!RefNames.isBranch(refName)) {
       return Optional.empty();
@@ -106,7 +113,7 @@ public final class ReviewUploads {
     return (mergePending ? Stream.concat(lines, MERGE_PENDING_NOTE.stream()) : lines).toList();
   }
 
-  private ReviewUpload prepareStack(
+  private ReviewUpload.Builder prepareStack(
       ProjectView view,
       ObjectReader reader,
       String refName,
@@ -139,8 +146,7 @@ public final class ReviewUploads {
         .addAllCommits(
             UploadedCommits.readStack(reader, newId, ObjectId.fromString(target.getObjectId())))
         .addAllUnreachableSites(
-            federation.sites().stream().filter(site -> !federation.isConnected(site)).toList())
-        .build();
+            federation.sites().stream().filter(site -> !federation.isConnected(site)).toList());
   }
 
   private static String toDestination(String uploadName) {

@@ -62,6 +62,21 @@ class StackMergeTest {
   }
 
   @Test
+  void archivedProjectOmitsAMergeRefThatItCannotStore() {
+    int number = uploadStack().getLast();
+    String ref = "refs/pull/" + number + "/merge";
+    api.send("PATCH", fixture.project.apiPath(""), Map.of("archived", true)).requireSuccess();
+    await()
+        .atMost(TestCluster.TIMEOUT)
+        .until(() ->
+            api.send("PATCH", fixture.formatPullPath(number, ""), Map.of("title", "Title"))
+                .body()
+                .contains("archived"));
+
+    assertThat(git.tryRun("fetch", "origin", ref).stderr()).contains("couldn't find remote ref");
+  }
+
+  @Test
   void repeatedStackMergeListsEveryMergedReview() {
     List<Integer> numbers = uploadStack();
     numbers.forEach(number -> fixture.approveReview(replica, fixture.ben, number));

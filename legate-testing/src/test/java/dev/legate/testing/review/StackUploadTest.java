@@ -25,9 +25,6 @@ class StackUploadTest {
   }
 
   @Test
-  @ExpectedFailure(
-      journal = "bug-rebase-undoes-newer-revision.md",
-      message = "updated to revision 3")
   void rebasedStackKeepsAColleaguesNewerRevision() {
     int number = uploadTwoRevisionsAsBen();
     git.run("rebase", "main", "work");
@@ -53,9 +50,6 @@ class StackUploadTest {
   }
 
   @Test
-  @ExpectedFailure(
-      journal = "bug-rebase-undoes-newer-revision.md",
-      message = "updated to revision 3")
   void editedCommitReplacesAColleaguesRevisionOnlyAsTheTip() {
     int number = uploadTwoRevisionsAsBen();
     git.run("switch", "--create", "edited", "main");

@@ -1,0 +1,100 @@
+package dev.legate.server.review;
+
+import dev.legate.core.RefusedException;
+import dev.legate.core.proto.Refusal.Code;
+import dev.legate.core.proto.Review;
+import dev.legate.core.proto.ReviewUpload;
+import dev.legate.core.proto.Revision;
+import dev.legate.core.proto.UploadedCommit;
+import dev.legate.core.review.ReviewView;
+import dev.legate.core.review.Reviews;
+import dev.legate.server.diff.CommitRange;
+import dev.legate.server.diff.DiffService;
+import java.io.IOException;
+import java.util.List;
+import org.eclipse.jgit.errors.MissingObjectException;
+import org.eclipse.jgit.lib.ObjectId;
+import org.eclipse.jgit.lib.ObjectReader;
+import org.eclipse.jgit.revwalk.RevCommit;
+import org.eclipse.jgit.revwalk.RevWalk;
+
+/**
+ * Refuses an upload that would undo a colleague's edit of a review. A rebase gives an outdated
+ * commit a new ID, so only its content shows that it is outdated.
+ */
+record RevisionGuard(ReviewView reviews, ObjectReader reader, DiffService diffs, long pusherId) {
+  /** Checks the commits of {@code upload}, and adds the heads with which it compared them. */
+  void checkUpload(ReviewUpload.Builder upload) throws IOException {
+    for (UploadedCommit commit : upload.getCommitsList()) {
+      for (Review review : reviews.listByChangeId(commit.getChangeId())) {
+        if (Reviews.isOpen(review) && review.getTargetBranch().equals(upload.getTargetBranch())) {
+          checkCommit(review, commit, commit.equals(upload.getCommitsList().getLast()));
+          upload.addCheckedHeadIds(Reviews.getHeadId(review));
+        }
+      }
+    }
+  }
+
+  private void checkCommit(Review review, UploadedCommit commit, boolean tip) throws IOException {
+    List<Revision> revisions = reviews.listRevisions(review.getNumber());
+    if (revisions.stream().skip(1).allMatch(this::isOwn)
+        || revisions.stream().anyMatch(known -> known.getHeadId().equals(commit.getId()))
+        || isSameChange(Reviews.getHeadId(review), commit.getId())) {
+      return;
+    }
+    int editIndex = revisions.size() - 1;
+    while (editIndex > 0
+        && isSameChange(
+            revisions.get(editIndex - 1).getHeadId(), revisions.get(editIndex).getHeadId())) {
+      editIndex--;
+    }
+    Revision lastEdit = revisions.get(editIndex);
+    // The pusher means the tip, but carries the commits below it along, also through conflicts.
+    if (editIndex > 0
+        && !isOwn(lastEdit)
+        && (!tip || isRebaseOfAny(commit, revisions.subList(0, editIndex)))) {
+      throw new RefusedException(
+          Code.CONFLICT,
+          "commit %.10s would replace revision %d of review #%d by %s; rebase onto %s, or push that commit as the tip%s"
+              .formatted(
+                  commit.getId(),
+                  lastEdit.getNumber(),
+                  review.getNumber(),
+                  lastEdit.getUploader().getLogin(),
+                  Reviews.formatHeadRef(review.getNumber()),
+                  tip ? " with another message" : ""));
+    }
+  }
+
+  private boolean isRebaseOfAny(UploadedCommit commit, List<Revision> revisions)
+      throws IOException {
+    for (Revision revision : revisions) {
+      if (!revision.getParentId().equals(commit.getParentId())
+          && isSameChange(revision.getHeadId(), commit.getId())) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private boolean isOwn(Revision revision) {
+    return revision.getUploader().getId() == pusherId;
+  }
+
+  /** Returns whether two commits have the same message, and differ only by a rebase. */
+  private boolean isSameChange(String oldId, String newId) throws IOException {
+    try (RevWalk walk = new RevWalk(reader)) {
+      RevCommit oldCommit = walk.parseCommit(ObjectId.fromString(oldId));
+      RevCommit newCommit = walk.parseCommit(ObjectId.fromString(newId));
+      return oldCommit.getFullMessage().equals(newCommit.getFullMessage())
+          && diffs.diffRevisions(reader, toRange(oldCommit), toRange(newCommit)).fileCount() == 0;
+    } catch (MissingObjectException _) {
+      // A retired site can have had the only copy of a revision.
+      return false;
+    }
+  }
+
+  private static CommitRange toRange(RevCommit commit) {
+    return new CommitRange(commit.getParentCount() == 0 ? null : commit.getParent(0), commit);
+  }
+}
