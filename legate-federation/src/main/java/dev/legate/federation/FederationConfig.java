@@ -25,6 +25,7 @@ import java.util.Map;
  *     round trip. It is off because such a merge can miss a failing status, a thread or a veto that
  *     a replica has acknowledged. Turn it on only if that is better than waiting for the link. See
  *     journal/bug-merge-during-cut.md.
+ * @param mergeQueueTimeout how long the primary waits for the statuses of a queue's first commit
  */
 public record FederationConfig(
     List<String> sites,
@@ -36,6 +37,7 @@ public record FederationConfig(
     int bulkConnections,
     long outboxLimitBytes,
     boolean mergeWhileDisconnected,
+    Duration mergeQueueTimeout,
     Leases leases) {
 
   /**
@@ -77,6 +79,10 @@ public record FederationConfig(
         progressTimeout,
         acknowledgementInterval);
     checkArgument(
+        mergeQueueTimeout.isPositive(),
+        "mergeQueueTimeout must be positive, but is %s",
+        mergeQueueTimeout);
+    checkArgument(
         bulkConnections > 0, "bulkConnections must be positive, but is %s", bulkConnections);
     checkArgument(
         outboxLimitBytes > 0, "outboxLimitBytes must be positive, but is %s", outboxLimitBytes);
@@ -93,6 +99,7 @@ public record FederationConfig(
         10,
         Long.MAX_VALUE,
         /* mergeWhileDisconnected= */ false,
+        Duration.ofHours(1),
         new Leases(Duration.ofMinutes(30), Duration.ofMinutes(1), 32, true));
   }
 

@@ -13,8 +13,6 @@ import java.util.Optional;
 
 /** Reads the merge queues of a project. */
 public record MergeQueueView(ReviewView reviews) {
-  private static final Duration TIMEOUT = Duration.ofHours(1);
-
   /** Returns the branch that CI builds for {@code entry}, named as on GitHub. */
   public static String formatRef(MergeQueueEntry entry) {
     return "%s%s/pr-%d-%s"
@@ -44,7 +42,8 @@ public record MergeQueueView(ReviewView reviews) {
   /**
    * Returns why the commit of {@code entry} has failed. A move of the target restarts the timeout.
    */
-  public Optional<String> findFailure(MergeQueueEntry entry, VoteTally tally, long nowMillis) {
+  public Optional<String> findFailure(
+      MergeQueueEntry entry, VoteTally tally, long nowMillis, Duration timeout) {
     Review review = reviews.getReview(entry.getNumber());
     long startMillis =
         Math.max(
@@ -55,8 +54,8 @@ public record MergeQueueView(ReviewView reviews) {
         .or(() ->
             Optional.of(
                     "%.7s did not pass within %d minutes"
-                        .formatted(entry.getCommitId(), TIMEOUT.toMinutes()))
-                .filter(_ -> nowMillis - startMillis > TIMEOUT.toMillis()));
+                        .formatted(entry.getCommitId(), Math.ceilDiv(timeout.toSeconds(), 60)))
+                .filter(_ -> nowMillis - startMillis > timeout.toMillis()));
   }
 
   Optional<MergeQueueEntry> findRow(int number) {

@@ -143,7 +143,8 @@ final class UploadHandler {
       throw new RefusedException(
           Code.CONFLICT,
           "%s has just uploaded revision %d of review #%d; fetch it, or push again"
-              .formatted(current.getUploader().getLogin(), current.getNumber(), review.getNumber()));
+              .formatted(
+                  current.getUploader().getLogin(), current.getNumber(), review.getNumber()));
     }
   }
 

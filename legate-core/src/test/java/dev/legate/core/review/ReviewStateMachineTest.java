@@ -1,6 +1,5 @@
 package dev.legate.core.review;
 
-import dev.legate.core.proto.ReviewUpload;
 import static dev.legate.core.TestSite.formatId;
 import static dev.legate.core.review.ReviewCommands.ASHA;
 import static dev.legate.core.review.ReviewCommands.BEN;
@@ -31,6 +30,7 @@ import dev.legate.core.proto.ReviewEdit;
 import dev.legate.core.proto.ReviewFeedEntry;
 import dev.legate.core.proto.ReviewResult;
 import dev.legate.core.proto.ReviewResult.Outcome;
+import dev.legate.core.proto.ReviewUpload;
 import dev.legate.core.proto.ReviewUser;
 import dev.legate.core.proto.Revision;
 import dev.legate.core.proto.Verdict;

@@ -59,9 +59,6 @@ public final class AutoMergeWorker implements AutoCloseable {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
   private static final int MAX_CONCURRENT_PROJECT_COUNT = 16;
 
-  /** A timeout in a merge queue changes no other input. */
-  private static final Duration REEVALUATION_INTERVAL = Duration.ofMinutes(5);
-
   /** Everything that can make a blocked review ready. */
   private record Inputs(
       long logPosition, long catalogVersion, List<String> connectedSites, long intervalIndex) {}
@@ -159,7 +156,7 @@ public final class AutoMergeWorker implements AutoCloseable {
             logPosition,
             catalog.view().getVersion(),
             federation.sites().stream().filter(federation::isConnected).toList(),
-            System.nanoTime() / REEVALUATION_INTERVAL.toNanos());
+            System.nanoTime() / queue.getCheckInterval().toNanos());
     if (!inputs.equals(evaluatedInputs.get(projectId))
         && runningProjectIds.size() < MAX_CONCURRENT_PROJECT_COUNT
         && runningProjectIds.add(projectId)) {

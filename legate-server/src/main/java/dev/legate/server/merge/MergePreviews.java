@@ -1,12 +1,12 @@
 package dev.legate.server.merge;
 
-import dev.legate.core.proto.Refusal.Code;
-import dev.legate.core.RefusedException;
 import static dev.legate.core.RefusedException.requireAccepted;
 
 import com.google.common.primitives.Ints;
 import dev.legate.cluster.ProjectHandle;
+import dev.legate.core.RefusedException;
 import dev.legate.core.proto.Command;
+import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.proto.Review;
 import dev.legate.core.proto.ReviewCommand;
 import dev.legate.core.ref.RefNames;

@@ -2,6 +2,7 @@ package dev.legate.server.merge;
 
 import static dev.legate.core.RefusedException.requireAccepted;
 
+import com.google.common.collect.Comparators;
 import com.google.common.collect.Multimaps;
 import dev.legate.cluster.concurrent.FailureIsolator;
 import dev.legate.core.RefusedException;
@@ -23,6 +24,7 @@ import dev.legate.server.review.ReviewUsers;
 import dev.legate.storage.WritableQuarantine;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -38,10 +40,13 @@ public final class MergeQueue {
   /** Bounds the CI runs that one failure invalidates. */
   private static final int MAX_BUILT_ENTRY_COUNT = 8;
 
+  private static final Duration MAX_CHECK_INTERVAL = Duration.ofMinutes(5);
+
   private final ReviewStore store;
   private final Federation federation;
   private final MergeChecker checker;
   private final ReviewUsers users;
+  private final Duration timeout;
   private final FailureIsolator isolator;
 
   public MergeQueue(
@@ -49,12 +54,19 @@ public final class MergeQueue {
       Federation federation,
       MergeChecker checker,
       ReviewUsers users,
+      Duration timeout,
       MeterRegistry meters) {
     this.store = store;
     this.federation = federation;
     this.checker = checker;
     this.users = users;
+    this.timeout = timeout;
     this.isolator = new FailureIsolator("merge_queue", meters);
+  }
+
+  /** Returns how often entries must be checked for their timeout, which no record announces. */
+  Duration getCheckInterval() {
+    return Comparators.min(timeout.dividedBy(4), MAX_CHECK_INTERVAL);
   }
 
   /** Removes, fails and rebuilds entries until all of the project's queues are current. */
@@ -131,7 +143,7 @@ public final class MergeQueue {
               : ObjectId.fromString(builtEntries.getLast().getCommitId());
       Optional<String> failure;
       if (entry.getBaseId().equals(baseId.name())) {
-        failure = queue.findFailure(entry, check.tally(), System.currentTimeMillis());
+        failure = queue.findFailure(entry, check.tally(), System.currentTimeMillis(), timeout);
       } else {
         failure = tryBuildEntry(entry, request.get(), baseId);
         if (failure.isEmpty()) {

@@ -90,7 +90,13 @@ public final class ReviewModule implements AutoCloseable {
             store,
             mergeChecker,
             merges,
-            new MergeQueue(store, federation, mergeChecker, users, meters),
+            new MergeQueue(
+                store,
+                federation,
+                mergeChecker,
+                users,
+                federationConfig.mergeQueueTimeout(),
+                meters),
             admission,
             scheduler,
             meters);

@@ -1,7 +1,5 @@
 package dev.legate.server.review;
 
-import dev.legate.core.review.ReviewView;
-import dev.legate.server.diff.DiffService;
 import com.google.common.base.Ascii;
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Splitter;
@@ -13,8 +11,10 @@ import dev.legate.core.proto.ReviewEdit;
 import dev.legate.core.proto.ReviewResult;
 import dev.legate.core.proto.ReviewUpload;
 import dev.legate.core.ref.RefNames;
+import dev.legate.core.review.ReviewView;
 import dev.legate.federation.Federation;
 import dev.legate.server.auth.ProjectAccess;
+import dev.legate.server.diff.DiffService;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
@@ -58,7 +58,8 @@ public final class ReviewUploads {
       throws IOException {
     UploadOptions options = new UploadOptions(name -> users.requireReader(access.project(), name));
     if (RefNames.isUpload(refName)) {
-      ReviewUpload.Builder upload = prepareStack(view, reader, refName, newId, options, pushOptions);
+      ReviewUpload.Builder upload =
+          prepareStack(view, reader, refName, newId, options, pushOptions);
       new RevisionGuard(new ReviewView(view), reader, diffs, access.toActor().getUserId())
           .checkUpload(upload);
       return Optional.of(upload.build());

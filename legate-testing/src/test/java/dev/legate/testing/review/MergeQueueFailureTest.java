@@ -17,22 +17,40 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** An entry that cannot merge leaves its queue to the entries behind it. */
 class MergeQueueFailureTest {
-  private final ReviewFixture fixture;
-  private final TestSite replica;
-  private final StockGit git;
-  private final RestClient api;
+  private ReviewFixture fixture;
+  private TestSite replica;
+  private StockGit git;
+  private RestClient api;
 
-  MergeQueueFailureTest(@TempDir Path directory) {
-    fixture = new ReviewFixture(directory);
-    replica = fixture.replica;
-    git = fixture.git;
-    api = replica.api(fixture.asha);
+  @Test
+  void entriesWithoutAResultTimeOutInTurn(@TempDir Path directory) {
+    try (TestCluster cluster =
+        TestCluster.builder()
+            .nodesPerSite(1)
+            .config("federation.mergeQueueTimeout", "5s")
+            .start()) {
+      createProject(cluster, directory);
+      int silent = enqueueReview("silent");
+      int next = enqueueReview("next");
+
+      // No request writes anything from here on, so only the timer can end the entries.
+      fixture.awaitText(silent, "attention", "did not pass within");
+      fixture.awaitText(next, "attention", "did not pass within");
+
+      assertThat(fixture.fetchAndRun("rev-parse", "origin/main"))
+          .isEqualTo(git.run("rev-parse", "main").stdout());
+      await()
+          .atMost(TestCluster.TIMEOUT)
+          .untilAsserted(() ->
+              assertThat(git.listRemoteRefs("origin").keySet())
+                  .noneMatch(name -> name.contains("gh-readonly-queue")));
+    }
   }
 
   @Test
-  void deployKeysRequestDoesNotStopTheQueue(@TempDir Path keyDirectory) throws IOException {
-    fixture.protectMain(
-        Map.of("merge_queue", true, "required_status_checks", Map.of("contexts", List.of("ci"))));
+  void deployKeysRequestDoesNotStopTheQueue(@TempDir Path directory, @TempDir Path keyDirectory)
+      throws IOException {
+    createProject(TestCluster.shared(), directory);
     Path key = keyDirectory.resolve("key");
     git.runInShell("ssh-keygen -q -t ed25519 -N '' -f " + key).requireSuccess();
     api.post(
@@ -62,6 +80,15 @@ class MergeQueueFailureTest {
     int number = enqueueReview("work");
     reportSuccess(awaitQueueCommit(number));
     fixture.awaitText(number, "state", "merged");
+  }
+
+  private void createProject(TestCluster cluster, Path directory) {
+    fixture = new ReviewFixture(cluster, directory);
+    replica = fixture.replica;
+    git = fixture.git;
+    api = replica.api(fixture.asha);
+    fixture.protectMain(
+        Map.of("merge_queue", true, "required_status_checks", Map.of("contexts", List.of("ci"))));
   }
 
   private int enqueueReview(String name) {
