@@ -12,9 +12,11 @@ import dev.legate.core.proto.Command;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -89,5 +91,80 @@ class ShardMoveTest {
       site.start("d", "e");
       TestSite.waitUntil(() -> !leaving.locate(PROJECT_ID).nodes().contains("b"));
     }
+  }
+
+  @Test
+  void replacingANodeThatHasHalfJoinedKeepsTheMajority() throws IOException {
+    try (TestSite site = TestSite.create(directory, "a")) {
+      site.write("a", PROJECT_ID, "key", "value");
+      List<NodeAddress> added =
+          List.of(site.configureSpareNode("b"), site.configureSpareNode("dead"));
+      site.start("b");
+      updateTopology(
+          site,
+          topology -> added.forEach(node -> topology.addNodes(SiteTopology.toTopologyNode(node))));
+      updateTopology(
+          site,
+          topology ->
+              topology
+                  .getShardsBuilder(SHARD_ID)
+                  .clearTargetMembers()
+                  .addAllTargetMembers(List.of("a", "b", "dead")));
+      await("the first new member")
+          .during(Duration.ofSeconds(3))
+          .atMost(TestSite.TIMEOUT)
+          .until(new GroupDirectory(site.getDataDirectory("b"), SHARD_ID)::hasHistory);
+      ClusterNode founder = site.getNode("a");
+
+      for (String replaced : List.of("b", "dead")) {
+        NodeAddress successor = site.configureSpareNode("new-" + replaced);
+        site.start(successor.name());
+        founder.administration().replaceNode(replaced, successor);
+        await("a majority")
+            .during(Duration.ofSeconds(2))
+            .atMost(TestSite.TIMEOUT)
+            .ignoreExceptions()
+            .until(() -> site.read("a", PROJECT_ID, "key").equals("value"));
+      }
+
+      TestSite.waitUntil(() -> founder.listRemovedNodes().containsAll(List.of("b", "dead")));
+      assertThat(site.read("new-b", PROJECT_ID, "key")).isEqualTo("value");
+    }
+  }
+
+  @Test
+  void keepsItsCopyUntilTheLeaderConfirmsWhatTheTopologySays() throws IOException {
+    try (TestSite site = TestSite.create(directory, "a")) {
+      site.write("a", PROJECT_ID, "key", "value");
+      List<String> absent = List.of("b", "c", "d");
+      List<NodeAddress> added = new ArrayList<>();
+      for (String name : absent) {
+        added.add(site.configureSpareNode(name));
+      }
+
+      // As after a forced recovery of the metadata shard from an old copy.
+      updateTopology(
+          site,
+          topology -> {
+            added.forEach(node -> topology.addNodes(SiteTopology.toTopologyNode(node)));
+            topology.getShardsBuilder(SHARD_ID).clearMembers().addAllMembers(absent);
+          });
+
+      await("the only copy")
+          .during(Duration.ofSeconds(5))
+          .atMost(Duration.ofSeconds(15))
+          .until(new GroupDirectory(site.getDataDirectory("a"), SHARD_ID)::exists);
+    }
+  }
+
+  private static void updateTopology(TestSite site, Consumer<Topology.Builder> change) {
+    SiteTopology.update(
+        site.getNode("a"),
+        Command.getDefaultInstance(),
+        current -> {
+          Topology.Builder updated = current.toBuilder();
+          change.accept(updated);
+          return updated.build();
+        });
   }
 }

@@ -22,6 +22,7 @@ import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
 import org.eclipse.jgit.lib.ObjectId;
 import org.eclipse.jgit.lib.ObjectReader;
 import org.eclipse.jgit.lib.ObjectStream;
@@ -35,12 +36,18 @@ final class ObjectMutation {
   /** Each push extends the chain of every tree and blob that it changes. */
   static final int MAX_HOT_DELTA_DEPTH = 32;
 
+  /** A small delta can have a large result, which stays on the heap until the write ends. */
+  private static final long MAX_CONVERTED_BYTES = 32 << 20;
+
+  private final AtomicLong convertedBytes;
   private final WriteBuffer buffer;
   private final ObjectTables tables;
   private final ObjectSource source;
   private final ObjectManifest.Builder manifest;
 
-  ObjectMutation(ObjectSource committed, WriteBuffer buffer) {
+  /** All mutations of one {@code buffer} share {@code convertedBytes}. */
+  ObjectMutation(ObjectSource committed, WriteBuffer buffer, AtomicLong convertedBytes) {
+    this.convertedBytes = convertedBytes;
     this.buffer = buffer;
     this.tables = new ObjectTables(buffer, committed.tables().projectId());
     this.source = committed.withTables(tables);
@@ -172,13 +179,19 @@ final class ObjectMutation {
 
   /** Each node cuts its own chains, because their lengths depend on when it last repacked. */
   private HotObject convertToWhole(ObjectId id, HotObject delta) {
-    try (ObjectReader reader = source.newReader();
-        ObjectStream content = reader.open(id).openStream()) {
+    try (ObjectReader reader = source.newReader()) {
+      long size = reader.getObjectSize(id, delta.getType());
+      if (convertedBytes.get() + size > MAX_CONVERTED_BYTES) {
+        return delta;
+      }
+      convertedBytes.addAndGet(size);
       ByteString.Output deflated = ByteString.newOutput();
-      PackFormat.deflate(content, deflated);
+      try (ObjectStream content = reader.open(id).openStream()) {
+        PackFormat.deflate(content, deflated);
+      }
       return HotObject.newBuilder()
           .setType(delta.getType())
-          .setInflatedSize(content.getSize())
+          .setInflatedSize(size)
           .setDeflated(deflated.toByteString())
           .build();
     } catch (IOException e) {

@@ -15,13 +15,18 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
+import org.eclipse.jgit.errors.CorruptObjectException;
 import org.eclipse.jgit.lib.ObjectId;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Rewrites a project's packs on this node, without blocking pushes, fetches or snapshots. It never
  * changes which objects the project has: only a replicated prune does that.
  */
 final class Repacker {
+  private static final Logger logger = LoggerFactory.getLogger(Repacker.class);
+
   private static final int DELETION_BATCH_SIZE = 128;
 
   private final NodeResources resources;
@@ -129,6 +134,9 @@ final class Repacker {
       builder.optimizeForFetches();
       builder.addReachable(inventory.listStoredTips());
       publishUnlessEmpty(builder, PackInfo.Kind.REACHABLE, outputs);
+    } catch (CorruptObjectException e) {
+      // JGit's walk refuses some objects that Git accepts. The remainder then gets all objects.
+      logger.warn("Repacking without bitmaps: {}: {}", project, e.toString());
     }
     List<ObjectId> reachable = outputs.isEmpty() ? List.of() : source.listIds(outputs.getFirst());
     try (var builder = new PackBuilder(source)) {

@@ -98,9 +98,10 @@ public final class ShardStore {
     writeLock.lock();
     try {
       var objectBuffer = new WriteBuffer(objectReader);
+      var convertedBytes = new AtomicLong();
       for (Command command : commands) {
         ProjectObjects project = objects(command.getProjectId());
-        var mutation = new ObjectMutation(project.getSource(), objectBuffer);
+        var mutation = new ObjectMutation(project.getSource(), objectBuffer, convertedBytes);
         mutation.apply(command);
         command.getObjects().getFilesList().forEach(maintenance::recordReceivedFile);
         maintenance.scheduleRepackIfNeeded(project, mutation.finish());
@@ -230,7 +231,7 @@ public final class ShardStore {
     writeLock.lock();
     try {
       var buffer = new WriteBuffer(objectReader);
-      var mutation = new ObjectMutation(project.getSource(), buffer);
+      var mutation = new ObjectMutation(project.getSource(), buffer, new AtomicLong());
       if (replacementCount.get() != expectedReplacementCount || !update.test(mutation)) {
         return false;
       }

@@ -8,18 +8,23 @@ import static org.eclipse.jgit.lib.Constants.OBJ_COMMIT;
 import static org.eclipse.jgit.lib.Constants.OBJ_TAG;
 import static org.eclipse.jgit.lib.Constants.OBJ_TREE;
 
+import com.google.protobuf.ByteString;
 import dev.legate.core.RefusedException;
 import dev.legate.core.proto.ObjectPayload;
 import dev.legate.storage.pack.ObjectTables;
 import dev.legate.storage.pack.PackFormat;
 import dev.legate.storage.pack.RawIds;
 import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Random;
 import java.util.Set;
+import org.eclipse.jgit.internal.storage.pack.DeltaIndex;
 import org.eclipse.jgit.lib.ObjectId;
 import org.eclipse.jgit.lib.ObjectReader;
 import org.junit.jupiter.api.Test;
@@ -125,6 +130,56 @@ class IngestTest extends StoreFixture {
             tables.listHotIds().stream().mapToInt(id -> tables.findHotObject(id).getDepth()).max())
         .hasValue(ObjectMutation.MAX_HOT_DELTA_DEPTH);
     node.verifyClone(tip);
+  }
+
+  @Test
+  void oneWriteExpandsABoundedSizeOfHotDeltas() throws IOException {
+    byte[] content = new byte[8 << 20];
+    new Random(1).nextBytes(content);
+    ObjectId baseId = pack.add(OBJ_BLOB, content);
+    store(pack);
+    for (int depth = 1; depth <= ObjectMutation.MAX_HOT_DELTA_DEPTH; depth++) {
+      baseId = commitPrefixes(baseId, content, content.length - depth, 1).getFirst();
+    }
+
+    List<ObjectId> ids = commitPrefixes(baseId, content, content.length - 100, 12);
+
+    ObjectTables tables = node.objects.getSource().tables();
+    assertThat(ids.stream().mapToLong(id -> tables.findHotObject(id).getDeflated().size()).sum())
+        .isBetween(1L << 20, 33L << 20);
+    try (ObjectReader reader = node.objects.newReader()) {
+      assertThat(reader.open(ids.getLast()).getCachedBytes(content.length))
+          .isEqualTo(Arrays.copyOf(content, content.length - 111));
+    }
+  }
+
+  /**
+   * Stores {@code count} prefixes of {@code content} in one write, as deltas against a longer one.
+   */
+  private List<ObjectId> commitPrefixes(ObjectId baseId, byte[] content, int maxLength, int count)
+      throws IOException {
+    List<ObjectId> ids = new ArrayList<>();
+    ObjectPayload.Builder payload = ObjectPayload.newBuilder();
+    try (ObjectReader reader = node.objects.newReader()) {
+      DeltaIndex index = new DeltaIndex(reader.open(baseId).getCachedBytes(content.length));
+      for (int length = maxLength; length > maxLength - count; length--) {
+        byte[] prefix = Arrays.copyOf(content, length);
+        var delta = new ByteArrayOutputStream();
+        index.encode(delta, prefix);
+        ByteString.Output deflated = ByteString.newOutput();
+        PackFormat.deflate(new ByteArrayInputStream(delta.toByteArray()), deflated);
+        ids.add(RawPack.computeId(OBJ_BLOB, prefix));
+        payload
+            .addObjectsBuilder()
+            .setId(RawIds.encode(ids.getLast()))
+            .setType(OBJ_BLOB)
+            .setBaseId(RawIds.encode(baseId))
+            .setInflatedSize(delta.size())
+            .setDeflated(deflated.toByteString());
+      }
+    }
+    node.updateBranch("prefix-" + maxLength, ids.getFirst().name(), payload.build());
+    return ids;
   }
 
   @Test

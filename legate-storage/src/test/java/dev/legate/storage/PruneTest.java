@@ -30,6 +30,7 @@ import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
+import org.eclipse.jgit.lib.Constants;
 import org.eclipse.jgit.lib.ObjectId;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -108,6 +109,29 @@ class PruneTest extends StoreFixture {
         .until(() -> node.shard.getResources().meters().pendingProjects().get() == 0);
 
     assertThat(pushed).doesNotExist();
+  }
+
+  @Test
+  void prunedObjectsLeaveTheDiskDespiteAnOverlongFileMode() throws IOException {
+    var odd = new RawPack();
+    ObjectId tree =
+        odd.add(
+            Constants.OBJ_TREE,
+            RawPack.encodeTree("1100644", "file", odd.add(Constants.OBJ_BLOB, new byte[1])));
+    ObjectId commit =
+        odd.add(
+            Constants.OBJ_COMMIT,
+            Constants.encode(
+                "tree %s\nauthor A <a> 1 +0000\ncommitter A <a> 1 +0000\n\n"
+                    .formatted(tree.name())));
+    node.updateBranch("odd", commit.name(), node.ingest(odd.toByteArray(), commit));
+
+    pruneAll();
+
+    await().atMost(Duration.ofSeconds(25)).until(() -> node.getManifest().getTombstoneCount() == 0);
+    assertThat(node.has(abandoned)).isFalse();
+    assertThat(node.has(tree)).isTrue();
+    node.verifyClone(kept);
   }
 
   @Test

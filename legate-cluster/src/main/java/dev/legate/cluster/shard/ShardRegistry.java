@@ -12,6 +12,7 @@ import dev.legate.cluster.proto.Exclusion;
 import dev.legate.cluster.proto.ShardPlacement;
 import dev.legate.cluster.raft.ConsensusGroup;
 import dev.legate.cluster.raft.GroupDirectory;
+import dev.legate.cluster.raft.Quorums;
 import dev.legate.cluster.topology.Placements;
 import dev.legate.core.number.UniqueIds;
 import io.micrometer.core.instrument.Gauge;
@@ -36,6 +37,8 @@ public final class ShardRegistry implements AutoCloseable {
 
   /** Lets fetches that are reading a copy or a project finish after it has moved away. */
   static final Duration DELETION_DELAY = Duration.ofMinutes(10);
+
+  private static final Duration CONFIRMATION_TIMEOUT = Duration.ofMillis(500);
 
   private final NodeContext context;
   private final Map<Integer, Shard> shards = new ConcurrentHashMap<>();
@@ -97,6 +100,7 @@ public final class ShardRegistry implements AutoCloseable {
    */
   public boolean reconcile(RunningRequests requests) throws IOException {
     context.topology().reload();
+    boolean hasUnconfirmedRemoval = false;
     for (Shard shard : Iterables.skip(list(), 1)) {
       // An unused copy is deleted at once, because its node may be short of space.
       scheduledDeletions.computeIfPresent(
@@ -107,12 +111,14 @@ public final class ShardRegistry implements AutoCloseable {
         get(SiteCluster.METADATA_SHARD_ID).sync();
         context.topology().reload();
         ShardPlacement placement = context.topology().getPlacement(shard.id());
-        if (needsChange(shard, placement)) {
+        if (!isHolder(placement) && shard.findCopy().isPresent() && !confirmRemoval(shard)) {
+          hasUnconfirmedRemoval = true;
+        } else if (needsChange(shard, placement)) {
           applyPlacement(shard, placement);
         }
       }
     }
-    return !scheduledDeletions.isEmpty();
+    return hasUnconfirmedRemoval || !scheduledDeletions.isEmpty();
   }
 
   /** Tells the other nodes what the local copies need, and purges what no node needs here. */
@@ -152,6 +158,24 @@ public final class ShardRegistry implements AutoCloseable {
     }
     Deadline deletion = scheduledDeletions.get(shard.id());
     return running || (deletion != null && deletion.isExpired());
+  }
+
+  /**
+   * After a forced recovery the topology can be older than this copy, which may be the only current
+   * one. So the shard's own leader must confirm that the shard continues without it.
+   */
+  private boolean confirmRemoval(Shard shard) throws IOException {
+    GroupDirectory directory = context.consensus().getDirectory(shard.id());
+    if (!directory.exists() || !directory.hasHistory()) {
+      return true;
+    }
+    long lineage = directory.readLineage();
+    return shard
+        .client()
+        .confirmLeader(Deadline.after(CONFIRMATION_TIMEOUT))
+        .filter(leader -> leader.getLineage() == lineage)
+        .filter(leader -> !Quorums.listAllMembers(leader).contains(context.nodeName()))
+        .isPresent();
   }
 
   private void applyPlacement(Shard shard, ShardPlacement placement) throws IOException {

@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Predicate;
 
 /**
@@ -52,6 +53,10 @@ record PlacementPlan(Topology.Builder topology, List<String> destinations, DiskS
     if (shard.getCreating()) {
       shard.clearMembers().addAllMembers(members);
     } else if (!members.equals(Placements.listDesiredMembers(shard))) {
+      Set<String> formerTargets = Placements.listHolders(shard.build());
+      formerTargets.removeAll(shard.getMembersList());
+      formerTargets.removeAll(members);
+      shard.clearFormerTargets().addAllFormerTargets(formerTargets);
       shard.clearTargetMembers().addAllTargetMembers(members);
     }
     ensureLeader(shard);

@@ -17,10 +17,13 @@ import java.util.stream.Collectors;
 public final class Placements {
   private Placements() {}
 
-  /** Returns the nodes that keep a copy: the members, and those that are about to become one. */
+  /**
+   * Returns the nodes that keep a copy: the members, and those that a move adds or may have added.
+   */
   public static Set<String> listHolders(ShardPlacement shard) {
     Set<String> holders = new LinkedHashSet<>(shard.getMembersList());
     holders.addAll(shard.getTargetMembersList());
+    holders.addAll(shard.getFormerTargetsList());
     return holders;
   }
 

@@ -116,7 +116,12 @@ public final class TopologyController {
       List<String> desired = List.copyOf(Placements.listDesiredMembers(shard));
       if ((shard.getCreating() || shard.getTargetMembersCount() > 0)
           && hasMembers(shard, desired)) {
-        shard.setCreating(false).clearTargetMembers().clearMembers().addAllMembers(desired);
+        shard
+            .setCreating(false)
+            .clearTargetMembers()
+            .clearFormerTargets()
+            .clearMembers()
+            .addAllMembers(desired);
       }
     }
     return updated.build();
