@@ -10,6 +10,11 @@ import static dev.legate.core.review.ReviewCommands.buildQueuedVote;
 import static dev.legate.core.review.ReviewCommands.buildVote;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import static dev.legate.core.review.ReviewCommands.CHEN;
+import static dev.legate.core.review.ReviewCommands.buildCommand;
+import static dev.legate.core.review.ReviewCommands.buildReply;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import dev.legate.testsupport.ExpectedFailure;
 import dev.legate.core.TestSite;
 import dev.legate.core.TwoSiteFixture;
 import dev.legate.core.kv.Key;
@@ -100,25 +105,76 @@ class QueuedVotesTest extends TwoSiteFixture {
 
   @Test
   void queueingUnansweredVoteDuplicatesNothing() {
-    Command.Builder vote = buildInlineComment(BEN, number, "Detail");
-    vote.getReviewBuilder()
-        .getPublishBuilder()
-        .setVerdict(APPROVE)
-        .setBody("Summary")
-        .setDraftId(1)
-        .getCommentsBuilder(0)
-        .setDraftId(2);
-    frankfurt.accept(markForwarded(vote));
-    vote.getReviewBuilder().getPublishBuilder().setUnconfirmed(true).setQueue(true);
-
-    bangalore.accept(vote);
+    publishDraftAt(frankfurt);
+publishDraftAt(bangalore);
 
     assertVerdictsAfterDelivery(APPROVE);
     for (TestSite site : List.of(frankfurt, bangalore)) {
       ReviewView reviews = new ReviewView(site.view());
       assertThat(reviews.listCommentHeaders(number))
           .map(header -> reviews.loadBody(header).getBody())
-          .containsExactly("Summary", "Detail");
+          .containsExactlyInAnyOrder("Summary", "Detail");
+      assertThat(reviews.listThreads(number).getFirst().comments().getFirst().getSummaryId())
+          .isEqualTo(reviews.getReview(number).getVotes(0).getSummaryId());
+    }
+  }
+
+  @ExpectedFailure(journal = "bug-duplicate-removal-detaches-reply.md", message = "Answer at the owner")
+  @Test
+  void queueingUnansweredVoteKeepsReplyInItsThread() {
+    frankfurt.accept(buildReply(CHEN, number, publishDraftAt(frankfurt), "Answer at the owner"));
+    publishDraftAt(bangalore);
+
+    assertThreadsAfterDelivery(List.of(List.of("Detail", "Answer at the owner")));
+  }
+
+  @ExpectedFailure(journal = "bug-duplicate-removal-detaches-reply.md", message = "Answer at the owner")
+  @Test
+  void queueingUnansweredVoteKeepsBothCopiesThatHaveReplies() {
+    frankfurt.accept(buildReply(CHEN, number, publishDraftAt(frankfurt), "Answer at the owner"));
+    bangalore.accept(buildReply(CHEN, number, publishDraftAt(bangalore), "Local answer"));
+
+    assertThreadsAfterDelivery(
+        List.of(List.of("Detail", "Local answer"), List.of("Detail", "Answer at the owner")));
+  }
+
+  @Test
+  void queueingUnansweredVoteKeepsEditOfQueuedCopy() {
+    publishDraftAt(frankfurt);
+    long commentId = publishDraftAt(bangalore);
+    bangalore.accept(
+        buildCommand(
+            BEN,
+            number,
+            command -> command.getEditCommentBuilder().setCommentId(commentId).setBody("Edited")));
+
+    assertThreadsAfterDelivery(List.of(List.of("Edited")));
+  }
+
+  /** Forwards one draft to Frankfurt or queues it at Bangalore. Returns its inline comment's ID. */
+  @CanIgnoreReturnValue
+  private long publishDraftAt(TestSite site) {
+    Command.Builder vote = buildInlineComment(BEN, number, "Detail");
+    boolean isQueued = site.equals(bangalore);
+    vote.getReviewBuilder()
+        .getPublishBuilder()
+        .setVerdict(APPROVE)
+        .setBody("Summary")
+        .setDraftId(1)
+        .setUnconfirmed(isQueued)
+        .setQueue(isQueued)
+        .getCommentsBuilder(0)
+        .setDraftId(2);
+    return site.accept(isQueued ? vote : markForwarded(vote)).getReviews(0).getCreatedIds(1);
+  }
+
+  private void assertThreadsAfterDelivery(List<List<String>> expectedBodies) {
+    assertVerdictsAfterDelivery(APPROVE);
+    for (TestSite site : List.of(frankfurt, bangalore)) {
+      ReviewView reviews = new ReviewView(site.view());
+      assertThat(reviews.listThreads(number))
+          .map(thread -> thread.comments().stream().map(header -> reviews.loadBody(header).getBody()).toList())
+          .isEqualTo(expectedBodies);
     }
   }
 

@@ -9,6 +9,9 @@ import dev.legate.cli.client.RestClient;
 import dev.legate.cli.client.RestResponse;
 import dev.legate.testing.client.ProcessResult;
 import dev.legate.testing.cluster.TestUser;
+import static org.assertj.core.api.Assumptions.assumeThat;
+import dev.legate.testsupport.ExpectedFailure;
+import java.util.function.IntSupplier;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -163,6 +166,33 @@ class QueuedVoteTest {
 
     assertThat(api.get(draftPath).findValuesAsText("body"))
         .containsExactly("Later summary", "Second");
+  }
+
+  @ExpectedFailure(journal = "bug-repeated-vote-stays-draft.md", message = "Fine")
+  @Test
+  void voteThatWasUnansweredTwiceLeavesNoDraft() {
+    int number = openReview("change");
+    fixture.cluster.awaitConvergence();
+    RestClient api = fixture.replica.api(fixture.ben);
+    IntSupplier vote =
+        () ->
+            api.send(
+                    "POST",
+                    fixture.formatPullPath(number, "/reviews"),
+                    Map.of("event", "APPROVE", "body", "Fine"),
+                    Map.of("Idempotency-Key", "vote"))
+                .status();
+
+    fixture.cluster.cutLinkOneWay(fixture.primary, fixture.replica);
+    // On a slow machine the cut is detected first, and the vote is refused.
+    assumeThat(vote.getAsInt()).isEqualTo(504);
+    fixture.cluster.cutLinkAndAwaitDetection();
+    assertThat(vote.getAsInt()).isEqualTo(504);
+    healLink();
+
+    assertThat(vote.getAsInt()).isEqualTo(200);
+    assertThat(api.get(fixture.formatReviewPath(number, "/draft")).path("body").asText()).isEmpty();
+    assertThat(listSummaries(number, "/body")).containsExactly("Fine");
   }
 
   private int openReviewAndCutLink() {
