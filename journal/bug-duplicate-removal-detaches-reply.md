@@ -11,7 +11,8 @@ a new, unresolved thread.
 **Fix.** The site deletes its own copy of an inline comment, and gives that copy's text and summary to the forwarded
 one. If its own copy already has a reply or a resolution, both stay.
 
-**Cost.** A comment can then be listed twice. A reply that another site writes to the queued copy, between the arrival
+**Cost.** The remaining copy reads as edited, and a comment with replies at both sites is listed twice.
+A reply that another site writes to the queued copy, between the arrival
 of that copy and of its deletion, stays as a thread of its own.
 
 **Test.** `QueuedVotesTest.queueingUnansweredVoteKeepsReplyInItsThread`, and the two tests after it.

@@ -7,11 +7,10 @@ import dev.legate.core.proto.Review;
 import dev.legate.core.proto.ReviewChange;
 import dev.legate.core.proto.Vote;
 import java.util.HashMap;
-import java.util.HashSet;
+import dev.legate.core.kv.Tables;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 
 /** Reconciles a queued vote with what the review's owner wrote during the cut. */
 public final class ReceivedVotes {
@@ -23,7 +22,7 @@ public final class ReceivedVotes {
   }
 
   public static void respondToChanges(CommandContext context, List<Change> received) {
-    Map<Integer, Set<Long>> localKeysByNumber = new HashMap<>();
+    Map<Integer, Map<Long, Comment>> localDraftsByNumber = new HashMap<>();
     for (Change change : received) {
       int number = change.getReview().getNumber();
       Comment comment = change.getReview().getComment();
@@ -31,34 +30,67 @@ public final class ReceivedVotes {
         notifyVoter(context, number, change.getReview().getLatestVote().getQueued());
       } else if (isForwardedDraft(context.site(), comment)
           && QueuedVotes.getLatest(context.view().tables(), number, comment.getAuthor().getId())
-              .hasQueued()
-          && localKeysByNumber
-              .computeIfAbsent(number, _ -> listLocalDraftKeys(context, number))
-              .contains(comment.getDraftKey())) {
-        // The owner accepted a vote without an answer, and the user then queued the same draft.
-        Comment.Builder duplicate =
-            comment.toBuilder().clearBody().setDeleted(true).setEdited(WriteStamps.create(context));
-        ReviewEmitter.emit(context, number, ReviewChange.newBuilder().setComment(duplicate));
+              .hasQueued()) {
+        Comment local =
+            localDraftsByNumber
+                .computeIfAbsent(number, _ -> indexLocalDrafts(context, number))
+                .get(comment.getDraftKey());
+        if (local != null) {
+          removeDuplicate(context, comment, new ReviewView(context.view()).loadBody(local));
+        }
       }
     }
+  }
+
+  /**
+   * The owner accepted a vote without an answer, and the user then queued the same draft. The
+   * queued vote needs its own summary, but other sites may have replied to a forwarded comment.
+   */
+  private static void removeDuplicate(CommandContext context, Comment forwarded, Comment local) {
+    if (forwarded.getKind() != Comment.Kind.INLINE) {
+      emitEdit(context, forwarded.toBuilder().clearBody().setDeleted(true));
+      return;
+    }
+    emitEdit(
+        context,
+        forwarded.toBuilder()
+            .setSummaryId(local.getSummaryId())
+            .setBody(local.getBody())
+            .setDeleted(local.getDeleted()));
+    if (!local.getDeleted() && !startsAnsweredThread(context.view().tables(), local)) {
+      emitEdit(context, local.toBuilder().clearBody().setDeleted(true));
+    }
+  }
+
+  private static boolean startsAnsweredThread(Tables tables, Comment comment) {
+    int number = comment.getReviewNumber();
+    return ThreadSummaries.getSummary(tables, number, comment.getId()).getCommentCount() > 1
+        || ThreadSummaries.isResolved(tables, number, comment.getId());
+  }
+
+  private static void emitEdit(CommandContext context, Comment.Builder comment) {
+    ReviewEmitter.emit(
+        context,
+        comment.getReviewNumber(),
+        ReviewChange.newBuilder().setComment(comment.setEdited(WriteStamps.create(context))));
   }
 
   private static boolean isForwardedDraft(String site, Comment comment) {
     return comment.getDraftKey() != 0 && comment.getOwnerSite().equals(site);
   }
 
-  private static Set<Long> listLocalDraftKeys(CommandContext context, int number) {
-    Set<Long> draftKeys = new HashSet<>();
+  /** Returns the headers of the drafts that this site has published, by draft key. */
+private static Map<Long, Comment> indexLocalDrafts(CommandContext context, int number) { Map<Long, Comment> headers = new HashMap<>();
     new ReviewView(context.view())
         .scanCommentHeaders(
             number,
             header -> {
               if (header.getCreated().getSite().equals(context.site())) {
-                draftKeys.add(header.getDraftKey());
+                headers.put(header.getDraftKey(), header);
               }
               return true;
             });
-    return draftKeys;
+    return headers;
   }
 
   /** At the review's owner, tells the voter if {@code queued} lacks the intended effect. */

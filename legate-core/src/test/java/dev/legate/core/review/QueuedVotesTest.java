@@ -14,7 +14,6 @@ import static dev.legate.core.review.ReviewCommands.CHEN;
 import static dev.legate.core.review.ReviewCommands.buildCommand;
 import static dev.legate.core.review.ReviewCommands.buildReply;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
-import dev.legate.testsupport.ExpectedFailure;
 import dev.legate.core.TestSite;
 import dev.legate.core.TwoSiteFixture;
 import dev.legate.core.kv.Key;
@@ -119,7 +118,6 @@ publishDraftAt(bangalore);
     }
   }
 
-  @ExpectedFailure(journal = "bug-duplicate-removal-detaches-reply.md", message = "Answer at the owner")
   @Test
   void queueingUnansweredVoteKeepsReplyInItsThread() {
     frankfurt.accept(buildReply(CHEN, number, publishDraftAt(frankfurt), "Answer at the owner"));
@@ -128,7 +126,6 @@ publishDraftAt(bangalore);
     assertThreadsAfterDelivery(List.of(List.of("Detail", "Answer at the owner")));
   }
 
-  @ExpectedFailure(journal = "bug-duplicate-removal-detaches-reply.md", message = "Answer at the owner")
   @Test
   void queueingUnansweredVoteKeepsBothCopiesThatHaveReplies() {
     frankfurt.accept(buildReply(CHEN, number, publishDraftAt(frankfurt), "Answer at the owner"));

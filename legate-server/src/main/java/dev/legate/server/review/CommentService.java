@@ -62,10 +62,12 @@ public final class CommentService {
   private List<Comment> publishBatch(
       ProjectAccess access, int number, PublishComments batch, boolean mayQueue, String requestId) {
     boolean votes = batch.getVerdict() != Verdict.NO_VERDICT;
-    PublishComments identified = votes ? DraftService.assignIds(batch) : batch;
-    PublishComments prepared =
+    PublishComments identified = votes ? DraftService.assignIds(batch, requestId) : batch;
+    record Publication(PublishComments batch, boolean isRepeat) {}
+    Publication publication =
         store.read(
-            access.projectId(), snapshot -> prepareBatch(snapshot, access, number, identified));
+            access.projectId(), snapshot -> new Publication(prepareBatch(snapshot, access, number, identified), snapshot.project().log().findResult(requestId).isPresent()));
+    PublishComments prepared = publication.batch();
     ReviewResult result;
     try {
       result =
@@ -94,7 +96,9 @@ public final class CommentService {
                 result.getCreatedIdsList().stream()
                     .map(id -> snapshot.reviews().findComment(id).orElseThrow())
                     .toList());
-    if (votes || prepared.getSummary()) {
+    // A draft that exists at the repeat of a vote which came from no draft is a later one.
+boolean precedesDraft = publication.isRepeat() && batch.getDraftId() == 0;
+if (!precedesDraft && (votes || prepared.getSummary())) {
       drafts.removePublished(access, number, prepared, published);
     }
     return result.getVoteQueued() ? List.of() : published;

@@ -25,7 +25,6 @@ import dev.legate.server.auth.ProjectAccess;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
@@ -56,11 +55,12 @@ public final class DraftService {
   }
 
   /** Gives a draft ID to the summary and to each comment that has none. */
-  static PublishComments assignIds(PublishComments batch) {
-    PublishComments.Builder identified = batch.toBuilder().setDraftId(assignId(batch.getDraftId()));
-    identified
-        .getCommentsBuilderList()
-        .forEach(comment -> comment.setDraftId(assignId(comment.getDraftId())));
+  static PublishComments assignIds(PublishComments batch, String requestId) {
+    PublishComments.Builder identified = batch.toBuilder().setDraftId(assignId(batch.getDraftId(), requestId));
+    for (int index = 0; index < batch.getCommentsCount(); index++) {
+      NewComment.Builder comment = identified.getCommentsBuilder(index);
+      comment.setDraftId(assignId(comment.getDraftId(), requestId + "/" + index));
+    }
     return identified.build();
   }
 
@@ -85,15 +85,13 @@ public final class DraftService {
                           .reviews()
                           .getThreadMember(number, comment.getReplyToId())
                           .getAnchor();
-              // A repeat of the request must return the same draft ID.
-              long hash = Hashing.sha256().hashUnencodedChars(requestId).asLong();
               return comment.toBuilder()
                   .setSeenCommentCount(
                       comment.hasSeenCommentCount()
                           ? comment.getSeenCommentCount()
                           : snapshot.reviews().countThreadComments(number, comment.getReplyToId()))
                   .setAnchor(anchor)
-                  .setDraftId(1 + Math.floorMod(hash, MAX_DRAFT_ID - 1))
+                  .setDraftId(deriveId(requestId))
                   .build();
             });
     updateDraft(access, number, requestId, draft -> draft.addComments(saved));
@@ -144,7 +142,7 @@ public final class DraftService {
   /** Replaces the draft's summary and vote, and adds the comments that it does not have yet. */
   void saveBatch(ProjectAccess access, int number, PublishComments batch, String requestId) {
     batch.getCommentsList().forEach(comment -> checkBody(comment.getBody()));
-    PublishComments identified = assignIds(batch);
+    PublishComments identified = assignIds(batch, requestId);
     updateDraft(
         access,
         number,
@@ -293,8 +291,14 @@ public final class DraftService {
     return comment.toBuilder().clearDraftId().clearSeenCommentCount().build();
   }
 
-  private static long assignId(long draftId) {
-    return draftId == 0 ? ThreadLocalRandom.current().nextLong(1, MAX_DRAFT_ID) : draftId;
+  private static long assignId(long draftId, String requestId) {
+    return draftId == 0 ? deriveId(requestId) : draftId;
+  }
+
+  /** A repeat of a request must get the same draft ID. */
+  private static long deriveId(String requestId) {
+    long hash = Hashing.sha256().hashUnencodedChars(requestId).asLong();
+    return 1 + Math.floorMod(hash, MAX_DRAFT_ID - 1);
   }
 
   /** Returns the index of the comment {@code draftId}, or refuses with {@code NOT_FOUND}. */

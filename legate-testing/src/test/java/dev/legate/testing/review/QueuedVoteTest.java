@@ -10,7 +10,6 @@ import dev.legate.cli.client.RestResponse;
 import dev.legate.testing.client.ProcessResult;
 import dev.legate.testing.cluster.TestUser;
 import static org.assertj.core.api.Assumptions.assumeThat;
-import dev.legate.testsupport.ExpectedFailure;
 import java.util.function.IntSupplier;
 import java.nio.file.Path;
 import java.util.List;
@@ -168,7 +167,6 @@ class QueuedVoteTest {
         .containsExactly("Later summary", "Second");
   }
 
-  @ExpectedFailure(journal = "bug-repeated-vote-stays-draft.md", message = "Fine")
   @Test
   void voteThatWasUnansweredTwiceLeavesNoDraft() {
     int number = openReview("change");
