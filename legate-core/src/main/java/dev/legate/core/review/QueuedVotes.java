@@ -4,10 +4,12 @@ import dev.legate.core.ProjectView;
 import dev.legate.core.kv.Key;
 import dev.legate.core.kv.MutableTables;
 import dev.legate.core.kv.Tables;
+import dev.legate.core.proto.Comment;
 import dev.legate.core.proto.LatestVote;
 import dev.legate.core.proto.Review;
 import dev.legate.core.proto.Verdict;
 import dev.legate.core.proto.Vote;
+import dev.legate.core.proto.WriteStamp;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -66,6 +68,13 @@ public final class QueuedVotes {
     }
   }
 
+  static WriteStamp getSummaryStamp(Tables tables, int number, Vote vote) {
+    return tables
+        .find(ReviewTables.COMMENTS, Key.of(number).add(vote.getSummaryId()))
+        .orElse(Comment.getDefaultInstance())
+        .getCreated();
+  }
+
   private static boolean replacesVote(Tables tables, int number, LatestVote latest, Vote stored) {
     if (stored.getSummaryId() == latest.getQueued().getSummaryId()) {
       return false;
@@ -75,7 +84,6 @@ public final class QueuedVotes {
     }
     // A later vote that is ordered would have removed `latest` from the queued votes.
     return stored.getOrdered()
-        || latest.getLogicalTime()
-            > ReviewView.getSummaryStamp(tables, number, stored).getLogicalTime();
+        || latest.getLogicalTime() > getSummaryStamp(tables, number, stored).getLogicalTime();
   }
 }

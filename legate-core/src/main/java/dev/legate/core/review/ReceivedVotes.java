@@ -1,13 +1,13 @@
 package dev.legate.core.review;
 
 import dev.legate.core.CommandContext;
+import dev.legate.core.kv.Tables;
 import dev.legate.core.proto.Change;
 import dev.legate.core.proto.Comment;
 import dev.legate.core.proto.Review;
 import dev.legate.core.proto.ReviewChange;
 import dev.legate.core.proto.Vote;
 import java.util.HashMap;
-import dev.legate.core.kv.Tables;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -80,7 +80,8 @@ public final class ReceivedVotes {
   }
 
   /** Returns the headers of the drafts that this site has published, by draft key. */
-private static Map<Long, Comment> indexLocalDrafts(CommandContext context, int number) { Map<Long, Comment> headers = new HashMap<>();
+  private static Map<Long, Comment> indexLocalDrafts(CommandContext context, int number) {
+    Map<Long, Comment> headers = new HashMap<>();
     new ReviewView(context.view())
         .scanCommentHeaders(
             number,

@@ -19,7 +19,6 @@ import dev.legate.core.proto.ReviewEvent;
 import dev.legate.core.proto.Revision;
 import dev.legate.core.proto.SiteState;
 import dev.legate.core.proto.Vote;
-import dev.legate.core.proto.WriteStamp;
 import dev.legate.core.stream.VersionVectors;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -249,16 +248,9 @@ public final class ReviewView {
    */
   public boolean isVoteDismissed(Review review, Comment summary) {
     return Reviews.findVote(review, summary.getAuthor().getId())
-        .map(vote -> getSummaryStamp(tables, review.getNumber(), vote))
+        .map(vote -> QueuedVotes.getSummaryStamp(tables, review.getNumber(), vote))
         .filter(counted -> StampOrder.ASCENDING.compare(counted, summary.getCreated()) >= 0)
         .isEmpty();
-  }
-
-  static WriteStamp getSummaryStamp(Tables tables, int number, Vote vote) {
-    return tables
-        .find(ReviewTables.COMMENTS, Key.of(number).add(vote.getSummaryId()))
-        .orElse(Comment.getDefaultInstance())
-        .getCreated();
   }
 
   /** Returns a comment, even a deleted one. */

@@ -3,16 +3,16 @@ package dev.legate.core.review;
 import static dev.legate.core.proto.Verdict.APPROVE;
 import static dev.legate.core.proto.Verdict.REQUEST_CHANGES;
 import static dev.legate.core.review.ReviewCommands.BEN;
+import static dev.legate.core.review.ReviewCommands.CHEN;
+import static dev.legate.core.review.ReviewCommands.buildCommand;
 import static dev.legate.core.review.ReviewCommands.buildEdit;
 import static dev.legate.core.review.ReviewCommands.buildInlineComment;
 import static dev.legate.core.review.ReviewCommands.buildMerge;
 import static dev.legate.core.review.ReviewCommands.buildQueuedVote;
+import static dev.legate.core.review.ReviewCommands.buildReply;
 import static dev.legate.core.review.ReviewCommands.buildVote;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import static dev.legate.core.review.ReviewCommands.CHEN;
-import static dev.legate.core.review.ReviewCommands.buildCommand;
-import static dev.legate.core.review.ReviewCommands.buildReply;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.legate.core.TestSite;
 import dev.legate.core.TwoSiteFixture;
@@ -105,7 +105,7 @@ class QueuedVotesTest extends TwoSiteFixture {
   @Test
   void queueingUnansweredVoteDuplicatesNothing() {
     publishDraftAt(frankfurt);
-publishDraftAt(bangalore);
+    publishDraftAt(bangalore);
 
     assertVerdictsAfterDelivery(APPROVE);
     for (TestSite site : List.of(frankfurt, bangalore)) {
@@ -170,7 +170,8 @@ publishDraftAt(bangalore);
     for (TestSite site : List.of(frankfurt, bangalore)) {
       ReviewView reviews = new ReviewView(site.view());
       assertThat(reviews.listThreads(number))
-          .map(thread -> thread.comments().stream().map(header -> reviews.loadBody(header).getBody()).toList())
+          .map(thread ->
+              thread.comments().stream().map(header -> reviews.loadBody(header).getBody()).toList())
           .isEqualTo(expectedBodies);
     }
   }

@@ -66,7 +66,11 @@ public final class CommentService {
     record Publication(PublishComments batch, boolean isRepeat) {}
     Publication publication =
         store.read(
-            access.projectId(), snapshot -> new Publication(prepareBatch(snapshot, access, number, identified), snapshot.project().log().findResult(requestId).isPresent()));
+            access.projectId(),
+            snapshot ->
+                new Publication(
+                    prepareBatch(snapshot, access, number, identified),
+                    snapshot.project().log().findResult(requestId).isPresent()));
     PublishComments prepared = publication.batch();
     ReviewResult result;
     try {
@@ -97,8 +101,8 @@ public final class CommentService {
                     .map(id -> snapshot.reviews().findComment(id).orElseThrow())
                     .toList());
     // A draft that exists at the repeat of a vote which came from no draft is a later one.
-boolean precedesDraft = publication.isRepeat() && batch.getDraftId() == 0;
-if (!precedesDraft && (votes || prepared.getSummary())) {
+    boolean precedesDraft = publication.isRepeat() && batch.getDraftId() == 0;
+    if (!precedesDraft && (votes || prepared.getSummary())) {
       drafts.removePublished(access, number, prepared, published);
     }
     return result.getVoteQueued() ? List.of() : published;

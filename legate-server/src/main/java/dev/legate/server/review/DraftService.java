@@ -56,7 +56,8 @@ public final class DraftService {
 
   /** Gives a draft ID to the summary and to each comment that has none. */
   static PublishComments assignIds(PublishComments batch, String requestId) {
-    PublishComments.Builder identified = batch.toBuilder().setDraftId(assignId(batch.getDraftId(), requestId));
+    PublishComments.Builder identified =
+        batch.toBuilder().setDraftId(assignId(batch.getDraftId(), requestId));
     for (int index = 0; index < batch.getCommentsCount(); index++) {
       NewComment.Builder comment = identified.getCommentsBuilder(index);
       comment.setDraftId(assignId(comment.getDraftId(), requestId + "/" + index));

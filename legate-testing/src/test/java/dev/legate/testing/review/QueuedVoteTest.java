@@ -3,17 +3,17 @@ package dev.legate.testing.review;
 import static dev.legate.testing.federation.Conditions.waitUntil;
 import static dev.legate.testing.review.ReviewFixture.assertRefused;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assumptions.assumeThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.legate.cli.client.RestClient;
 import dev.legate.cli.client.RestResponse;
 import dev.legate.testing.client.ProcessResult;
 import dev.legate.testing.cluster.TestUser;
-import static org.assertj.core.api.Assumptions.assumeThat;
-import java.util.function.IntSupplier;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntSupplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
