@@ -1,11 +1,13 @@
-# Open: review keeps obsolete target
+# A review kept a target that was merged, deleted or renamed
 
-**Found by:** an independent tester, a model.
-
-**Symptom:** A review can keep a target that was merged, deleted or renamed, so it cannot merge or its merge misses `main`.
-
-**Cause:** `MergeService` retargets once, and only if the merge deleted the branch. Only a later deletion has a test.
-
-**Fix:** Not attempted yet.
-
-**Test:** `ReviewTargetTest`, expected to fail.
+- **Found by:** Independent testers, which were models.
+- **Symptom:** A stack of kept branches read as merged, but `main` had only its first review. A review stayed on a deleted target after `gh
+  pr merge --delete-branch`, or after a merge or a rename during a cut. The branches page deleted a target without a warning.
+- **Cause:** `MergeService` retargeted once, and only if the merge itself deleted the branch. A rename moved only the reviews that its site
+  knew.
+- **Fix:** `TargetSuccessors` derives the next target from stored state, and a ref's history records its new name. `TargetWorker` applies
+  that at the review's owner until it holds. Until then the review cannot merge into the merged branch, or into one whose merge is pending.
+  A kept branch passes on its reviews only if it is a topic branch: moving the reviews of `develop` to `main` would be worse than the bug.
+- **Test:** `ReviewTargetTest` and `BranchPageTest.warnsBeforeDeletingTheTargetOfAnOpenReview`.
+- **Cost:** A shard's leader makes one index lookup for each changed branch, and a new leader scans its projects' targets. The first merge
+  of an unprotected long-lived branch looks like that of a topic branch.

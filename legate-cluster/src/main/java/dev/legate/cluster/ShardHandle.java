@@ -9,6 +9,7 @@ import dev.legate.storage.LogPosition;
 import dev.legate.storage.ProjectObjects;
 import dev.legate.storage.ShardSnapshot;
 import dev.legate.storage.ShardStore;
+import java.util.Set;
 
 /** One shard at one commit. It pins a database snapshot until it is closed. */
 public final class ShardHandle implements AutoCloseable {
@@ -45,6 +46,11 @@ public final class ShardHandle implements AutoCloseable {
 
   ProjectView getActiveProject(long projectId) {
     return new ProjectView(reader(), site, projectId);
+  }
+
+  /** Returns all projects of the shard, at the cost of two seeks for each. */
+  public Set<Long> listProjectIds() {
+    return snapshot.listProjectIds();
   }
 
   public ProjectObjects objects(long projectId) {

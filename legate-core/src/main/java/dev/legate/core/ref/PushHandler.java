@@ -78,7 +78,7 @@ public final class PushHandler {
       return;
     }
     Protection.requirePushAllowed(context, update);
-    Refs.update(context, name, update.getOldId(), update.getNewId());
+    Refs.update(context, name, update.getOldId(), update.getNewId(), update.getRenamedTo());
     if (RefNames.isBranch(name)) {
       ReviewStateMachine.handleBranchUpdate(context, update);
     }

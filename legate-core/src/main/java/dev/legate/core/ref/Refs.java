@@ -35,6 +35,11 @@ public final class Refs {
    * is the caller's concern.
    */
   public static void update(CommandContext context, String name, String oldId, String newId) {
+    update(context, name, oldId, newId, /* renamedTo= */ "");
+  }
+
+  static void update(
+      CommandContext context, String name, String oldId, String newId, String renamedTo) {
     Lease lease = context.view().leases().findLongestMatch(name);
     if (!lease.getSite().equals(context.site())) {
       throw RefusedException.forOtherOwner(name, lease.getSite());
@@ -59,6 +64,7 @@ public final class Refs {
                     .setName(name)
                     .setOldId(oldId)
                     .setNewId(newId)
+                    .setRenamedTo(renamedTo)
                     .setVersion(current.getVersion() + 1)
                     .setLeaseEpoch(lease.getEpoch())));
     if (RefNames.isBranch(name) && (!lease.getScope().equals(name) || lease.getTemporary())) {
@@ -120,6 +126,7 @@ public final class Refs {
             .setVersion(change.getVersion())
             .setOldId(change.getOldId())
             .setNewId(change.getNewId())
+            .setRenamedTo(change.getRenamedTo())
             .setSite(origin)
             .setSequence(context.record().getSequence())
             .setUser(context.record().getActor().getLogin())

@@ -5,6 +5,7 @@ import dev.legate.core.RefusedException;
 import dev.legate.core.lease.Placement;
 import dev.legate.core.lease.Scopes;
 import dev.legate.core.proto.CommitMerge;
+import dev.legate.core.proto.DirectMerge;
 import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.proto.Review;
 import dev.legate.core.proto.ReviewUpload;
@@ -14,6 +15,20 @@ import java.util.List;
 /** Commits a merge: the target, the review and the return of the review's lease in one record. */
 final class MergeHandler {
   private MergeHandler() {}
+
+  /** Changes only the review, because its target already has the commits. */
+  static void recordDirectMerge(CommandContext context, Review review, DirectMerge merge) {
+    ReviewWriter writer = ReviewWriter.open(context, review);
+    Reviews.requireNoLoan(review);
+    if (!Reviews.isOpen(review) || review.getCurrentRevision().getNumber() != merge.getRevision()) {
+      throw new RefusedException(
+          Code.CONFLICT,
+          "review #%d is no longer open at revision %d"
+              .formatted(review.getNumber(), merge.getRevision()));
+    }
+    writer.markMerged(merge.getOldTargetId(), merge.getNewTargetId());
+    writer.commit();
+  }
 
   static void commitMerge(CommandContext context, Review review, CommitMerge merge) {
     ReviewView view = new ReviewView(context.view());

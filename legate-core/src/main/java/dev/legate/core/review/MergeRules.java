@@ -64,8 +64,10 @@ public final class MergeRules {
       blockers.add(
           new MergeBlocker(
               Kind.TARGET_MISSING,
-              "the target branch %s does not exist".formatted(review.getTargetBranch())));
+              "the target branch %s does not exist; restore it or choose another target"
+                  .formatted(review.getTargetBranch())));
     }
+    new TargetSuccessors(view).findBlocker(review).ifPresent(blockers::add);
     String sourceTipId = view.project().refs().getObjectId(Reviews.getSourceRef(review));
     if (review.getDetached()
         && !sourceTipId.isEmpty()

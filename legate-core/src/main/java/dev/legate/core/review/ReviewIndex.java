@@ -8,6 +8,7 @@ import java.util.List;
 /** Key prefixes of the secondary indexes that lead to review numbers. */
 final class ReviewIndex {
   static final Key BY_UPDATE_TIME = Key.of("updated");
+  static final Key OPEN_BY_TARGET = Key.of("target");
   static final Key ON_LOAN = Key.of("loan");
 
   private ReviewIndex() {}
@@ -25,7 +26,7 @@ final class ReviewIndex {
   }
 
   static Key openByTarget(String branch) {
-    return Key.of("target").add(branch);
+    return OPEN_BY_TARGET.add(branch);
   }
 
   static Key byChangeId(String changeId) {

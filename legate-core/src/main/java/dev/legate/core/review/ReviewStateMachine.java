@@ -42,6 +42,9 @@ public final class ReviewStateMachine {
       case PUT_ASSET -> ReleaseAssets.putAsset(context, command.getPutAsset());
       case ADVANCE_HEAD -> advanceHead(context, review.get(), command.getAdvanceHead());
       case MERGE -> MergeHandler.commitMerge(context, review.get(), command.getMerge());
+      case RECORD_DIRECT_MERGE ->
+          MergeHandler.recordDirectMerge(context, review.get(), command.getRecordDirectMerge());
+      case FOLLOW_TARGET -> TargetSuccessors.followTarget(context, review.get());
       case ENABLE_AUTO_MERGE ->
           AutoMerges.enable(context, review.get(), command.getEnableAutoMerge());
       case CANCEL_AUTO_MERGE ->

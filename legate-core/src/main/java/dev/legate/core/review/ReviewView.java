@@ -114,6 +114,28 @@ public final class ReviewView {
     return listIndexed(ReviewIndex.openByTarget(branch));
   }
 
+  public boolean isOpenTarget(String branch) {
+    return tables
+        .findFirst(ReviewTables.INDEX, ReviewIndex.openByTarget(branch), ScanOrder.ASCENDING)
+        .isPresent();
+  }
+
+  /** Returns the distinct targets of the open reviews, and reads one review of each. */
+  public List<String> listOpenTargets() {
+    List<String> branches = new ArrayList<>();
+    Key firstKey = ReviewIndex.OPEN_BY_TARGET;
+    while (true) {
+      List<Long> numbers =
+          tables.listRange(
+              ReviewTables.INDEX, firstKey, ReviewIndex.OPEN_BY_TARGET, ScanOrder.ASCENDING, 1);
+      if (numbers.isEmpty()) {
+        return branches;
+      }
+      branches.add(loadReviews(numbers).getFirst().getTargetBranch());
+      firstKey = ReviewIndex.openByTarget(branches.getLast()).add(Long.MAX_VALUE);
+    }
+  }
+
   public List<Review> listByChangeId(String changeId) {
     return listIndexed(ReviewIndex.byChangeId(changeId));
   }

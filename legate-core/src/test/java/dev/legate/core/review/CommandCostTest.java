@@ -229,6 +229,12 @@ class CommandCostTest extends TwoSiteFixture {
               .setTitle("Next")
               .setTargetBranch("main"));
       measure(frankfurt, frankfurt.buildPush(BRANCH, 0));
+      int uploaded = frankfurt.accept(frankfurt.buildUpload()).getReviews(0).getNumber();
+      measure(frankfurt, buildCommand(ASHA, uploaded, command -> command.setFollowTarget(true)));
+      measure(
+          frankfurt,
+          buildCommand(
+              ASHA, uploaded, command -> command.getRecordDirectMergeBuilder().setRevision(1)));
     }
 
     private void measureSiteCommands() {

@@ -16,7 +16,6 @@ import dev.legate.core.proto.Project;
 import dev.legate.core.proto.Refusal;
 import dev.legate.core.proto.Review;
 import dev.legate.core.proto.ReviewCommand;
-import dev.legate.core.proto.ReviewEdit;
 import dev.legate.core.review.MergeRules;
 import dev.legate.core.review.ReviewLimits;
 import dev.legate.core.review.ReviewStack;
@@ -278,7 +277,7 @@ public final class MergeService {
         projectId,
         snapshot -> {
           Review merged = snapshot.reviews().getReview(request.getNumber());
-          retargetStackedReviews(snapshot, merged, request.getActor());
+          retargetStackedReviews(snapshot, merged);
           return merged;
         });
   }
@@ -356,30 +355,17 @@ public final class MergeService {
     }
   }
 
-  /** Moves the reviews that targeted a merged and deleted branch to that branch's own target. */
-  private void retargetStackedReviews(ReviewSnapshot snapshot, Review merged, Actor actor) {
-    if (merged.getSourceBranch().isEmpty()
-        || snapshot.findBranchTip(merged.getSourceBranch()).isPresent()) {
-      return;
-    }
-    for (Review stacked : snapshot.reviews().listOpenByTarget(merged.getSourceBranch())) {
-      ReviewCommand.Builder retarget =
-          ReviewCommand.newBuilder()
-              .setNumber(stacked.getNumber())
-              .setEdit(ReviewEdit.newBuilder().setTargetBranch(merged.getTargetBranch()));
-      try {
-        requireAccepted(
-            federation.execute(
-                Command.newBuilder()
-                    .setProjectId(snapshot.project().projectId())
-                    .setActor(actor)
-                    .setReview(retarget)
-                    .build()));
-      } catch (RefusedException | OutcomeUnknownException e) {
-        // The merge stands. The stacked review reports its missing target until it is retargeted.
-        logger.info("Review {} was not retargeted: {}", stacked.getNumber(), e.getMessage());
-      }
-    }
+  /** Lets the user merge the next review of a stack at once, without {@link TargetWorker}. */
+  private void retargetStackedReviews(ReviewSnapshot snapshot, Review merged) {
+    TargetWorker.listRetargetCommands(snapshot.reviews(), merged.getSourceBranch())
+        .forEach((stacked, command) -> {
+          try {
+            requireAccepted(
+                federation.execute(command.setProjectId(snapshot.project().projectId()).build()));
+          } catch (RefusedException | OutcomeUnknownException e) {
+            logger.debug("A review will be retargeted later: review={}", stacked.getNumber(), e);
+          }
+        });
   }
 
   private static void checkMessages(MergeOptions options) {

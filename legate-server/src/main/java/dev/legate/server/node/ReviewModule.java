@@ -15,6 +15,7 @@ import dev.legate.server.merge.MergeExecutor;
 import dev.legate.server.merge.MergeQueue;
 import dev.legate.server.merge.MergeService;
 import dev.legate.server.merge.StatusCollector;
+import dev.legate.server.merge.TargetWorker;
 import dev.legate.server.pulls.CommentRoutes;
 import dev.legate.server.pulls.DraftRoutes;
 import dev.legate.server.pulls.GerritRoutes;
@@ -48,6 +49,7 @@ public final class ReviewModule implements AutoCloseable {
   private final MergeChecker mergeChecker;
   private final MergeService merges;
   private final AutoMergeWorker autoMergeWorker;
+  private final TargetWorker targetWorker;
   private final VoteQueueWorker voteQueueWorker;
   private final PurgeWorker purgeWorker;
   private final PurgeRoutes purgeRoutes;
@@ -100,6 +102,7 @@ public final class ReviewModule implements AutoCloseable {
             admission,
             scheduler,
             meters);
+    targetWorker = new TargetWorker(cluster, federation, store, admission, scheduler, meters);
     PurgeList purges = new PurgeList(catalog.catalog());
     purgeWorker = new PurgeWorker(cluster, federation, purges, admission, scheduler, meters);
     purgeRoutes = new PurgeRoutes(cluster, federation, catalog.catalog(), purges);
@@ -159,6 +162,7 @@ public final class ReviewModule implements AutoCloseable {
   /** Starts the background work. Call it after the federation has started. */
   public void start() {
     autoMergeWorker.start();
+    targetWorker.start();
     voteQueueWorker.start();
     purgeWorker.start();
     indexer.start();
@@ -167,6 +171,7 @@ public final class ReviewModule implements AutoCloseable {
   @Override
   public void close() {
     autoMergeWorker.close();
+    targetWorker.close();
     voteQueueWorker.close();
     purgeWorker.close();
     indexer.close();

@@ -7,6 +7,7 @@ import dev.legate.core.proto.Command;
 import dev.legate.core.proto.Comment;
 import dev.legate.core.proto.CommentAnchor;
 import dev.legate.core.proto.CommitStatus;
+import dev.legate.core.proto.DirectMerge;
 import dev.legate.core.proto.LeasePin;
 import dev.legate.core.proto.MergeOptions;
 import dev.legate.core.proto.MergeQueueEntry;
@@ -172,7 +173,13 @@ final class Workload {
     Review review = reviews.isEmpty() ? Review.getDefaultInstance() : choose(reviews);
     Comment comment = comments.isEmpty() ? Comment.getDefaultInstance() : choose(comments);
     ReviewCommand.Builder command = ReviewCommand.newBuilder().setNumber(review.getNumber());
-    return switch (random.nextInt(12)) {
+    return switch (random.nextInt(14)) {
+      case 12 -> command.setFollowTarget(true);
+      case 13 ->
+          command.setRecordDirectMerge(
+              DirectMerge.newBuilder()
+                  .setRevision(review.getCurrentRevision().getNumber())
+                  .setNewTargetId(review.getCurrentRevision().getHeadId()));
       case 0 -> command.setEdit(ReviewEdit.newBuilder().setClosed(random.nextBoolean()));
       case 1 ->
           command.setPublish(

@@ -224,7 +224,6 @@ class MergeRuleEnforcementTest {
   }
 
   @Test
-  @ExpectedFailure(journal = "bug-review-open-after-direct-push.md", message = "but was: \"open\"")
   void reviewIsMergedWhenItsCommitsArePushedToTheTarget() {
     int number = openApprovedReview("work", "a.txt", "a\n");
     fixture.push(replica, "HEAD:main");

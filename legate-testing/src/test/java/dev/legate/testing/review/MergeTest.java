@@ -160,10 +160,12 @@ class MergeTest {
 
   @Test
   void reviewThatWasPushedDirectlyMergesWithoutACommit() {
-    int number = fixture.openReview(replica, "login", "a.txt", "a\n");
-    fixture.approveReview(replica, fixture.ben, number);
+    git.commitFile("a.txt", "a\n", "Add a");
     String tip = git.commitFile("b.txt", "b\n", "Later");
     git.run("push", "origin", "HEAD:main");
+    int number =
+        fixture.push(replica, "-o", "review.create", "HEAD^:refs/heads/bangalore/login").getFirst();
+    fixture.approveReview(replica, fixture.ben, number);
 
     assertThat(
             fixture

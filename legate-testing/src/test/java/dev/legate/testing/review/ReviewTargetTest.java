@@ -10,7 +10,6 @@ import dev.legate.cli.client.RestResponse;
 import dev.legate.testing.client.StockGit;
 import dev.legate.testing.cluster.TestCluster;
 import dev.legate.testing.cluster.TestSite;
-import dev.legate.testsupport.ExpectedFailure;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -32,7 +31,6 @@ class ReviewTargetTest {
   }
 
   @Test
-  @ExpectedFailure(journal = "bug-review-keeps-obsolete-target.md", message = "second.txt")
   void stackOfKeptBranchesMergesIntoMain() {
     int first = fixture.openReview(replica, "first", "a.txt", "a\n");
     int second = openChildReview(replica, "second", "bangalore/first");
@@ -48,7 +46,6 @@ class ReviewTargetTest {
   }
 
   @Test
-  @ExpectedFailure(journal = "bug-review-keeps-obsolete-target.md", message = "bangalore/parent")
   void targetChosenAfterItsMergeStaysUntilItIsDeleted() {
     int parent = fixture.openReview(replica, "parent", "a.txt", "a\n");
     fixture.approveReview(replica, fixture.ben, parent);
@@ -62,7 +59,22 @@ class ReviewTargetTest {
   }
 
   @Test
-  @ExpectedFailure(journal = "bug-review-keeps-obsolete-target.md", message = "frankfurt/parent")
+  void longLivedBranchKeepsItsReviewsWhenItMerges() {
+    int firstRelease = fixture.openReview(replica, "develop", "a.txt", "a\n");
+    fixture.approveReview(replica, fixture.ben, firstRelease);
+    fixture.tryMerge(replica, firstRelease, Map.of()).requireSuccess();
+    git.commitFile("b.txt", "b\n", "Add b");
+    int secondRelease = fixture.push(replica, "-o", "review.create", "HEAD").getFirst();
+    int feature = openChildReview(replica, "feature", "bangalore/develop");
+    fixture.approveReview(replica, fixture.ben, secondRelease);
+    fixture.tryMerge(replica, secondRelease, Map.of()).requireSuccess();
+
+    fixture.tryMerge(replica, feature, Map.of()).requireSuccess();
+    assertThat(fixture.getReview(feature, "").path("target").asText())
+        .isEqualTo("bangalore/develop");
+  }
+
+  @Test
   void followsAMergeAndARenameThatHappenedInACut() {
     int parent = fixture.openReview(fixture.primary, "parent", "a.txt", "a\n");
     fixture.push(
@@ -98,7 +110,6 @@ class ReviewTargetTest {
   }
 
   @Test
-  @ExpectedFailure(journal = "bug-review-open-after-direct-push.md", message = "but was: .open")
   void reviewIsMergedWhenItsCommitsArePushedToTheTarget() {
     int lower = fixture.openReview(replica, "lower", "a.txt", "a\n");
     String pushedId = git.commitFile("b.txt", "b\n", "Add b");

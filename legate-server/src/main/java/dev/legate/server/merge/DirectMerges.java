@@ -1,0 +1,91 @@
+package dev.legate.server.merge;
+
+import dev.legate.core.proto.Command;
+import dev.legate.core.proto.RefHistoryEntry;
+import dev.legate.core.proto.Review;
+import dev.legate.core.ref.RefNames;
+import dev.legate.core.review.Reviews;
+import dev.legate.server.review.NewCommits;
+import dev.legate.server.review.ReviewSnapshot;
+import dev.legate.server.review.RevisionRanges;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.eclipse.jgit.lib.ObjectId;
+import org.eclipse.jgit.revwalk.RevCommit;
+import org.eclipse.jgit.revwalk.RevWalk;
+
+/** Finds the open reviews whose heads have reached their target by a push or another review. */
+final class DirectMerges {
+  private DirectMerges() {}
+
+  /** Returns a command for each review that an update from {@code firstVersion} on has merged. */
+  static Map<Review, Command.Builder> listCommands(
+      ReviewSnapshot snapshot, String branch, long firstVersion) throws IOException {
+    Map<Review, Command.Builder> commands = new LinkedHashMap<>();
+    Optional<ObjectId> tipId = snapshot.findBranchTip(branch);
+    if (tipId.isEmpty()) {
+      return commands;
+    }
+    String ref = RefNames.BRANCH_PREFIX + branch;
+    for (RefHistoryEntry update :
+        snapshot.project().refs().listHistory(ref, firstVersion, Integer.MAX_VALUE)) {
+      for (Review review :
+          snapshot.runTransientStep(
+              _ -> listMergedReviews(snapshot, branch, update, tipId.get()))) {
+        Command.Builder command = Command.newBuilder();
+        command.getActorBuilder().setUserId(update.getUserId()).setLogin(update.getUser());
+        command
+            .getReviewBuilder()
+            .setNumber(review.getNumber())
+            .getRecordDirectMergeBuilder()
+            .setRevision(review.getCurrentRevision().getNumber())
+            .setOldTargetId(update.getOldId())
+            .setNewTargetId(update.getNewId());
+        commands.put(review, command);
+      }
+    }
+    return commands;
+  }
+
+  private static List<Review> listMergedReviews(
+      ReviewSnapshot snapshot, String branch, RefHistoryEntry update, ObjectId tipId)
+      throws IOException {
+    List<Review> reviews = new ArrayList<>();
+    if (!hasCommit(snapshot, update.getOldId()) || !hasCommit(snapshot, update.getNewId())) {
+      return reviews;
+    }
+    try (RevWalk walk = new RevWalk(snapshot.reader())) {
+      walk.setRetainBody(false);
+      RevCommit oldTip = walk.parseCommit(ObjectId.fromString(update.getOldId()));
+      RevCommit newTip = walk.parseCommit(ObjectId.fromString(update.getNewId()));
+      for (RevCommit commit : NewCommits.listCommits(walk, newTip, List.of(oldTip))) {
+        for (Review review : snapshot.reviews().listByHead(commit.name())) {
+          if (Reviews.isOpen(review)
+              && review.getTargetBranch().equals(branch)
+              && Reviews.getHeadId(review).equals(commit.name())
+              && !wasUploadedEmpty(snapshot, review, commit)
+              && RevisionRanges.isAncestor(snapshot.reader(), commit, tipId)) {
+            reviews.add(review);
+          }
+        }
+      }
+    }
+    return reviews;
+  }
+
+  /** Resetting a source branch to a commit of its target merges nothing. */
+  private static boolean wasUploadedEmpty(ReviewSnapshot snapshot, Review review, ObjectId headId)
+      throws IOException {
+    String tipId = review.getCurrentRevision().getTargetTipId();
+    return hasCommit(snapshot, tipId)
+        && RevisionRanges.isAncestor(snapshot.reader(), headId, ObjectId.fromString(tipId));
+  }
+
+  private static boolean hasCommit(ReviewSnapshot snapshot, String id) throws IOException {
+    return !id.isEmpty() && snapshot.reader().has(ObjectId.fromString(id));
+  }
+}

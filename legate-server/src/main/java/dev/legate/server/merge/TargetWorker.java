@@ -1,0 +1,206 @@
+package dev.legate.server.merge;
+
+import static dev.legate.core.RefusedException.requireAccepted;
+
+import dev.legate.cluster.ShardHandle;
+import dev.legate.cluster.SiteCluster;
+import dev.legate.cluster.concurrent.FailureIsolator;
+import dev.legate.core.proto.Change;
+import dev.legate.core.proto.Command;
+import dev.legate.core.proto.RefHistoryEntry;
+import dev.legate.core.proto.Review;
+import dev.legate.core.ref.RefNames;
+import dev.legate.core.review.ReviewView;
+import dev.legate.core.review.Reviews;
+import dev.legate.core.review.TargetSuccessors;
+import dev.legate.core.stream.LoggedRecord;
+import dev.legate.federation.Federation;
+import dev.legate.server.review.ReviewSnapshot;
+import dev.legate.server.review.ReviewStore;
+import dev.legate.storage.admission.Admission;
+import dev.legate.storage.scheduler.PeriodicTask;
+import dev.legate.storage.scheduler.Scheduler;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+
+/**
+ * Updates this site's open reviews after their target was renamed, merged or received their
+ * commits, in the shards that this node leads.
+ *
+ * <p>Records only name the targets to check. A new leader checks all targets of its shard.
+ */
+public final class TargetWorker implements AutoCloseable {
+  private static final Duration INTERVAL = Duration.ofMillis(500);
+
+  /** A new leader searches the updates of this period for the heads of reviews. */
+  private static final Duration RECHECKED_PERIOD = Duration.ofHours(1);
+
+  private static final long NO_VERSION = Long.MAX_VALUE;
+
+  private record Target(int shardId, long projectId, String branch) {}
+
+  private final SiteCluster cluster;
+  private final Federation federation;
+  private final ReviewStore store;
+  private final Admission.Job job;
+  private final FailureIsolator isolator;
+  private final PeriodicTask worker;
+  private final Set<Integer> unscannedShardIds = ConcurrentHashMap.newKeySet();
+
+  /** The targets to check, each with its first version that has not been searched. */
+  private final Map<Target, Long> firstVersions = new ConcurrentHashMap<>();
+
+  public TargetWorker(
+      SiteCluster cluster,
+      Federation federation,
+      ReviewStore store,
+      Admission admission,
+      Scheduler scheduler,
+      MeterRegistry meters) {
+    this.cluster = cluster;
+    this.federation = federation;
+    this.store = store;
+    this.job = admission.newJob("review targets", Double.MAX_VALUE);
+    this.isolator = new FailureIsolator("review_targets", meters);
+    this.worker = scheduler.createWorker("review-targets", INTERVAL, this::checkTargets);
+  }
+
+  public void start() {
+    cluster.addLeadershipListener((shardId, _) -> requestScan(shardId));
+    cluster.addRecordListener(this::addChangedTargets);
+    cluster.listShards().forEach(location -> requestScan(location.shardId()));
+    worker.start();
+  }
+
+  @Override
+  public void close() {
+    worker.close();
+  }
+
+  /** Returns the commands that move the reviews of {@code branch} to its successor. */
+  static Map<Review, Command.Builder> listRetargetCommands(ReviewView reviews, String branch) {
+    TargetSuccessors successors = new TargetSuccessors(reviews);
+    Map<Review, Command.Builder> commands = new LinkedHashMap<>();
+    for (Review review : successors.listOutdatedReviews(branch)) {
+      Command.Builder command =
+          Command.newBuilder().setActor(successors.findSuccessor(review).orElseThrow().actor());
+      command.getReviewBuilder().setNumber(review.getNumber()).setFollowTarget(true);
+      commands.put(review, command);
+    }
+    return commands;
+  }
+
+  private void requestScan(int shardId) {
+    if (shardId != SiteCluster.METADATA_SHARD_ID) {
+      unscannedShardIds.add(shardId);
+      worker.signal();
+    }
+  }
+
+  private void addChangedTargets(int shardId, long projectId, List<LoggedRecord> records) {
+    if (records.isEmpty()) {
+      requestScan(shardId);
+    }
+    for (LoggedRecord logged : records) {
+      for (Change change : logged.record().getChangesList()) {
+        String ref = change.getRef().getName();
+        Review review = change.getReview().getUpdate().getReview();
+        if (RefNames.isBranch(ref)) {
+          addTarget(
+              new Target(shardId, projectId, RefNames.shortenBranch(ref)),
+              change.getRef().getVersion());
+        } else if (change.getReview().hasUpdate()) {
+          String branch =
+              Reviews.isOpen(review) ? review.getTargetBranch() : review.getSourceBranch();
+          addTarget(new Target(shardId, projectId, branch), NO_VERSION);
+        }
+      }
+    }
+  }
+
+  private void addTarget(Target target, long firstVersion) {
+    firstVersions.merge(target, firstVersion, Math::min);
+    worker.signal();
+  }
+
+  /** Returns whether a target must be checked again. */
+  private boolean checkTargets() {
+    for (int shardId : List.copyOf(unscannedShardIds)) {
+      unscannedShardIds.remove(shardId);
+      if (cluster.isLeader(shardId)
+          && isolator.runTask("shard " + shardId, () -> scanShard(shardId))
+              == FailureIsolator.Result.POSTPONED) {
+        unscannedShardIds.add(shardId);
+      }
+    }
+    for (Target target : List.copyOf(firstVersions.keySet())) {
+      long firstVersion = Objects.requireNonNull(firstVersions.remove(target));
+      if (cluster.isLeader(target.shardId())
+          && isolator.runTask(target, () -> checkTarget(target, firstVersion))
+              == FailureIsolator.Result.POSTPONED) {
+        addTarget(target, firstVersion);
+      }
+    }
+    return !firstVersions.isEmpty() || !unscannedShardIds.isEmpty();
+  }
+
+  private void scanShard(int shardId) {
+    long startMillis = System.currentTimeMillis() - RECHECKED_PERIOD.toMillis();
+    try (ShardHandle shard = cluster.readShardStale(shardId)) {
+      for (long projectId : shard.listProjectIds()) {
+        ReviewView reviews = new ReviewView(shard.project(projectId));
+        for (String branch : reviews.listOpenTargets()) {
+          List<RefHistoryEntry> updates =
+              reviews
+                  .project()
+                  .refs()
+                  .listHistorySince(RefNames.BRANCH_PREFIX + branch, startMillis);
+          addTarget(
+              new Target(shardId, projectId, branch),
+              updates.isEmpty() ? NO_VERSION : updates.getLast().getVersion());
+        }
+      }
+    }
+  }
+
+  private void checkTarget(Target target, long firstVersion) {
+    try (ShardHandle shard = cluster.readShardStale(target.shardId())) {
+      if (!new ReviewView(shard.project(target.projectId())).isOpenTarget(target.branch())) {
+        return;
+      }
+    }
+    try (var _ = job.startTask()) {
+      List<String> owners =
+          store.read(target.projectId(), snapshot -> updateReviews(snapshot, target, firstVersion));
+      // Another site's review can become this site's before that site has updated it.
+      if (!owners.isEmpty()) {
+        addTarget(
+            target, owners.stream().anyMatch(federation::isConnected) ? firstVersion : NO_VERSION);
+      }
+    }
+  }
+
+  /** Returns the owners of the reviews that were outdated. */
+  private List<String> updateReviews(ReviewSnapshot snapshot, Target target, long firstVersion)
+      throws IOException {
+    if (snapshot.project().isClosed()) {
+      return List.of();
+    }
+    Map<Review, Command.Builder> commands =
+        listRetargetCommands(snapshot.reviews(), target.branch());
+    commands.putAll(DirectMerges.listCommands(snapshot, target.branch(), firstVersion));
+    commands.forEach((review, command) -> {
+      if (!review.hasLoan() && snapshot.reviews().getOwner(review).equals(federation.site())) {
+        requireAccepted(federation.execute(command.setProjectId(target.projectId()).build()));
+      }
+    });
+    return commands.keySet().stream().map(snapshot.reviews()::getOwner).toList();
+  }
+}
