@@ -178,7 +178,7 @@ No target was measured on the final commit. Figures are one to three runs of rec
   It repeats an oversized request whose refusal its client lost. Nobody else has read that rewrite, or the changes to `SimulatedRecovery` and to the emulated link.
 - The history checker covers neither the merge queue nor purges.
 - No test of their own: `LoadSensor`, `ChunkCopier`, the wait for a slow node, delayed acknowledgements, a lagging copy's withdrawal,
-  the directory sync after a log truncation, HAProxy's overload settings, the merge queue's timeout, SMTP errors, and the alert rules.
+  the directory sync after a log truncation, HAProxy's overload settings, SMTP errors, and the alert rules.
 - Deletion in steps and the shedding of shards from a full disk are tested in one JVM only. The Raft and import-list parsers are not fuzzed.
 - The 80 GB run had a link delay only in its drain, and imported by pushes.
 - The upgrade was not tested with a restore of the replica, or with sites on different versions.
