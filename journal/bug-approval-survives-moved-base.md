@@ -1,11 +1,10 @@
-# Open: approval survives moved base
+# An approval survived a move of the base that changed the diff
 
-**Found by:** an independent tester, a model.
-
-**Symptom:** An approval still counts after the merge base moves and the diff gains edits.
-
-**Cause:** `VoteCounter` replays the approved change only if the revision number differs.
-
-**Fix:** None was attempted, for lack of time.
-
-**Test:** `approvalEndsWhenAMovedBaseAddsEditsToTheDiff` in `MergeRuleEnforcementTest`, expected to fail.
+- **Found by:** An independent tester, which was a model.
+- **Symptom:** A review contained an unmerged fix and its revert, so it showed neither. After the fix had merged, the review's diff undid
+  it. The earlier approval still counted, and the merge removed the fix.
+- **Cause:** `VoteCounter` replayed the approved change only if the revision number differed.
+- **Fix:** It also replays when the base of the same revision differs from the one that the voter saw.
+- **Test:** `approvalEndsWhenAMovedBaseAddsEditsToTheDiff` and `approvalHoldsWhenAMovedBaseOnlyShortensTheDiff` in `MergeRuleEnforcementTest`.
+- **Cost:** A review that contains another's commits and edits the same lines needs a new approval after that one has merged.
+  Each move of a base costs one cached merge in memory for each approved range.

@@ -1,13 +1,14 @@
-# Open: pruning changes reviews
+# Pruning changed the answers about reviews
 
-**Found by:** an independent tester, a model.
-
-**Symptom:** After pruning, a review whose base was dropped can merge, an approval can stop counting, and a merged review can show
-no changes.
-
-**Cause:** `RevisionRanges` and `Contributions` read former tips that no ref retains, and substitute a result when those are
-missing.
-
-**Fix:** None was attempted, for lack of time.
-
-**Test:** None yet.
+- **Found by:** An independent tester, which was a model.
+- **Symptom:** After `cluster.recordRetention`, a review whose base had been dropped merged by itself, a valid approval became
+  `contributor` on some nodes, and a merged review whose target was deleted showed no changes.
+- **Cause:** `RevisionRanges` and `Contributions` read former tips that no ref retains, and substituted a result when those were missing.
+- **Fix:** `ReviewRoots` lists each revision's target tip, the merge commits and the former tips of source branches. Prunes keep them, and
+  snapshots carry them. A purge still removes them, and an earlier release may have. A revision without its target tip then cannot merge,
+  and a voter whose push is missing counts as a contributor on every node of the site.
+- **Test:** `ReviewPruneTest`.
+- **Cost:** Those commits stay on disk, and a prune reads all reviews and their timelines. After a purge in a target, its open reviews
+  from that time need a new revision.
+- **Not undone:** A merged review whose target tip is already gone still shows no changes. A push that was pruned before its branch got
+  a review makes its pusher a contributor.

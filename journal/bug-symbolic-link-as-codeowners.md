@@ -1,11 +1,8 @@
-# Open: symbolic link as CODEOWNERS
+# A symbolic link as CODEOWNERS waived every owner
 
-**Found by:** an independent tester, a model.
-
-**Symptom:** A symbolic link as CODEOWNERS waives every owner.
-
-**Cause:** `OwnerRequirements` parses the link's target as a pattern without owners.
-
-**Fix:** None was attempted, for lack of time.
-
-**Test:** `symbolicLinkAsCodeOwnersBlocksMerges` in `MergeRuleEnforcementTest`, expected to fail.
+- **Found by:** An independent tester, which was a model.
+- **Symptom:** With `.github/CODEOWNERS` as a link to `../CODEOWNERS`, an owned file merged without its owner, and no error showed.
+- **Cause:** `OwnerRequirements` parsed the link's target as a pattern without owners, which hid the real file.
+- **Fix:** A link is an invalid file. It blocks merges until it is [repaired](bug-invalid-codeowners-merges.md).
+- **Test:** `MergeRuleEnforcementTest.symbolicLinkAsCodeOwnersBlocksMerges`.
+- **Cost:** A project with such a link and required code owners must replace it.

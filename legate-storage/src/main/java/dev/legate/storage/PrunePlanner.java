@@ -1,5 +1,6 @@
 package dev.legate.storage;
 
+import dev.legate.core.review.ReviewRoots;
 import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
 import dev.legate.core.ProjectView;
@@ -25,9 +26,10 @@ import java.util.stream.Stream;
 import org.eclipse.jgit.lib.ObjectId;
 
 /**
- * Finds the objects that a site may drop. The roots are all refs and everything that a retained log
- * record mentions, which pins the outbox and the history of the retention window. A purge ignores
- * the delivered records, and drops only what reaches a purged object.
+ * Finds the objects that a site may drop. The roots are all refs, {@link ReviewRoots} and everything
+ * that a retained log record mentions, which pins the outbox and the history of the retention
+ * window. A purge ignores the reviews' roots and the delivered records, and drops only what reaches
+ * a purged object.
  */
 final class PrunePlanner {
   /** Keeps the command within one Raft entry. */
@@ -178,6 +180,9 @@ final class PrunePlanner {
     // A record that was trimmed before it was marked may have changed any ref.
     if (includeRefs || view.log().state().getTrimmedPosition() > markedPosition) {
       view.refs().forEachRef(ref -> mentioned.add(ObjectId.fromString(ref.getObjectId())));
+      if (purgedIds.isEmpty()) {
+        ReviewRoots.forEachCommitId(view, id -> mentioned.add(ObjectId.fromString(id)));
+      }
     }
     view.log()
         .scan(

@@ -1,5 +1,8 @@
 package dev.legate.core.review;
 
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import java.util.Comparator;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.ArrayList;
@@ -14,8 +17,12 @@ import java.util.regex.Pattern;
  * @param rules the valid lines, in file order
  * @param errors one message for each invalid line. Ignoring such a line would silently waive an
  *     approval, so callers must not treat a file with errors as satisfied.
+ * @param invalidRules what the errors may have meant, with {@link #ADMINISTRATOR} as the owner
  */
-public record CodeOwners(List<Rule> rules, List<String> errors) {
+public record CodeOwners(List<Rule> rules, List<String> errors, List<Rule> invalidRules) {
+  /** The owner of the paths that an invalid line may have assigned. No valid line can name it. */
+  public static final String ADMINISTRATOR = "a project administrator";
+
   /** Where the file may be, in order of precedence. */
   public static final List<String> PATHS =
       List.of(".github/CODEOWNERS", "CODEOWNERS", "docs/CODEOWNERS", ".gitlab/CODEOWNERS");
@@ -36,10 +43,11 @@ public record CodeOwners(List<Rule> rules, List<String> errors) {
   public static CodeOwners parse(byte[] content) {
     String text = new String(content, UTF_8);
     if (text.contains("\0")) {
-      return new CodeOwners(List.of(), List.of("is UTF-16 or binary; save it as UTF-8"));
+      return createInvalid("is UTF-16 or binary; save it as UTF-8");
     }
     List<Rule> rules = new ArrayList<>();
     List<String> errors = new ArrayList<>();
+    List<Rule> invalidRules = new ArrayList<>();
     List<String> lines = text.lines().toList();
     for (int index = 0; index < lines.size(); index++) {
       List<String> tokens = splitTokens(lines.get(index));
@@ -50,15 +58,40 @@ public record CodeOwners(List<Rule> rules, List<String> errors) {
         rules.add(parseRule(index + 1, tokens));
       } catch (IllegalArgumentException e) {
         errors.add("line %d: %s".formatted(index + 1, e.getMessage()));
+        invalidRules.add(createInvalidRule(index + 1, tokens.getFirst()));
       }
     }
-    return new CodeOwners(List.copyOf(rules), List.copyOf(errors));
+    return new CodeOwners(List.copyOf(rules), List.copyOf(errors), List.copyOf(invalidRules));
+  }
+
+  /** Returns a file of which no line can be read. */
+  public static CodeOwners createInvalid(String error) {
+    return new CodeOwners(List.of(), List.of(error), List.of(createInvalidFileRule()));
   }
 
   /** Returns the last rule that matches the file at {@code path}. */
   public Optional<Rule> findRule(String path) {
     List<String> segments = PathPattern.splitPath(path);
-    return rules.reversed().stream().filter(rule -> rule.pattern().matches(segments)).findFirst();
+    Predicate<Rule> matchesPath = rule -> rule.pattern().matches(segments);
+    return Stream.concat(
+            rules.reversed().stream().filter(matchesPath).findFirst().stream(),
+            invalidRules.stream().filter(matchesPath))
+        .max(Comparator.comparingInt(Rule::lineNumber));
+  }
+
+  private static Rule createInvalidRule(int lineNumber, String pattern) {
+    // A section also changes the meaning of the lines after it.
+    return isSection(pattern) || pattern.contains(REPLACEMENT_CHARACTER)
+        ? createInvalidFileRule()
+        : new Rule(lineNumber, PathPattern.parse(pattern.replaceFirst("^!", "")), List.of(ADMINISTRATOR));
+  }
+
+  private static Rule createInvalidFileRule() {
+    return new Rule(Integer.MAX_VALUE, PathPattern.parse("*"), List.of(ADMINISTRATOR));
+  }
+
+  private static boolean isSection(String pattern) {
+    return pattern.startsWith("[") || pattern.startsWith("^[");
   }
 
   private static Rule parseRule(int lineNumber, List<String> tokens) {
@@ -70,7 +103,7 @@ public record CodeOwners(List<Rule> rules, List<String> errors) {
       throw new IllegalArgumentException(
           "negated pattern '%s' is not supported".formatted(pattern));
     }
-    if (pattern.startsWith("[") || pattern.startsWith("^[")) {
+    if (isSection(pattern)) {
       throw new IllegalArgumentException(
           "sections are not supported; write '\\[' for a file name that starts with '['");
     }

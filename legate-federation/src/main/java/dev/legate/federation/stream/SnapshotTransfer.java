@@ -1,5 +1,6 @@
 package dev.legate.federation.stream;
 
+import dev.legate.core.review.ReviewRoots;
 import com.google.common.base.Suppliers;
 import dev.legate.cluster.ProjectHandle;
 import dev.legate.cluster.SiteLog;
@@ -128,9 +129,10 @@ final class SnapshotTransfer implements AutoCloseable {
     return Payloads.buildClosure(project.objects(), tips, List.of());
   }
 
-  /** Returns the objects that the snapshot's records name, except those that were purged. */
+  /** Returns the objects that the snapshot's records and reviews name, except those that were purged. */
   private Set<ObjectId> listHistoryTips() {
     Set<ObjectId> tips = new LinkedHashSet<>();
+    ReviewRoots.forEachCommitId(project.view(), id -> tips.add(ObjectId.fromString(id)));
     project
         .view()
         .log()

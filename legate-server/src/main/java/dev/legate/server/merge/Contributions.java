@@ -1,5 +1,7 @@
 package dev.legate.server.merge;
 
+import dev.legate.core.review.SourceHistory;
+import dev.legate.core.proto.RefState;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.collect.Iterables;
@@ -33,9 +35,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class Contributions {
   private static final int CACHE_SIZE = 20_000;
-  private static final int HISTORY_PAGE_SIZE = 256;
+  private static final int RECENT_PUSH_COUNT = 256;
 
-  private record CacheKey(long projectId, int number, Revision revision, long userId) {}
+  /** Has all that a result depends on, so that nodes agree whenever each of them computed it. */
+  private record CacheKey(long projectId, int number, Revision revision, RefState source, long pruneEpoch, long userId) {}
 
   /** The review's change before and after one push. {@code before} is null for the first. */
   private record Upload(@Nullable Revision before, Revision after) {}
@@ -53,8 +56,8 @@ final class Contributions {
     return Stream.concat(
             snapshot.reviews().listRevisions(review.getNumber()).stream()
                 .map(revision -> revision.getUploader().getLogin()),
-            streamBranchHistory(snapshot.project().refs(), review)
-                .limit(HISTORY_PAGE_SIZE)
+            SourceHistory.streamPushes(snapshot.reviews(), review)
+                .limit(RECENT_PUSH_COUNT)
                 .map(RefHistoryEntry::getUser))
         .collect(Collectors.toSet());
   }
@@ -73,6 +76,8 @@ final class Contributions {
             snapshot.project().projectId(),
             review.getNumber(),
             review.getCurrentRevision(),
+            snapshot.project().refs().getState(Reviews.getSourceRef(review)),
+            snapshot.project().log().state().getPruneEpoch(),
             user.getId());
     Boolean contributor = cache.getIfPresent(key);
     if (contributor == null) {
@@ -87,7 +92,7 @@ final class Contributions {
     for (Upload upload :
         Iterables.concat(
             listRevisionUploads(snapshot.reviews(), review, user),
-            listBranchUploads(snapshot.project().refs(), review, user))) {
+            listBranchUploads(snapshot.reviews(), review, user))) {
       if (containsEdits(snapshot, review.getCurrentRevision(), upload)) {
         return true;
       }
@@ -97,11 +102,7 @@ final class Contributions {
 
   private static List<Upload> listRevisionUploads(
       ReviewView reviews, Review review, ReviewUser user) {
-    // The history of a renamed branch starts at the renaming.
-    if (Reviews.followsBranch(review)
-        && reviews
-            .streamEvents(review.getNumber())
-            .noneMatch(event -> event.getKind() == ReviewEvent.Kind.BRANCH_RENAMED)) {
+    if (Reviews.followsBranch(review)) {
       return List.of();
     }
     List<Revision> revisions = reviews.listRevisions(review.getNumber());
@@ -112,27 +113,14 @@ final class Contributions {
   }
 
   /** Reads the ref history, which also has the pushes made while no review was open. */
-  private static List<Upload> listBranchUploads(RefView refs, Review review, ReviewUser user) {
-    return streamBranchHistory(refs, review)
+  private static List<Upload> listBranchUploads(ReviewView reviews, Review review, ReviewUser user) {
+    return SourceHistory.streamPushes(reviews, review)
         .filter(entry -> entry.getUser().equals(user.getLogin()))
         .map(entry ->
             new Upload(
                 entry.getOldId().isEmpty() ? null : toRevision(entry.getOldId()),
                 toRevision(entry.getNewId())))
         .toList();
-  }
-
-  /** Streams the updates of the source branch from the review's head back to its creation. */
-  private static Stream<RefHistoryEntry> streamBranchHistory(RefView refs, Review review) {
-    String ref = Reviews.getSourceRef(review);
-    return Stream.iterate(
-            refs.getState(ref).getVersion(), last -> last > 0, last -> last - HISTORY_PAGE_SIZE)
-        .flatMap(last -> {
-          int count = (int) Math.min(last, HISTORY_PAGE_SIZE);
-          return refs.listHistory(ref, last - count + 1, count).reversed().stream();
-        })
-        .dropWhile(entry -> !entry.getNewId().equals(Reviews.getHeadId(review)))
-        .takeWhile(entry -> !entry.getNewId().isEmpty());
   }
 
   /**

@@ -1,5 +1,6 @@
 package dev.legate.server.merge;
 
+import org.eclipse.jgit.lib.ObjectReader;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.legate.core.proto.Project;
@@ -104,7 +105,7 @@ public final class MergeChecker {
                 trial
                     .owners()
                     .listProblems(owner ->
-                        approvers.stream().anyMatch(user -> users.matchesCodeOwner(owner, user))))
+                        approvers.stream().anyMatch(user -> users.matchesCodeOwner(project, owner, user))))
             .build();
 
     List<MergeBlocker> blockers =
@@ -206,6 +207,14 @@ public final class MergeChecker {
   /** A merge must not bring back commits that a force push removed from the target. */
   private Optional<MergeBlocker> findLostBaseBlocker(ReviewSnapshot snapshot, Review review)
       throws IOException {
+    String uploadTipId = review.getCurrentRevision().getTargetTipId();
+    if (!Reviews.isSingleCommit(review) && !snapshot.reader().has(ObjectId.fromString(uploadTipId))) {
+      return Optional.of(
+          new MergeBlocker(
+              Kind.STALE,
+              "the base of this revision is unknown, because commit %.7s of %s was removed; rebase onto the target, or push any new revision"
+                  .formatted(uploadTipId, review.getTargetBranch())));
+    }
     CommitRange uploaded = ranges.getEarlierRange(snapshot, review.getCurrentRevision(), "");
     if (!ranges.hasLostBase(snapshot, review, uploaded)) {
       return Optional.empty();
@@ -235,26 +244,29 @@ public final class MergeChecker {
     Set<String> changedPaths = new TreeSet<>();
     Optional<MergeConflictException> conflict = Optional.empty();
     boolean behind = false;
+    ObjectId treeId = null;
     try (WritableQuarantine scratch = snapshot.objects().newQuarantine();
-        MergeBuilder builder = new MergeBuilder(scratch.inserter(), review, key.targetId())) {
-      ObjectId treeId = builder.buildTree();
-      behind = !builder.isHeadTree(treeId);
-      ObjectId base = key.range().base();
-      if (base != null) {
-        builder.requireReviewedContent(treeId, base);
+        ObjectReader reader = scratch.newReader()) {
+      try (MergeBuilder builder = new MergeBuilder(scratch.inserter(), review, key.targetId())) {
+        treeId = builder.buildTree();
+        behind = !builder.isHeadTree(treeId);
+        ObjectId base = key.range().base();
+        if (base != null) {
+          builder.requireReviewedContent(treeId, base);
+        }
+        // A merge follows the target's renames, to paths that the review's diff does not show.
+        if (key.codeOwners()) {
+          changedPaths.addAll(builder.listChangedPaths(treeId));
+        }
+      } catch (MergeConflictException e) {
+        conflict = Optional.of(e);
       }
-      // A merge follows the target's renames, to paths that the review's diff does not show.
-      if (key.codeOwners()) {
-        changedPaths.addAll(builder.listChangedPaths(treeId));
+      if (!key.codeOwners()) {
+        return new Trial(conflict, OwnerRequirements.NONE, behind);
       }
-    } catch (MergeConflictException e) {
-      conflict = Optional.of(e);
+      changedPaths.addAll(diffs.listChangedPaths(snapshot.reader(), key.range()));
+      return new Trial(
+          conflict, OwnerRequirements.find(reader, key.targetId(), treeId, changedPaths), behind);
     }
-    if (!key.codeOwners()) {
-      return new Trial(conflict, OwnerRequirements.NONE, behind);
-    }
-    changedPaths.addAll(diffs.listChangedPaths(snapshot.reader(), key.range()));
-    return new Trial(
-        conflict, OwnerRequirements.find(snapshot.reader(), key.targetId(), changedPaths), behind);
   }
 }

@@ -1,5 +1,11 @@
 package dev.legate.server.merge;
 
+import org.eclipse.jgit.lib.FileMode;
+import org.eclipse.jgit.lib.Constants;
+import org.eclipse.jgit.treewalk.TreeWalk;
+import org.jspecify.annotations.Nullable;
+import java.util.Collections;
+import java.util.ArrayList;
 import dev.legate.core.review.CodeOwners;
 import dev.legate.server.review.TreeFiles;
 import java.io.IOException;
@@ -18,7 +24,7 @@ import org.eclipse.jgit.lib.ObjectReader;
  * What CODEOWNERS asks of one change. The file is read from the target, so a review cannot alter
  * its own requirements.
  *
- * @param errors one message for each invalid line of the file
+ * @param errors one message for each invalid line that blocks this change
  * @param pathsByOwners for each distinct list of owners, the first changed path that they own
  */
 record OwnerRequirements(List<String> errors, Map<List<String>, String> pathsByOwners) {
@@ -27,15 +33,33 @@ record OwnerRequirements(List<String> errors, Map<List<String>, String> pathsByO
   private static final int MAX_FILE_BYTES = 3 << 20;
   private static final int MAX_PROBLEM_COUNT = 20;
 
-  static OwnerRequirements find(
-      ObjectReader reader, ObjectId targetId, Collection<String> changedPaths) throws IOException {
-    for (String location : CodeOwners.PATHS) {
-      Optional<ObjectLoader> blob = TreeFiles.openBlob(reader, targetId, location);
-      if (blob.isPresent()) {
-        return matchPaths(parseFile(blob.get()), location, changedPaths);
-      }
+  private record OwnersFile(String location, CodeOwners content) {
+    List<String> listErrors(String prefix) {
+      return content.errors().stream()
+          .limit(MAX_PROBLEM_COUNT)
+          .map(error -> prefix + location + " " + error)
+          .toList();
     }
-    return NONE;
+  }
+
+  /**
+   * An invalid file on the target blocks every change except its repair, and no change may leave an
+   * invalid file.
+   *
+   * @param mergedTreeId the target's tree after the merge, or null if the merge conflicts
+   */
+  static OwnerRequirements find(
+      ObjectReader reader, ObjectId targetId, @Nullable ObjectId mergedTreeId, Collection<String> changedPaths)
+      throws IOException {
+    OwnersFile file = readFile(reader, targetId);
+    List<String> errors = new ArrayList<>(file.listErrors(""));
+    if (mergedTreeId != null && !Collections.disjoint(changedPaths, CodeOwners.PATHS)) {
+      if (CodeOwners.PATHS.containsAll(changedPaths)) {
+        errors.clear();
+      }
+      errors.addAll(readFile(reader, mergedTreeId).listErrors("after the merge, "));
+    }
+    return new OwnerRequirements(List.copyOf(errors), matchPaths(file.content(), changedPaths));
   }
 
   /** Returns a message for each error in the file and for each approval that is still missing. */
@@ -49,17 +73,30 @@ record OwnerRequirements(List<String> errors, Map<List<String>, String> pathsByO
     return Stream.concat(errors.stream(), missingApprovals).limit(MAX_PROBLEM_COUNT).toList();
   }
 
-  private static CodeOwners parseFile(ObjectLoader blob) throws IOException {
+  private static OwnersFile readFile(ObjectReader reader, ObjectId treeId) throws IOException {
+    for (String location : CodeOwners.PATHS) {
+      try (TreeWalk entry = TreeFiles.findEntry(reader, treeId, location)) {
+        if (entry != null && entry.getFileMode().getObjectType() == Constants.OBJ_BLOB) {
+          return new OwnersFile(location, parseFile(reader, entry));
+        }
+      }
+    }
+    return new OwnersFile("", CodeOwners.parse(new byte[0]));
+  }
+
+  private static CodeOwners parseFile(ObjectReader reader, TreeWalk entry) throws IOException {
+    if (FileMode.SYMLINK.equals(entry.getRawMode(0))) {
+      return CodeOwners.createInvalid("is a symbolic link; replace it with a regular file");
+    }
+    ObjectLoader blob = reader.open(entry.getObjectId(0));
     if (blob.getSize() > MAX_FILE_BYTES) {
-      return new CodeOwners(
-          List.of(),
-          List.of("has %d bytes; the limit is %d".formatted(blob.getSize(), MAX_FILE_BYTES)));
+      return CodeOwners.createInvalid(
+          "has %d bytes; the limit is %d".formatted(blob.getSize(), MAX_FILE_BYTES));
     }
     return CodeOwners.parse(blob.getCachedBytes(MAX_FILE_BYTES));
   }
 
-  private static OwnerRequirements matchPaths(
-      CodeOwners file, String location, Collection<String> changedPaths) {
+  private static Map<List<String>, String> matchPaths(CodeOwners file, Collection<String> changedPaths) {
     Map<List<String>, String> pathsByOwners = new LinkedHashMap<>();
     for (String path : changedPaths) {
       file.findRule(path)
@@ -67,11 +104,6 @@ record OwnerRequirements(List<String> errors, Map<List<String>, String> pathsByO
           .filter(owners -> !owners.isEmpty())
           .ifPresent(owners -> pathsByOwners.putIfAbsent(owners, path));
     }
-    return new OwnerRequirements(
-        file.errors().stream()
-            .limit(MAX_PROBLEM_COUNT)
-            .map(error -> location + " " + error)
-            .toList(),
-        pathsByOwners);
+    return pathsByOwners;
   }
 }

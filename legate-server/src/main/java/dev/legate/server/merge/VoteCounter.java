@@ -1,5 +1,7 @@
 package dev.legate.server.merge;
 
+import dev.legate.core.proto.ReviewEvent.Kind;
+import dev.legate.core.proto.ReviewEvent;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.legate.core.proto.Project;
@@ -66,35 +68,65 @@ final class VoteCounter {
     Revision current = review.getCurrentRevision();
 
     Revision approved = snapshot.reviews().getRevision(review, vote.getRevision());
-    if (!hasSameDestination(snapshot.reviews(), approved, current)) {
+    if (!hasSameDestination(snapshot.reviews(), review, approved)) {
       return Validity.OUTDATED;
     }
     RangePair pair =
         new RangePair(
             ranges.getEarlierRange(snapshot, approved, vote.getBaseId()),
             ranges.getRange(snapshot, review, current));
-    if (vote.getRevision() == current.getNumber()) {
-      return ranges.hasLostBase(snapshot, review, pair.approved())
-          ? Validity.OUTDATED
-          : Validity.CURRENT;
+    boolean sameRevision = vote.getRevision() == current.getNumber();
+    if (sameRevision && ranges.hasLostBase(snapshot, review, pair.approved())) {
+      return Validity.OUTDATED;
+    }
+    // The diff of one revision changes when the target gains some of its commits.
+    if (sameRevision
+        && (pair.approved().equals(pair.current()) || review.getState() == Review.State.CLOSED)) {
+      return Validity.CURRENT;
     }
     Boolean trivial = trivialRebases.getIfPresent(pair);
     if (trivial == null) {
       trivial = isTrivialRebase(snapshot, pair);
       trivialRebases.put(pair, trivial);
     }
-    return trivial ? Validity.CARRIED_OVER : Validity.OUTDATED;
+    if (!trivial) {
+      return Validity.OUTDATED;
+    }
+    return sameRevision ? Validity.CURRENT : Validity.CARRIED_OVER;
   }
 
   /** An approval holds for its target, and for the branch into which that target was merged. */
-  private static boolean hasSameDestination(
-      ReviewView reviews, Revision approved, Revision current) {
-    return approved.getTargetBranch().equals(current.getTargetBranch())
+  private static boolean hasSameDestination(ReviewView reviews, Review review, Revision approved) {
+    Revision current = review.getCurrentRevision();
+    if (approved.getTargetBranch().equals(current.getTargetBranch())) {
+      return true;
+    }
+    String approvedTarget = findLastTargetName(reviews, review, approved);
+    List<String> currentNames = List.of(current.getTargetBranch(), review.getTargetBranch());
+    return approvedTarget.equals(review.getTargetBranch())
         || reviews.listByHead(approved.getTargetTipId()).stream()
             .anyMatch(parent ->
                 parent.getState() == Review.State.MERGED
-                    && parent.getSourceBranch().equals(approved.getTargetBranch())
-                    && parent.getTargetBranch().equals(current.getTargetBranch()));
+                    && parent.getSourceBranch().equals(approvedTarget)
+                    && currentNames.contains(parent.getTargetBranch()));
+  }
+
+  /** Returns the name of {@code revision}'s target, after any renames while it was the target. */
+  private static String findLastTargetName(ReviewView reviews, Review review, Revision revision) {
+    List<ReviewEvent> events =
+        reviews
+            .streamEvents(review.getNumber())
+            .filter(event ->
+                event.getKind() == Kind.BRANCH_RENAMED || event.getKind() == Kind.RETARGETED)
+            .filter(event -> event.getRevision() >= revision.getNumber())
+            // A push that retargets creates its revision for the new target.
+            .filter(event -> !event.getStamp().equals(revision.getCreated()))
+            .toList();
+    return events.stream()
+        .filter(event -> event.getKind() == Kind.RETARGETED)
+        .map(ReviewEvent::getDetail)
+        .findFirst()
+        .orElse(events.isEmpty() ? revision.getTargetBranch() : review.getTargetBranch());
   }
 
   /**

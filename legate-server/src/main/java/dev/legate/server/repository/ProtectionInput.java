@@ -1,5 +1,8 @@
 package dev.legate.server.repository;
 
+import com.google.common.collect.Streams;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.annotation.JsonAnySetter;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -25,9 +28,10 @@ record ProtectionInput(
     boolean mergeQueue,
     boolean requiredLinearHistory,
     boolean requiredConversationResolution,
-    boolean requiredSignatures) {
+    boolean requiredSignatures,
+    @JsonAnySetter Map<String, JsonNode> otherFields) {
 
-  record StatusCheck(String context, @Nullable Long appId, List<String> reporters) {
+  record StatusCheck(String context, @Nullable Long appId, List<String> reporters, @JsonAnySetter Map<String, JsonNode> otherFields) {
     StatusCheck {
       requireNonNull(context);
       reporters = List.copyOf(requireNonNullElse(reporters, List.of()));
@@ -39,7 +43,7 @@ record ProtectionInput(
     }
   }
 
-  record RequiredChecks(List<String> contexts, List<StatusCheck> checks, boolean strict) {
+  record RequiredChecks(List<String> contexts, List<StatusCheck> checks, boolean strict, @JsonAnySetter Map<String, JsonNode> otherFields) {
     RequiredChecks {
       contexts = List.copyOf(requireNonNullElse(contexts, List.of()));
       checks = List.copyOf(requireNonNullElse(checks, List.of()));
@@ -50,9 +54,15 @@ record ProtectionInput(
       @Nullable Integer requiredApprovingReviewCount,
       boolean requireCodeOwnerReviews,
       boolean requireLastPushApproval,
-      boolean allowContributorApprovals) {}
+      boolean allowContributorApprovals,
+      boolean dismissStaleReviews,
+      @JsonAnySetter Map<String, JsonNode> otherFields) {
+    int getApprovalCount() {
+      return requireNonNullElse(requiredApprovingReviewCount, 1);
+    }
+  }
 
-  record Restrictions(List<String> users, List<String> teams, List<String> apps) {
+  record Restrictions(List<String> users, List<String> teams, List<String> apps, @JsonAnySetter Map<String, JsonNode> otherFields) {
     Restrictions {
       users = List.copyOf(requireNonNullElse(users, List.of()));
       teams = List.copyOf(requireNonNullElse(teams, List.of()));
@@ -61,7 +71,8 @@ record ProtectionInput(
   }
 
   ProtectionRule toRule(String pattern, Project project, CatalogView catalog) {
-    List<String> unsupportedOptions = listUnsupportedOptions();
+    List<String> unsupportedOptions =
+ Stream.concat(listUnsupportedOptions().stream(), streamUnknownOptions()).toList();
     if (!unsupportedOptions.isEmpty()) {
       throw HttpError.invalid(
           "protection options are not supported: " + String.join(", ", unsupportedOptions));
@@ -82,7 +93,7 @@ record ProtectionInput(
     }
     RequiredReviews reviews = requiredPullRequestReviews();
     if (reviews != null) {
-      rule.setRequiredApprovals(requireNonNullElse(reviews.requiredApprovingReviewCount(), 1))
+      rule.setRequiredApprovals(reviews.getApprovalCount())
           .setRequireCodeOwners(reviews.requireCodeOwnerReviews())
           .setAllowContributorApprovals(reviews.allowContributorApprovals());
     }
@@ -102,6 +113,36 @@ record ProtectionInput(
         .build();
   }
 
+  private Stream<String> streamUnknownOptions() {
+    return Streams.concat(
+            Stream.of(otherFields),
+            Stream.ofNullable(requiredPullRequestReviews).map(RequiredReviews::otherFields),
+            Stream.ofNullable(restrictions).map(Restrictions::otherFields),
+            Stream.ofNullable(requiredStatusChecks).map(RequiredChecks::otherFields),
+            Stream.ofNullable(requiredStatusChecks)
+                .flatMap(statuses -> statuses.checks().stream())
+                .map(StatusCheck::otherFields))
+        .flatMap(fields -> fields.entrySet().stream())
+        .filter(ProtectionInput::isEnabled)
+        .map(Map.Entry::getKey)
+        .distinct();
+  }
+
+  /** Clients send every option that they know, and the URLs of a response that they have edited. */
+  private static boolean isEnabled(Map.Entry<String, JsonNode> field) {
+    JsonNode value = field.getValue();
+    if (field.getKey().equals("url") || field.getKey().endsWith("_url")) {
+      return false;
+    }
+    return switch (value.getNodeType()) {
+      case NULL -> false;
+      case BOOLEAN -> value.booleanValue();
+      case ARRAY -> !value.isEmpty();
+      case OBJECT -> value.properties().stream().anyMatch(ProtectionInput::isEnabled);
+      default -> true;
+    };
+  }
+
   /** Returns the enabled options that no protection rule can enforce. */
   private List<String> listUnsupportedOptions() {
     return Stream.of(
@@ -119,7 +160,13 @@ record ProtectionInput(
                 "require_last_push_approval with allow_contributor_approvals",
                 requiredPullRequestReviews != null
                     && requiredPullRequestReviews.requireLastPushApproval()
-                    && requiredPullRequestReviews.allowContributorApprovals()))
+                    && requiredPullRequestReviews.allowContributorApprovals()),
+            // The option is enforced by not counting a contributor's approval.
+            Map.entry(
+                "require_last_push_approval without a required approval",
+                requiredPullRequestReviews != null
+                    && requiredPullRequestReviews.requireLastPushApproval()
+                    && requiredPullRequestReviews.getApprovalCount() < 1))
         .filter(Map.Entry::getValue)
         .map(Map.Entry::getKey)
         .toList();

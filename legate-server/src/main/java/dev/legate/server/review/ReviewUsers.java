@@ -1,5 +1,7 @@
 package dev.legate.server.review;
 
+import dev.legate.core.review.CodeOwners;
+import dev.legate.core.proto.Actor;
 import dev.legate.core.RefusedException;
 import dev.legate.core.catalog.CatalogView;
 import dev.legate.core.proto.Account;
@@ -83,7 +85,10 @@ public final class ReviewUsers {
   /**
    * Returns whether {@code owner}, as written in CODEOWNERS, names the user or one of their teams.
    */
-  public boolean matchesCodeOwner(String owner, ReviewUser user) {
+  public boolean matchesCodeOwner(Project project, String owner, ReviewUser user) {
+    if (owner.equals(CodeOwners.ADMINISTRATOR)) {
+      return hasPermission(project, user.getId(), Permission.ADMIN);
+    }
     CatalogView view = catalog.view();
     if (!owner.startsWith("@")) {
       return view.findUserByEmail(owner)

@@ -19,16 +19,6 @@ import org.jspecify.annotations.Nullable;
 public final class TreeFiles {
   private TreeFiles() {}
 
-  /** Returns the blob at {@code path}, or empty if the path is missing or is not a file. */
-  public static Optional<ObjectLoader> openBlob(ObjectReader reader, ObjectId commitId, String path)
-      throws IOException {
-    try (TreeWalk entry = findEntry(reader, commitId, path)) {
-      return entry == null || entry.getFileMode().getObjectType() != Constants.OBJ_BLOB
-          ? Optional.empty()
-          : Optional.of(reader.open(entry.getObjectId(0)));
-    }
-  }
-
   /** Returns the lines that a diff shows: one for a submodule, and none for too large a file. */
   static Optional<RawText> readText(ObjectReader reader, ObjectId commitId, String path)
       throws IOException {
@@ -47,13 +37,14 @@ public final class TreeFiles {
     }
   }
 
+  /** Takes a commit or its tree as {@code commitId}. */
   public static @Nullable TreeWalk findEntry(ObjectReader reader, ObjectId commitId, String path)
       throws IOException {
     if (path.isEmpty() || path.endsWith("/")) {
       return null;
     }
     try (RevWalk walk = new RevWalk(reader)) {
-      return TreeWalk.forPath(reader, path, walk.parseCommit(commitId).getTree());
+      return TreeWalk.forPath(reader, path, walk.parseTree(commitId));
     }
   }
 }

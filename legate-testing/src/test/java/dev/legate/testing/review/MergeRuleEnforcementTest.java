@@ -39,7 +39,6 @@ class MergeRuleEnforcementTest {
   }
 
   @Test
-  @ExpectedFailure(journal = "bug-approval-survives-moved-base.md", message = "successfully merged")
   void approvalEndsWhenAMovedBaseAddsEditsToTheDiff() {
     int fix = openApprovedReview("fix", "app.txt", "fixed\n");
     git.run("switch", "--create", "bangalore/docs");
@@ -67,17 +66,11 @@ class MergeRuleEnforcementTest {
   }
 
   @Test
-  @ExpectedFailure(journal = "bug-rename-changes-approvals.md", message = "but was: \"current\"")
   void pusherStaysAContributorThroughRenames() {
     fixture.protectMain(Map.of("required_status_checks", CI_CHECK));
     git.commitFile("a.txt", "a\n", "Add a");
     pushAs(fixture.ben, "refs/heads/bangalore/first");
-    int number =
-        api.post(
-                fixture.project.apiPath("/pulls"),
-                Map.of("title", "Add a", "head", "bangalore/first", "base", "main"))
-            .path("number")
-            .asInt();
+    int number = openReviewOfBranch(fixture.asha, "first");
     reportStatus(fixture.chen, "failure");
     tryRename(fixture.asha, "first", "second").requireSuccess();
     tryRename(fixture.asha, "second", "third").requireSuccess();
@@ -89,9 +82,58 @@ class MergeRuleEnforcementTest {
   }
 
   @Test
-  @ExpectedFailure(
-      journal = "bug-rename-changes-approvals.md",
-      message = "\"current\", \"contributor\"")
+  @ExpectedFailure(journal = "bug-rename-changes-approvals.md", message = "\"current\", \"contributor\"")
+  void renameBeforeTheReviewOpensKeepsItsContributors() {
+    git.commitFile("a.txt", "a\n", "Add a");
+    pushAs(fixture.ben, "refs/heads/bangalore/first");
+    tryRename(fixture.chen, "first", "second").requireSuccess();
+    int number = openReviewOfBranch(fixture.asha, "second");
+    fixture.approveReview(replica, fixture.ben, number);
+    fixture.approveReview(replica, fixture.chen, number);
+
+    assertThat(fixture.getReview(number, "").findValuesAsText("validity"))
+        .containsExactly("contributor", "current");
+  }
+
+  @Test
+  void restoringTheSourceKeepsItsContributors() {
+    git.commitFile("a.txt", "a\n", "Add a");
+    pushAs(fixture.ben, "refs/heads/bangalore/first");
+    int number = openReviewOfBranch(fixture.asha, "first");
+    fixture.push(replica, ":bangalore/first");
+    pushAs(fixture.chen, "refs/heads/bangalore/first");
+    api.send("PATCH", fixture.formatPullPath(number, ""), Map.of("state", "open")).requireSuccess();
+    fixture.approveReview(replica, fixture.ben, number);
+    fixture.approveReview(replica, fixture.chen, number);
+
+    assertThat(fixture.getReview(number, "").findValuesAsText("validity"))
+        .containsExactly("contributor", "current");
+  }
+
+  @Test
+  void pusherToAnEarlierBranchOfTheSameNameIsNoContributor() {
+    git.commitFile("a.txt", "a\n", "Add a");
+    pushAs(fixture.ben, "refs/heads/bangalore/first");
+    fixture.push(replica, ":bangalore/first");
+    git.commitFile("b.txt", "b\n", "Add b");
+    pushAs(fixture.asha, "refs/heads/bangalore/first");
+    int number = openReviewOfBranch(fixture.asha, "first");
+    fixture.approveReview(replica, fixture.ben, number);
+
+    assertThat(getValidity(number)).isEqualTo("current");
+  }
+
+  @Test
+  void retargetingAfterARenameEndsAnApproval() {
+    fixture.push(replica, "main:refs/heads/bangalore/parent");
+    int number = openChildReview();
+    tryRename(fixture.asha, "parent", "next").requireSuccess();
+    api.send("PATCH", fixture.formatPullPath(number, ""), Map.of("base", "main")).requireSuccess();
+
+    assertThat(getValidity(number)).isEqualTo("outdated");
+  }
+
+  @Test
   void renamingTheSourceMakesNobodyAContributor() {
     int number = openApprovedReview("first", "a.txt", "a\n");
     tryRename(fixture.chen, "first", "second").requireSuccess();
@@ -102,7 +144,6 @@ class MergeRuleEnforcementTest {
   }
 
   @Test
-  @ExpectedFailure(journal = "bug-rename-changes-approvals.md", message = "but was: \"outdated\"")
   void approvalCarriesOverAfterTheTargetIsRenamed() {
     fixture.push(replica, "main:refs/heads/bangalore/parent");
     int number = openChildReview();
@@ -115,7 +156,6 @@ class MergeRuleEnforcementTest {
   }
 
   @Test
-  @ExpectedFailure(journal = "bug-symbolic-link-as-codeowners.md", message = "successfully merged")
   void symbolicLinkAsCodeOwnersBlocksMerges() throws IOException {
     Files.createSymbolicLink(
         Files.createDirectory(git.directory().resolve(".github")).resolve("CODEOWNERS"),
@@ -129,7 +169,6 @@ class MergeRuleEnforcementTest {
   }
 
   @Test
-  @ExpectedFailure(journal = "bug-invalid-codeowners-merges.md", message = "successfully merged")
   void reviewCannotMakeCodeOwnersInvalid() {
     fixture.protectMain(REQUIRE_OWNERS);
 
@@ -140,7 +179,62 @@ class MergeRuleEnforcementTest {
   }
 
   @Test
-  @ExpectedFailure(journal = "bug-protection-not-enforced.md", message = "but was: 200")
+  void invalidCodeOwnersBlocksEveryReviewButItsRepair() {
+    String validLine = "* @" + fixture.ben.login() + "\n";
+    git.commitFile("CODEOWNERS", validLine + "!docs/ @ben\n", "Add owners");
+    fixture.push(replica, "main");
+    fixture.protectMain(REQUIRE_OWNERS);
+    int other = openApprovedReview("other", "a.txt", "a\n");
+    assertRefused(tryMerge(other), 405, "CODEOWNERS line 2");
+
+    tryMerge(openApprovedReview("repair", "CODEOWNERS", validLine)).requireSuccess();
+    tryMerge(other).requireSuccess();
+  }
+
+  @Test
+  void repairNeedsAnAdministratorIfAnInvalidLineMayOwnTheFile() {
+    String validLine = "* @" + fixture.ben.login() + "\n";
+    git.commitFile("CODEOWNERS", validLine + "/CODEOWNERS chen\n", "Add owners");
+    fixture.push(replica, "main");
+    fixture.protectMain(REQUIRE_OWNERS);
+    git.commitFile("CODEOWNERS", validLine, "Repair owners");
+    pushAs(fixture.chen, "refs/heads/bangalore/repair");
+    int number = openReviewOfBranch(fixture.chen, "repair");
+    fixture.approveReview(replica, fixture.ben, number);
+    assertRefused(tryMerge(number), 405, "needs the approval of a project administrator");
+
+    fixture.approveReview(replica, fixture.asha, number);
+    tryMerge(number).requireSuccess();
+  }
+
+  @Test
+  void unknownProtectionOptionsAreRefusedUnlessDisabled() {
+    Map<String, ?> users = Map.of("users", List.of(fixture.ben.login()));
+    RestResponse response =
+        api.send(
+            "PUT",
+            fixture.project.apiPath("/branches/main/protection"),
+            Map.of(
+                "require_linear_history",
+                true,
+                "required_pull_request_reviews",
+                Map.of("dismissal_restrictions", users, "bypass_pull_request_allowances", users)));
+    for (String option : List.of("require_linear_history", "dismissal_restrictions", "bypass_pull_request_allowances")) {
+      assertRefused(response, 422, option);
+    }
+
+    fixture.protectMain(
+        Map.of(
+            "allow_fork_syncing",
+            false,
+            "required_pull_request_reviews",
+            Map.of(
+                "url", "https://example.com",
+                "dismiss_stale_reviews", true,
+                "dismissal_restrictions", Map.of("users", List.of()))));
+  }
+
+  @Test
   void lastPushApprovalNeedsARequiredApproval() {
     Map<String, ?> reviews =
         Map.of("require_last_push_approval", true, "required_approving_review_count", 0);
@@ -165,7 +259,7 @@ class MergeRuleEnforcementTest {
     int number = fixture.push(replica, "HEAD:refs/for/main").getFirst();
 
     assertRefused(
-        fixture.tryMerge(replica, number, Map.of("merge_method", "rebase")), 405, "linear history");
+        fixture.tryMerge(replica, number, Map.of("merge_method", "rebase")), 422, "linear history");
     fixture.tryMerge(replica, number, Map.of("merge_method", "squash")).requireSuccess();
   }
 
@@ -231,6 +325,16 @@ class MergeRuleEnforcementTest {
     await()
         .untilAsserted(() ->
             assertThat(fixture.getReview(number, "").path("state").asText()).isEqualTo("merged"));
+  }
+
+  private int openReviewOfBranch(TestUser author, String name) {
+    return replica
+        .api(author)
+        .post(
+            fixture.project.apiPath("/pulls"),
+            Map.of("title", name, "head", "bangalore/" + name, "base", "main"))
+        .path("number")
+        .asInt();
   }
 
   private int openApprovedReview(String name, String path, String content) {

@@ -1,0 +1,110 @@
+package dev.legate.core.review;
+
+import com.google.common.collect.Iterators;
+import java.util.Collections;
+import com.google.common.collect.AbstractIterator;
+import com.google.common.collect.Streams;
+import dev.legate.core.proto.RefHistoryEntry;
+import dev.legate.core.proto.Review;
+import dev.legate.core.proto.ReviewEvent;
+import dev.legate.core.ref.RefNames;
+import dev.legate.core.ref.RefView;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Reads the pushes that led to a review's head, under every name that its source branch had. */
+public final class SourceHistory extends AbstractIterator<RefHistoryEntry> {
+  private static final int PAGE_SIZE = 256;
+
+  private final ReviewView reviews;
+  private final RefView refs;
+  private final Review review;
+
+  /** The entries that remain under the current name, newest first. */
+  private Iterator<RefHistoryEntry> entries;
+
+  private SourceHistory(ReviewView reviews, Review review) {
+    this.reviews = reviews;
+    this.refs = reviews.project().refs();
+    this.review = review;
+    this.entries =
+        streamEntries(Reviews.getSourceRef(review))
+            .dropWhile(entry -> !entry.getNewId().equals(Reviews.getHeadId(review)))
+            .iterator();
+  }
+
+  /**
+   * Streams the pushes from the head back to the branch's creation. A rename is not a push. The
+   * push that restored the branch of a review has the deleted tip as its old ID.
+   */
+  public static Stream<RefHistoryEntry> streamPushes(ReviewView reviews, Review review) {
+    return Streams.stream(new SourceHistory(reviews, review));
+  }
+
+  /** Streams the former names of the source and the target, which format 4 recorded only here. */
+  static Stream<String> streamFormerRefs(ReviewView reviews, Review review) {
+    return reviews
+        .streamEvents(review.getNumber())
+        .filter(event -> event.getKind() == ReviewEvent.Kind.BRANCH_RENAMED)
+        .map(event -> RefNames.BRANCH_PREFIX + event.getDetail());
+  }
+
+  @Override
+  protected @Nullable RefHistoryEntry computeNext() {
+    while (entries.hasNext()) {
+      RefHistoryEntry entry = entries.next();
+      if (!entry.getOldId().isEmpty()) {
+        return entry;
+      }
+      Optional<Iterator<RefHistoryEntry>> beforeRename = findEntriesBeforeRename(entry);
+      if (beforeRename.isEmpty()) {
+        return resolveCreation(entry);
+      }
+      entries = beforeRename.get();
+    }
+    return endOfData();
+  }
+
+  /** An earlier branch of the same name is unrelated, unless it was this review's source. */
+  private RefHistoryEntry resolveCreation(RefHistoryEntry creation) {
+    if (entries.hasNext()) {
+      RefHistoryEntry deletion = entries.next();
+      if (deletion.getTimeMillis() > review.getCreated().getTimeMillis()
+          || reviews.listByHead(deletion.getOldId()).stream()
+              .anyMatch(other -> other.getNumber() == review.getNumber())) {
+        return creation.toBuilder().setOldId(deletion.getOldId()).build();
+      }
+    }
+    entries = Collections.emptyIterator();
+    return creation;
+  }
+
+  /** A rename deletes one name and creates the other in one record. */
+  private Optional<Iterator<RefHistoryEntry>> findEntriesBeforeRename(RefHistoryEntry creation) {
+    List<String> names = streamFormerRefs(reviews, review).distinct().toList();
+    for (String name : names) {
+      Iterator<RefHistoryEntry> candidates = streamEntries(name).iterator();
+      if (Iterators.any(
+          candidates,
+          entry ->
+              entry.getNewId().isEmpty()
+                  && entry.getSite().equals(creation.getSite())
+                  && entry.getSequence() == creation.getSequence())) {
+        return Optional.of(candidates);
+      }
+    }
+    return Optional.empty();
+  }
+
+  private Stream<RefHistoryEntry> streamEntries(String name) {
+    return Stream.iterate(
+            refs.getState(name).getVersion(), last -> last > 0, last -> last - PAGE_SIZE)
+        .flatMap(last -> {
+          int count = (int) Math.min(last, PAGE_SIZE);
+          return refs.listHistory(name, last - count + 1, count).reversed().stream();
+        });
+  }
+}
