@@ -1,6 +1,5 @@
 package dev.legate.storage;
 
-import dev.legate.core.review.ReviewRoots;
 import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
 import dev.legate.core.ProjectView;
@@ -8,6 +7,7 @@ import dev.legate.core.proto.ObjectPayload;
 import dev.legate.core.proto.ProjectRecord;
 import dev.legate.core.proto.PruneObjects;
 import dev.legate.core.proto.StoredFile;
+import dev.legate.core.review.ReviewRoots;
 import dev.legate.core.stream.Records;
 import dev.legate.storage.pack.ObjectSet;
 import dev.legate.storage.pack.PackFiles;
@@ -26,10 +26,10 @@ import java.util.stream.Stream;
 import org.eclipse.jgit.lib.ObjectId;
 
 /**
- * Finds the objects that a site may drop. The roots are all refs, {@link ReviewRoots} and everything
- * that a retained log record mentions, which pins the outbox and the history of the retention
- * window. A purge ignores the reviews' roots and the delivered records, and drops only what reaches
- * a purged object.
+ * Finds the objects that a site may drop. The roots are all refs, {@link ReviewRoots} and
+ * everything that a retained log record mentions, which pins the outbox and the history of the
+ * retention window. A purge ignores the reviews' roots and the delivered records, and drops only
+ * what reaches a purged object.
  */
 final class PrunePlanner {
   /** Keeps the command within one Raft entry. */

@@ -1,15 +1,15 @@
 package dev.legate.core.review;
 
-import java.util.function.Predicate;
-import java.util.stream.Stream;
-import java.util.Comparator;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /**
  * A parsed CODEOWNERS file in GitHub's syntax.
@@ -83,7 +83,8 @@ public record CodeOwners(List<Rule> rules, List<String> errors, List<Rule> inval
     // A section also changes the meaning of the lines after it.
     return isSection(pattern) || pattern.contains(REPLACEMENT_CHARACTER)
         ? createInvalidFileRule()
-        : new Rule(lineNumber, PathPattern.parse(pattern.replaceFirst("^!", "")), List.of(ADMINISTRATOR));
+        : new Rule(
+            lineNumber, PathPattern.parse(pattern.replaceFirst("^!", "")), List.of(ADMINISTRATOR));
   }
 
   private static Rule createInvalidFileRule() {

@@ -2,8 +2,6 @@ package dev.legate.core.review;
 
 import dev.legate.core.ProjectView;
 import dev.legate.core.proto.Review;
-import java.util.ArrayDeque;
-import java.util.Deque;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -27,7 +25,9 @@ public final class ReviewRoots {
     Set<String> sourceRefs = new HashSet<>();
     for (int number : reviews.listNumbers()) {
       Review review = reviews.getReview(number);
-      reviews.listRevisions(number).forEach(revision -> idVisitor.accept(revision.getTargetTipId()));
+      reviews
+          .listRevisions(number)
+          .forEach(revision -> idVisitor.accept(revision.getTargetTipId()));
       idVisitor.accept(review.getMergedOntoId());
       idVisitor.accept(review.getMergeCommitId());
       if (!review.getSourceBranch().isEmpty()) {
@@ -37,10 +37,14 @@ public final class ReviewRoots {
     }
     // Reading whole histories is linear, whereas each of a branch's reviews would read most of it.
     for (String ref : sourceRefs) {
-      project.refs().scanHistoryBackward(ref, entry -> {
-        idVisitor.accept(entry.getNewId());
-        return true;
-      });
+      project
+          .refs()
+          .scanHistoryBackward(
+              ref,
+              entry -> {
+                idVisitor.accept(entry.getNewId());
+                return true;
+              });
     }
   }
 }

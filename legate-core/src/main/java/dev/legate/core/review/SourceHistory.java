@@ -1,14 +1,14 @@
 package dev.legate.core.review;
 
-import com.google.common.collect.Iterators;
-import java.util.Collections;
 import com.google.common.collect.AbstractIterator;
+import com.google.common.collect.Iterators;
 import com.google.common.collect.Streams;
 import dev.legate.core.proto.RefHistoryEntry;
 import dev.legate.core.proto.Review;
 import dev.legate.core.proto.ReviewEvent;
 import dev.legate.core.ref.RefNames;
 import dev.legate.core.ref.RefView;
+import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;

@@ -1,6 +1,5 @@
 package dev.legate.federation.stream;
 
-import dev.legate.core.review.ReviewRoots;
 import com.google.common.base.Suppliers;
 import dev.legate.cluster.ProjectHandle;
 import dev.legate.cluster.SiteLog;
@@ -12,6 +11,7 @@ import dev.legate.core.proto.RefState;
 import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.proto.SnapshotEntry;
 import dev.legate.core.proto.VersionVector;
+import dev.legate.core.review.ReviewRoots;
 import dev.legate.core.stream.ProjectSnapshots;
 import dev.legate.core.stream.Records;
 import dev.legate.federation.link.Route;
@@ -129,7 +129,10 @@ final class SnapshotTransfer implements AutoCloseable {
     return Payloads.buildClosure(project.objects(), tips, List.of());
   }
 
-  /** Returns the objects that the snapshot's records and reviews name, except those that were purged. */
+  /**
+   * Returns the objects that the snapshot's records and reviews name, except those that were
+   * purged.
+   */
   private Set<ObjectId> listHistoryTips() {
     Set<ObjectId> tips = new LinkedHashSet<>();
     ReviewRoots.forEachCommitId(project.view(), id -> tips.add(ObjectId.fromString(id)));

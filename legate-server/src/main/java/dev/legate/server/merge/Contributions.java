@@ -1,18 +1,16 @@
 package dev.legate.server.merge;
 
-import dev.legate.core.review.SourceHistory;
-import dev.legate.core.proto.RefState;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.collect.Iterables;
 import dev.legate.core.proto.RefHistoryEntry;
+import dev.legate.core.proto.RefState;
 import dev.legate.core.proto.Review;
-import dev.legate.core.proto.ReviewEvent;
 import dev.legate.core.proto.ReviewUser;
 import dev.legate.core.proto.Revision;
-import dev.legate.core.ref.RefView;
 import dev.legate.core.review.ReviewView;
 import dev.legate.core.review.Reviews;
+import dev.legate.core.review.SourceHistory;
 import dev.legate.server.diff.CommitRange;
 import dev.legate.server.review.ReviewSnapshot;
 import dev.legate.server.review.RevisionRanges;
@@ -38,7 +36,13 @@ final class Contributions {
   private static final int RECENT_PUSH_COUNT = 256;
 
   /** Has all that a result depends on, so that nodes agree whenever each of them computed it. */
-  private record CacheKey(long projectId, int number, Revision revision, RefState source, long pruneEpoch, long userId) {}
+  private record CacheKey(
+      long projectId,
+      int number,
+      Revision revision,
+      RefState source,
+      long pruneEpoch,
+      long userId) {}
 
   /** The review's change before and after one push. {@code before} is null for the first. */
   private record Upload(@Nullable Revision before, Revision after) {}
@@ -113,7 +117,8 @@ final class Contributions {
   }
 
   /** Reads the ref history, which also has the pushes made while no review was open. */
-  private static List<Upload> listBranchUploads(ReviewView reviews, Review review, ReviewUser user) {
+  private static List<Upload> listBranchUploads(
+      ReviewView reviews, Review review, ReviewUser user) {
     return SourceHistory.streamPushes(reviews, review)
         .filter(entry -> entry.getUser().equals(user.getLogin()))
         .map(entry ->

@@ -1,6 +1,5 @@
 package dev.legate.server.merge;
 
-import org.eclipse.jgit.lib.ObjectReader;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.legate.core.proto.Project;
@@ -33,6 +32,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.eclipse.jgit.lib.ObjectId;
+import org.eclipse.jgit.lib.ObjectReader;
 
 /** Evaluates the merge rules with the inputs that need Git objects or the catalog. */
 public final class MergeChecker {
@@ -105,7 +105,8 @@ public final class MergeChecker {
                 trial
                     .owners()
                     .listProblems(owner ->
-                        approvers.stream().anyMatch(user -> users.matchesCodeOwner(project, owner, user))))
+                        approvers.stream()
+                            .anyMatch(user -> users.matchesCodeOwner(project, owner, user))))
             .build();
 
     List<MergeBlocker> blockers =
@@ -208,7 +209,8 @@ public final class MergeChecker {
   private Optional<MergeBlocker> findLostBaseBlocker(ReviewSnapshot snapshot, Review review)
       throws IOException {
     String uploadTipId = review.getCurrentRevision().getTargetTipId();
-    if (!Reviews.isSingleCommit(review) && !snapshot.reader().has(ObjectId.fromString(uploadTipId))) {
+    if (!Reviews.isSingleCommit(review)
+        && !snapshot.reader().has(ObjectId.fromString(uploadTipId))) {
       return Optional.of(
           new MergeBlocker(
               Kind.STALE,

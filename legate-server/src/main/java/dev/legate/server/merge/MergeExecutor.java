@@ -223,14 +223,13 @@ public final class MergeExecutor {
             "%s needs write permission to merge".formatted(request.getActor().getLogin()));
       }
       if (!snapshot.project().listProtectionRules(Reviews.getTargetRef(review)).stream()
-          .allMatch(rule -> users.mayMerge(project, rule, request.getActor().getUserId()))) {
+          .allMatch(rule -> users.mayMerge(project, rule, request.getActor()))) {
         throw new RefusedException(
             Code.FORBIDDEN,
             "%s is not among those who may merge to %s"
                 .formatted(request.getActor().getLogin(), review.getTargetBranch()));
       }
-      MergeMethods.requireAllowed(
-          project, snapshot.project(), review, request.getOptions().getMethod());
+      MergeMethods.requireAllowed(project, snapshot, review, request.getOptions().getMethod());
       Reviews.requireExpectedRevision(review, request.getOptions());
       ReviewLoans.requireSourceUnchanged(snapshot.project(), review);
       if (!review.getTargetBranch().equals(request.getTargetBranch())) {

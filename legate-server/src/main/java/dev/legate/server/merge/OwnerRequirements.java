@@ -1,24 +1,23 @@
 package dev.legate.server.merge;
 
-import org.eclipse.jgit.lib.FileMode;
-import org.eclipse.jgit.lib.Constants;
-import org.eclipse.jgit.treewalk.TreeWalk;
-import org.jspecify.annotations.Nullable;
-import java.util.Collections;
-import java.util.ArrayList;
 import dev.legate.core.review.CodeOwners;
 import dev.legate.server.review.TreeFiles;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.eclipse.jgit.lib.Constants;
+import org.eclipse.jgit.lib.FileMode;
 import org.eclipse.jgit.lib.ObjectId;
 import org.eclipse.jgit.lib.ObjectLoader;
 import org.eclipse.jgit.lib.ObjectReader;
+import org.eclipse.jgit.treewalk.TreeWalk;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What CODEOWNERS asks of one change. The file is read from the target, so a review cannot alter
@@ -49,7 +48,10 @@ record OwnerRequirements(List<String> errors, Map<List<String>, String> pathsByO
    * @param mergedTreeId the target's tree after the merge, or null if the merge conflicts
    */
   static OwnerRequirements find(
-      ObjectReader reader, ObjectId targetId, @Nullable ObjectId mergedTreeId, Collection<String> changedPaths)
+      ObjectReader reader,
+      ObjectId targetId,
+      @Nullable ObjectId mergedTreeId,
+      Collection<String> changedPaths)
       throws IOException {
     OwnersFile file = readFile(reader, targetId);
     List<String> errors = new ArrayList<>(file.listErrors(""));
@@ -96,7 +98,8 @@ record OwnerRequirements(List<String> errors, Map<List<String>, String> pathsByO
     return CodeOwners.parse(blob.getCachedBytes(MAX_FILE_BYTES));
   }
 
-  private static Map<List<String>, String> matchPaths(CodeOwners file, Collection<String> changedPaths) {
+  private static Map<List<String>, String> matchPaths(
+      CodeOwners file, Collection<String> changedPaths) {
     Map<List<String>, String> pathsByOwners = new LinkedHashMap<>();
     for (String path : changedPaths) {
       file.findRule(path)

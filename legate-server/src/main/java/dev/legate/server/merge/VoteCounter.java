@@ -1,11 +1,11 @@
 package dev.legate.server.merge;
 
-import dev.legate.core.proto.ReviewEvent.Kind;
-import dev.legate.core.proto.ReviewEvent;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.legate.core.proto.Project;
 import dev.legate.core.proto.Review;
+import dev.legate.core.proto.ReviewEvent;
+import dev.legate.core.proto.ReviewEvent.Kind;
 import dev.legate.core.proto.Revision;
 import dev.legate.core.proto.Verdict;
 import dev.legate.core.proto.Vote;

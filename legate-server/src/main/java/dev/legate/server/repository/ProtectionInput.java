@@ -1,11 +1,11 @@
 package dev.legate.server.repository;
 
-import com.google.common.collect.Streams;
-import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.annotation.JsonAnySetter;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
+import com.fasterxml.jackson.annotation.JsonAnySetter;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.collect.Streams;
 import dev.legate.core.catalog.CatalogView;
 import dev.legate.core.proto.Project;
 import dev.legate.core.proto.ProtectionRule;
@@ -31,7 +31,11 @@ record ProtectionInput(
     boolean requiredSignatures,
     @JsonAnySetter Map<String, JsonNode> otherFields) {
 
-  record StatusCheck(String context, @Nullable Long appId, List<String> reporters, @JsonAnySetter Map<String, JsonNode> otherFields) {
+  record StatusCheck(
+      String context,
+      @Nullable Long appId,
+      List<String> reporters,
+      @JsonAnySetter Map<String, JsonNode> otherFields) {
     StatusCheck {
       requireNonNull(context);
       reporters = List.copyOf(requireNonNullElse(reporters, List.of()));
@@ -43,7 +47,11 @@ record ProtectionInput(
     }
   }
 
-  record RequiredChecks(List<String> contexts, List<StatusCheck> checks, boolean strict, @JsonAnySetter Map<String, JsonNode> otherFields) {
+  record RequiredChecks(
+      List<String> contexts,
+      List<StatusCheck> checks,
+      boolean strict,
+      @JsonAnySetter Map<String, JsonNode> otherFields) {
     RequiredChecks {
       contexts = List.copyOf(requireNonNullElse(contexts, List.of()));
       checks = List.copyOf(requireNonNullElse(checks, List.of()));
@@ -62,7 +70,11 @@ record ProtectionInput(
     }
   }
 
-  record Restrictions(List<String> users, List<String> teams, List<String> apps, @JsonAnySetter Map<String, JsonNode> otherFields) {
+  record Restrictions(
+      List<String> users,
+      List<String> teams,
+      List<String> apps,
+      @JsonAnySetter Map<String, JsonNode> otherFields) {
     Restrictions {
       users = List.copyOf(requireNonNullElse(users, List.of()));
       teams = List.copyOf(requireNonNullElse(teams, List.of()));
@@ -72,7 +84,7 @@ record ProtectionInput(
 
   ProtectionRule toRule(String pattern, Project project, CatalogView catalog) {
     List<String> unsupportedOptions =
- Stream.concat(listUnsupportedOptions().stream(), streamUnknownOptions()).toList();
+        Stream.concat(listUnsupportedOptions().stream(), streamUnknownOptions()).toList();
     if (!unsupportedOptions.isEmpty()) {
       throw HttpError.invalid(
           "protection options are not supported: " + String.join(", ", unsupportedOptions));

@@ -1,14 +1,15 @@
 package dev.legate.server.review;
 
-import dev.legate.core.review.CodeOwners;
-import dev.legate.core.proto.Actor;
 import dev.legate.core.RefusedException;
 import dev.legate.core.catalog.CatalogView;
 import dev.legate.core.proto.Account;
+import dev.legate.core.proto.Actor;
+import dev.legate.core.proto.Grant;
 import dev.legate.core.proto.Project;
 import dev.legate.core.proto.ProtectionRule;
 import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.proto.ReviewUser;
+import dev.legate.core.review.CodeOwners;
 import dev.legate.server.auth.Authorizer;
 import dev.legate.server.auth.Catalog;
 import dev.legate.server.auth.Permission;
@@ -74,12 +75,18 @@ public final class ReviewUsers {
         .isPresent();
   }
 
-  public boolean mayMerge(Project project, ProtectionRule rule, long userId) {
+  /** An administrator is exempt only with a credential whose scopes confer that role. */
+  public boolean mayMerge(Project project, ProtectionRule rule, Actor actor) {
+    long userId = actor.getUserId();
+    // A request to merge when ready of format 4 has no authorization.
+    boolean actsAsAdmin =
+        actor.getAuthorization().getProjectId() == 0
+            || actor.getAuthorization().getRole() == Grant.Role.ADMIN;
     return !rule.getRestrictMergers()
         || rule.getMergerIdsList().contains(userId)
         || catalog.view().listMemberships(userId, project.getOwnerId()).stream()
             .anyMatch(member -> rule.getMergerIdsList().contains(member.getTeamId()))
-        || hasPermission(project, userId, Permission.ADMIN);
+        || (actsAsAdmin && hasPermission(project, userId, Permission.ADMIN));
   }
 
   /**

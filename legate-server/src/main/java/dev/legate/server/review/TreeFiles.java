@@ -6,7 +6,6 @@ import dev.legate.server.diff.DiffService;
 import java.io.IOException;
 import java.util.Optional;
 import org.eclipse.jgit.diff.RawText;
-import org.eclipse.jgit.lib.Constants;
 import org.eclipse.jgit.lib.FileMode;
 import org.eclipse.jgit.lib.ObjectId;
 import org.eclipse.jgit.lib.ObjectLoader;

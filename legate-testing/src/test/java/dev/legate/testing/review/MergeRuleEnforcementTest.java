@@ -82,7 +82,9 @@ class MergeRuleEnforcementTest {
   }
 
   @Test
-  @ExpectedFailure(journal = "bug-rename-changes-approvals.md", message = "\"current\", \"contributor\"")
+  @ExpectedFailure(
+      journal = "bug-rename-changes-approvals.md",
+      message = "\"current\", \"contributor\"")
   void renameBeforeTheReviewOpensKeepsItsContributors() {
     git.commitFile("a.txt", "a\n", "Add a");
     pushAs(fixture.ben, "refs/heads/bangalore/first");
@@ -219,7 +221,9 @@ class MergeRuleEnforcementTest {
                 true,
                 "required_pull_request_reviews",
                 Map.of("dismissal_restrictions", users, "bypass_pull_request_allowances", users)));
-    for (String option : List.of("require_linear_history", "dismissal_restrictions", "bypass_pull_request_allowances")) {
+    for (String option :
+        List.of(
+            "require_linear_history", "dismissal_restrictions", "bypass_pull_request_allowances")) {
       assertRefused(response, 422, option);
     }
 
@@ -229,9 +233,12 @@ class MergeRuleEnforcementTest {
             false,
             "required_pull_request_reviews",
             Map.of(
-                "url", "https://example.com",
-                "dismiss_stale_reviews", true,
-                "dismissal_restrictions", Map.of("users", List.of()))));
+                "url",
+                "https://example.com",
+                "dismiss_stale_reviews",
+                true,
+                "dismissal_restrictions",
+                Map.of("users", List.of()))));
   }
 
   @Test
@@ -249,7 +256,6 @@ class MergeRuleEnforcementTest {
   }
 
   @Test
-  @ExpectedFailure(journal = "bug-protection-not-enforced.md", message = "successfully merged")
   void rebaseAddsNoMergeCommitToALinearBranch() {
     fixture.protectMain(Map.of("required_linear_history", true));
     git.run("switch", "--create", "side");
@@ -264,7 +270,6 @@ class MergeRuleEnforcementTest {
   }
 
   @Test
-  @ExpectedFailure(journal = "bug-protection-not-enforced.md", message = "successfully merged")
   void siteAdministratorsNarrowTokenIsSubjectToRestrictions() {
     RestClient admin = replica.api(fixture.cluster.admin());
     admin.put("/api/v3/users/" + fixture.chen.login() + "/site_admin", null);
@@ -276,13 +281,17 @@ class MergeRuleEnforcementTest {
             .path("token")
             .asText();
     fixture.protectMain(Map.of("restrictions", Map.of("users", List.of(fixture.ben.login()))));
-    String path = fixture.formatPullPath(openApprovedReview("work", "a.txt", "a\n"), "/merge");
+    int number = openApprovedReview("work", "a.txt", "a\n");
+    RestClient narrowApi = new RestClient(replica.url(), token);
 
     assertRefused(
-        new RestClient(replica.url(), token).send("PUT", path, Map.of()),
+        narrowApi.send("PUT", fixture.formatPullPath(number, "/merge"), Map.of()),
         403,
         "is not among those");
-    api.put(path, Map.of());
+    narrowApi.put(fixture.formatReviewPath(number, "/auto-merge"), Map.of());
+    fixture.awaitText(number, "attention", "is not among those");
+    api.put(fixture.formatReviewPath(number, "/auto-merge"), Map.of());
+    fixture.awaitText(number, "state", "merged");
   }
 
   @Test

@@ -16,7 +16,9 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** A prune changes no answer about a review. Only the primary prunes, and no test has cached there. */
+/**
+ * A prune changes no answer about a review. Only the primary prunes, and no test has cached there.
+ */
 class ReviewPruneTest {
   private static TestCluster cluster;
 
@@ -133,6 +135,8 @@ class ReviewPruneTest {
     fixture.push(primary, ":frankfurt/sentinel");
     await()
         .atMost(TestCluster.TIMEOUT)
-        .until(() -> primaryApi.send("GET", path, null).status(), status -> status == 404 || status == 422);
+        .until(
+            () -> primaryApi.send("GET", path, null).status(),
+            status -> status == 404 || status == 422);
   }
 }
