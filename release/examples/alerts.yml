@@ -66,7 +66,7 @@ groups:
         for: 15m
         labels: {severity: critical}
         annotations:
-          summary: "{{ $labels.site }} is read-only until it has recovered from its peers."
+          summary: "{{ $labels.site }} refuses reads and writes until it has recovered from its peers."
       - alert: LegateDiskLow
         expr: |
           legate_storage_disk_free_bytes < 20 * 2^30
