@@ -1,6 +1,5 @@
 @import static dev.legate.server.web.page.Formats.formatConstant
 @import static dev.legate.server.web.page.Formats.formatCount
-@import static dev.legate.server.web.page.Formats.formatSentence
 @import dev.legate.core.proto.AutoMerge
 @import dev.legate.core.proto.CommitStatus
 @import dev.legate.core.proto.Review
@@ -30,7 +29,7 @@
       <li>${state.text()} by ${review.getClosedBy().getLogin()} @template.review.stamp(page, context, review.getClosed())</li>
     @else
       @for(MergeBlocker blocker : check.blockers())
-        <li><span class="toned warning">@template.ui.icon("warning")</span><span class="grow">${formatSentence(blocker.message())}</span></li>
+        <li><span class="toned warning">@template.ui.icon("warning")</span><span class="grow">${MergeView.describeBlocker(blocker, !context.reviews().listAutoMerges(review).isEmpty())}</span></li>
       @endfor
       @if(check.tally().getApproversCount() > 0)
         <li>
@@ -44,7 +43,7 @@
       !{Mark result = Mark.of(status);}
       <li>
         <span class="toned ${result.tone()}">@template.ui.icon(result.icon())</span>
-        <span class="grow"><strong>${status.getContext()}</strong> ${result.text()} <span class="muted">${status.getDescription().isEmpty() ? "" : "· " + status.getDescription()}</span></span>
+        <span class="grow"><strong>${status.getContext()}</strong> ${result.text()}${check != null && check.rule().getMergeQueue() ? " on revision " + context.currentRevision() : ""} <span class="muted">${status.getDescription().isEmpty() ? "" : "· " + status.getDescription()}</span></span>
         @template.review.stamp(page, context, status.getCreated())
         @if(Urls.isHttpUrl(status.getTargetUrl()))
           <a href="${status.getTargetUrl()}" rel="nofollow">Details</a>

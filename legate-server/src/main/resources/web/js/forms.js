@@ -10,7 +10,12 @@ import {
   requireType,
   sendRequest,
 } from "./dom.js";
-import { discardUnsentText, findSecretWarning, findUnsentWarning } from "./unsent.js";
+import {
+  acceptOmission,
+  discardUnsentText,
+  findSecretWarning,
+  findUnsentWarning,
+} from "./unsent.js";
 
 /** @type {WeakMap<HTMLFormElement, Map<string, string>>} The conflicts that the user was shown. */
 const shownConflicts = new WeakMap();
@@ -81,6 +86,9 @@ async function submitForm(form, submitter) {
   });
   failedAttempts.delete(form);
   discardUnsentText(form);
+  if (submitter) {
+    acceptOmission(submitter);
+  }
   document.dispatchEvent(new Event("form-accepted"));
   const region = form.closest("[data-region]");
   const nextUrl = response.headers.get("Location");

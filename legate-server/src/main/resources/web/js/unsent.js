@@ -4,6 +4,7 @@ import { delegateEvent, findElements, observeElements, requireType } from "./dom
 
 const FORM_SELECTOR = "form:has(.editor, [data-keep-text])";
 const MAX_EXCERPT_LENGTH = 80;
+const OMITTED_MARK = "omitted";
 const KEY_PREFIX = `unsent ${document.body.dataset.user} `;
 
 /**
@@ -28,6 +29,7 @@ export function listUnsentForms(prefix) {
     .map(([key, value]) => {
       const url = new URL(key.slice(KEY_PREFIX.length), location.href);
       return {
+        key,
         action: url.pathname,
         keyFields: url.searchParams,
         fields: new URLSearchParams(value),
@@ -188,14 +190,31 @@ export function findSecretWarning(form) {
     : undefined;
 }
 
+/** @param {HTMLElement} button */
+function listOmittedForms(button) {
+  const reviewUrl = button.dataset.publishes;
+  return (reviewUrl ? listUnsentForms(`${reviewUrl}/`) : []).filter(
+    ({ action, fields }) =>
+      action !== button.closest("form")?.getAttribute("action") && !fields.has(OMITTED_MARK),
+  );
+}
+
+/**
+ * Stops the warning about these comments until they are edited. The form of one may be gone.
+ * @param {HTMLElement} button
+ */
+export function acceptOmission(button) {
+  for (const { key, fields } of listOmittedForms(button)) {
+    sessionStorage.setItem(key, `${fields}&${OMITTED_MARK}`);
+  }
+}
+
 /**
  * Returns the question to ask if publishing with `button` would omit typed comments.
  * @param {HTMLElement} button
  */
 export function findUnsentWarning(button) {
-  const reviewUrl = button.dataset.publishes;
-  const excerpts = (reviewUrl ? listUnsentForms(`${reviewUrl}/`) : [])
-    .filter(({ action }) => action !== button.closest("form")?.getAttribute("action"))
+  const excerpts = listOmittedForms(button)
     .flatMap(({ fields }) => fields.getAll("body"))
     .map((text) => `• ${text.replace(/\s+/g, " ").slice(0, MAX_EXCERPT_LENGTH)}`);
   return excerpts.length > 0

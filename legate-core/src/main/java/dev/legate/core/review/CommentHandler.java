@@ -260,7 +260,12 @@ final class CommentHandler {
 
   private void updateAttention(PublishComments command) {
     AttentionSet attention = new AttentionSet(context, review.getNumber());
-    attention.remove(actor);
+    // A vote on an earlier revision leaves the current one unreviewed.
+    if (command.getVerdict() == Verdict.NO_VERDICT
+        || view.getRevision(review, command.getRevision()).getNumber()
+            == review.getCurrentRevision().getNumber()) {
+      attention.remove(actor);
+    }
     if (Reviews.isOpen(review)) {
       attention.addOthers(List.of(review.getAuthor()), describeVerdict(command.getVerdict()));
       if (isAuthor() && !review.getDraft() && !command.getBody().isBlank()) {

@@ -207,6 +207,19 @@ class ReviewStateMachineTest extends TwoSiteFixture {
   }
 
   @Test
+  void voteOnEarlierRevisionLeavesItsVoterInTheAttentionSet() {
+    int number = openReview();
+    bangalore.accept(buildEdit(number, ReviewEdit.newBuilder().addAddedReviewers(BEN)));
+    bangalore.accept(buildBranchPush(bangalore, BRANCH, 3));
+    Command.Builder vote = buildVote(BEN, number, Verdict.APPROVE);
+    vote.getReviewBuilder().getPublishBuilder().setRevision(1);
+
+    bangalore.accept(vote);
+
+    assertThat(listAttention(number)).contains(BEN);
+  }
+
+  @Test
   void receiverStopsAtAnUpdateFromASiteThatIsNotTheOwner() throws IOException {
     int number = frankfurt.accept(buildUpload(createCommit(2, "Ia"))).getReviews(0).getNumber();
     exchangeRecords();

@@ -132,7 +132,9 @@ public final class DefaultBranches {
     if (federation.sites().contains(branch)) {
       throw new RefusedException(Code.INVALID, "default_branch is the name of a site: " + branch);
     }
-    if (branch.startsWith("refs/") || !RefFormat.isValidName(RefNames.BRANCH_PREFIX + branch)) {
+    if (branch.equals("HEAD")
+        || branch.startsWith("refs/")
+        || !RefFormat.isValidName(RefNames.BRANCH_PREFIX + branch)) {
       throw new RefusedException(
           Code.INVALID, "default_branch is not a valid branch name: " + branch);
     }

@@ -14,6 +14,7 @@ import dev.legate.core.proto.Verdict;
 import dev.legate.core.ref.RefNames;
 import dev.legate.core.review.Reviews;
 import dev.legate.server.auth.ProjectAccess;
+import dev.legate.server.merge.MergeMessages;
 import dev.legate.server.merge.MergeService;
 import dev.legate.server.review.ReviewUsers;
 import java.util.List;
@@ -210,7 +211,8 @@ record Mutations(QueryContext context) {
                 .orElse(MergeMethod.MERGE))
         .setExpectedHeadId(input.getString("expectedHeadOid"))
         .setCommitTitle(input.getString("commitHeadline"))
-        .setCommitMessage(input.getString("commitBody"))
+        .setCommitMessage(
+            MergeMessages.toMessageOption(input.findString("commitBody").orElse(null)))
         .build();
   }
 }

@@ -9,10 +9,16 @@ import dev.legate.server.review.Trailers;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /** The messages of the commits that a merge creates. */
-final class MergeMessages {
+public final class MergeMessages {
   private MergeMessages() {}
+
+  /** Converts a client's {@code body}, or null for the default, which an empty option selects. */
+  public static String toMessageOption(@Nullable String body) {
+    return body == null ? "" : body.isEmpty() ? "\n" : body;
+  }
 
   static String formatMerge(Review review, MergeOptions options) {
     String source = review.getSourceBranch().isEmpty() ? "" : " from " + review.getSourceBranch();
@@ -30,7 +36,7 @@ final class MergeMessages {
     if (!Reviews.isSingleCommit(review)) {
       String title = "%s (#%d)".formatted(review.getTitle(), review.getNumber());
       message = applyOptions(options, title, review.getDescription().replace("\0", ""));
-    } else if (options.getCommitTitle().isBlank() && options.getCommitMessage().isBlank()) {
+    } else if (options.getCommitTitle().isBlank() && options.getCommitMessage().isEmpty()) {
       return Optional.empty();
     } else {
       message =
@@ -51,7 +57,7 @@ final class MergeMessages {
   private static String applyOptions(
       MergeOptions options, String defaultTitle, String defaultBody) {
     String title = options.getCommitTitle().isBlank() ? defaultTitle : options.getCommitTitle();
-    String body = options.getCommitMessage().isBlank() ? defaultBody : options.getCommitMessage();
+    String body = options.getCommitMessage().isEmpty() ? defaultBody : options.getCommitMessage();
     // Browsers submit text areas with CRLF.
     return (title.strip() + "\n\n" + RawCommit.trimBlankLines(body)).replace("\r\n", "\n").strip()
         + "\n";

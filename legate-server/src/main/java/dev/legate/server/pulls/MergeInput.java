@@ -7,6 +7,7 @@ import dev.legate.core.proto.MergeMethod;
 import dev.legate.core.proto.MergeOptions;
 import dev.legate.server.http.Parameters;
 import dev.legate.server.http.RequestContext;
+import dev.legate.server.merge.MergeMessages;
 import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -31,7 +32,7 @@ record MergeInput(
                     "merge_method", requireNonNullElse(input.mergeMethod, "merge"), methods))
             .setExpectedHeadId(nullToEmpty(input.sha))
             .setCommitTitle(nullToEmpty(input.commitTitle))
-            .setCommitMessage(nullToEmpty(input.commitMessage));
+            .setCommitMessage(MergeMessages.toMessageOption(input.commitMessage));
     Optional.ofNullable(input.deleteBranch).ifPresent(options::setDeleteSourceBranch);
     return options.build();
   }

@@ -19,11 +19,13 @@ import dev.legate.server.browse.CommitInfo;
 import dev.legate.server.browse.TreeEntry;
 import dev.legate.server.http.HttpError;
 import dev.legate.server.http.Json;
+import dev.legate.server.http.Parameters;
 import dev.legate.server.http.RequestContext;
 import dev.legate.server.http.Routes;
 import dev.legate.server.review.TreeEditor;
 import dev.legate.storage.WritableQuarantine;
 import java.io.IOException;
+import java.time.OffsetDateTime;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
@@ -45,14 +47,21 @@ final class FileWriteRoutes {
   private final RefWriter writer;
   private final RepositoryRequest.Opener opener;
 
-  record Person(String name, String email) {
+  record Person(String name, String email, @Nullable String date) {
     Person {
       requireNonNull(name);
       requireNonNull(email);
     }
 
     PersonIdent toIdent() {
-      return new PersonIdent(name, email);
+      if (date == null) {
+        return new PersonIdent(name, email);
+      }
+      OffsetDateTime time = Parameters.parseTime("date", date);
+      if (time.toEpochSecond() < 0) {
+        throw HttpError.invalid("date must not be before 1970");
+      }
+      return new PersonIdent(name, email, time.toInstant(), time.getOffset());
     }
   }
 
@@ -202,6 +211,9 @@ final class FileWriteRoutes {
     commit.setMessage(message + "\n");
     commit.setCommitter(committer);
     commit.setAuthor(body.author() == null ? committer : body.author().toIdent());
+    if ((message + committer + commit.getAuthor()).contains("\0")) {
+      throw HttpError.invalid("message, author and committer must not contain a NUL character");
+    }
     return commit;
   }
 

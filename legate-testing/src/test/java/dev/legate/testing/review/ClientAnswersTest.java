@@ -1,5 +1,6 @@
 package dev.legate.testing.review;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -11,12 +12,14 @@ import dev.legate.testing.client.StockGit;
 import dev.legate.testing.client.WebSession;
 import dev.legate.testing.cluster.TestCluster;
 import dev.legate.testing.cluster.TestProject;
+import dev.legate.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipInputStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -254,5 +257,56 @@ class ClientAnswersTest {
     JsonNode commit = api.get(project.apiPath("/commits/" + pull.at("/head/sha").asText()));
 
     assertThat(List.of(pull, commit)).allMatch(json -> json.path("truncated").asBoolean());
+  }
+
+  @Test
+  void appliesDateOfFileWriteAndRefusesNulInIdentity() {
+    String date = "2020-02-03T04:05:06Z";
+    Function<String, RestResponse> writeAs =
+        name ->
+            api.send(
+                "PUT",
+                project.apiPath("/contents/dated.txt"),
+                Map.of(
+                    "message",
+                    "Add",
+                    "content",
+                    "",
+                    "author",
+                    Map.of("name", name, "email", "a@example.com", "date", date)));
+
+    assertThat(writeAs.apply("A\0").status()).isEqualTo(422);
+    assertThat(writeAs.apply("A").json().at("/commit/author/date").asText()).isEqualTo(date);
+  }
+
+  @Test
+  void mergesWithAnEmptyMessageIfAsked() {
+    int number = fixture.openReview(fixture.primary, "fix", "app.txt", "fixed\n");
+    fixture.approveReview(fixture.primary, fixture.ben, number);
+
+    fixture
+        .tryMerge(fixture.primary, number, Map.of("commit_title", "Title", "commit_message", ""))
+        .requireSuccess();
+
+    assertThat(api.get(project.apiPath("/commits/main")).at("/commit/message").asText().strip())
+        .isEqualTo("Title");
+  }
+
+  @Test
+  @ExpectedFailure(journal = "bug-archive-has-ignored-files.md", message = "Format:%H")
+  void expandsPlaceholdersInArchive() throws IOException {
+    fixture.git.commitFile(".gitattributes", "version export-subst\n", "Add attributes");
+    String commitId = fixture.git.commitFile("version", "$Format:%H$", "Add a version");
+    fixture.push(fixture.primary, "HEAD:refs/heads/export");
+
+    try (var zip =
+        new ZipInputStream(
+            api.openStream(api.newRequest(project.apiPath("/zipball/export")).build()))) {
+      String name = "";
+      while (!name.endsWith("/version")) {
+        name = zip.getNextEntry().getName();
+      }
+      assertThat(new String(zip.readAllBytes(), UTF_8)).isEqualTo(commitId);
+    }
   }
 }

@@ -118,6 +118,33 @@ class PageStatementsTest extends ReviewBrowserBase {
     assertThat(page.locator("#outdated-banner")).isHidden();
   }
 
+  @Test
+  void refusesHeadAsDefaultBranch() {
+    Page page = review.openProjectPage("/settings");
+
+    fillField(page, "Default branch", "HEAD");
+    findButton(page, "Save").click();
+
+    assertThat(page.locator("[role=alert]")).containsText("not a valid branch name");
+  }
+
+  @Test
+  void leadsFromCloneUrlToTheProject() {
+    assertThat(review.openProjectPage(".git").locator("main")).containsText("README.md");
+  }
+
+  @Test
+  void suggestsMergeWhenReadyOnlyUntilItIsChosen() {
+    cluster.cutLinkAndAwaitDetection();
+    Page page = review.openPage("");
+    assertThat(page.locator("#merge-checks")).containsText("choose");
+
+    submitForm(page, "Merge when ready");
+
+    assertThat(page.locator("#merge-checks")).containsText("disconnected");
+    assertThat(page.locator("#merge-checks")).not().containsText("choose");
+  }
+
   /** Signs in with a token that expires in 30 days. */
   private Page signInWithScopes(String... scopes) {
     String login = review.project().author().login();

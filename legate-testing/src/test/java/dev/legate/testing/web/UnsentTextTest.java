@@ -9,7 +9,9 @@ import static dev.legate.testing.web.Chromium.followLink;
 import static dev.legate.testing.web.Chromium.submitForm;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.microsoft.playwright.Page;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
@@ -103,5 +105,27 @@ class UnsentTextTest extends ReviewBrowserBase {
     page.locator("#review-menu").click();
     assertThat(findField(page, "Summary")).hasValue("Good.");
     assertThat(findField(page, "No vote")).isChecked();
+  }
+
+  @Test
+  void asksOnlyOnceAboutReplyToDeletedThread() {
+    JsonNode comment =
+        review
+            .api()
+            .post(
+                review.getApiPath("/pulls/%d/comments"),
+                Map.of("body", "Why?", "path", "lines.txt", "line", 1));
+    Page page = review.openPage("/files");
+    page.locator("summary:text-is('Reply')").click();
+    fillField(page, "Write a reply", "Because.");
+    review.api().delete(review.getApiPath("/pulls/comments/" + comment.path("id")));
+
+    for (String summary : List.of("First", "Second")) {
+      page.locator("#review-menu").click();
+      fillField(page, "Summary", summary);
+      submitForm(page, "Publish review");
+    }
+
+    assertThat(chromium.listQuestions()).singleElement().asString().contains("Because.");
   }
 }

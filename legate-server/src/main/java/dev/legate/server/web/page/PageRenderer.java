@@ -16,9 +16,12 @@ import java.io.OutputStreamWriter;
 import java.io.Writer;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.regex.Pattern;
 
 /** Writes the responses of page routes: HTML with its security headers, redirects and errors. */
 public final class PageRenderer {
+  private static final Pattern CLONE_PATH = Pattern.compile("/[\\w-]+/[\\w.-]+\\.git/?");
+
   private static final String CONTENT_SECURITY_POLICY =
       "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; connect-src 'self';"
           + " form-action 'self'; base-uri 'none'; frame-ancestors 'none'";
@@ -63,6 +66,8 @@ public final class PageRenderer {
           signedOut
               ? "Your session has ended. Reload the page to sign in again."
               : Formats.formatSentence(error.getMessage()));
+    } else if (error.status() == 404 && CLONE_PATH.matcher(http.path()).matches()) {
+      redirect(request, http.path().replaceFirst("\\.git/?$", ""));
     } else if (!signedOut) {
       render(request, "layout/error", Map.of("error", error, "traceId", request.traceId()));
     } else if (http.method().equals(HandlerType.GET)) {

@@ -20,7 +20,7 @@ public record EventView(ReviewEvent event, Mark mark, String subject) implements
         switch (event.getKind()) {
           case OPENED -> new Mark("review", "success", "opened this review");
           case REVISION_ADDED ->
-              new Mark("commit", "info", "pushed revision " + event.getRevision());
+              new Mark("commit", "info", "added revision " + event.getRevision());
           case RENAMED -> new Mark("edit", "neutral", "changed the title from");
           case DESCRIPTION_EDITED -> new Mark("edit", "neutral", "edited the description");
           case RETARGETED -> new Mark("branch", "neutral", "changed the target from");
