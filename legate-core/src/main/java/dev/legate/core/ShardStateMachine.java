@@ -241,12 +241,13 @@ public final class ShardStateMachine {
                     || change.hasSite()
                     || change.hasEarlyRecord());
     ProjectView view = new ProjectView(buffer, site, command.getProjectId());
-    // Both a recovery and a reopening end with a change of a site.
-    if (!changesOwners || command.getApplyRecord().getRecovering() || view.isClosed()) {
+    // A reopening ends with a change of a site, and a recovery with ADOPT_INCARNATION.
+    boolean endsRecovery = command.hasAdoptIncarnation() && !outcome.result().hasRefusal();
+    if (!(changesOwners || endsRecovery) || command.getApplyRecord().getRecovering() || view.isClosed()) {
       return outcome;
     }
     List<LoggedRecord> records = new ArrayList<>(outcome.records());
-    long timeMillis = Math.max(command.getTimeMillis(), records.getLast().record().getTimeMillis());
+    long timeMillis = Math.max(command.getTimeMillis(), records.isEmpty() ? 0 : records.getLast().record().getTimeMillis());
     Optional<RuntimeException> defect = Optional.empty();
     for (Review review : LentReviews.listReturnedReviews(view)) {
       Command response =

@@ -117,6 +117,11 @@ public final class SiteCommand {
             .put(
                 SITES_PATH + "/" + encode(site),
                 Map.of("addresses", requireNonNullElse(addresses, Map.of())));
+    if (sites.path("recovering").asBoolean()) {
+      options.printResult(
+          sites, "The recovery now includes %s. To add a new site, repeat this command afterwards.".formatted(site));
+      return;
+    }
     if (noWait) {
       options.printResult(
           sites, "Added %s. `legate site status` shows the progress of the copy.".formatted(site));

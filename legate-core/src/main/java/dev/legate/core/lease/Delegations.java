@@ -49,7 +49,10 @@ public final class Delegations {
     context.tables().put(DelegationView.ENTRIES, Key.of(delegation.getScope()), delegation);
   }
 
-  /** Sets the scope's first row. The project's protection rules and pins take precedence. */
+  /**
+   * Sets the scope's first row. The project's protection rules and pins take precedence. In a cut
+   * the primary cannot learn of the claim, so the delegate is the only site that can write.
+   */
   public static void claim(CommandContext context, Delegation delegation) {
     ProjectView view = context.view();
     String scope = delegation.getScope();
@@ -69,9 +72,9 @@ public final class Delegations {
             .map(LeasePin::getSite)
             .orElse(context.site());
     String site =
-        homeSite.equals(context.site())
+        (homeSite.equals(context.site()) || context.command().getDisconnected())
                 && Protection.findPatternBlockingGrant(view, scope).isEmpty()
-            ? homeSite
+            ? context.site()
             : view.state().getPrimary();
     context.emit(
         Change.newBuilder()

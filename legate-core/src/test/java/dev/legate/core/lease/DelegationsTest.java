@@ -16,7 +16,6 @@ import dev.legate.core.proto.DelegationList;
 import dev.legate.core.proto.LeasePin;
 import dev.legate.core.proto.ProtectionRule;
 import dev.legate.core.proto.Refusal.Code;
-import dev.legate.testsupport.ExpectedFailure;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -89,18 +88,21 @@ class DelegationsTest extends TwoSiteFixture {
   }
 
   @Test
-  @ExpectedFailure(
-      journal = "bug-pinned-scope-has-no-writer.md",
-      message = "claims that the pinned site needs")
-  void pinnedSiteCreatesADelegatedNameWithoutTheDelegate() {
+  void delegateWritesAPinnedScopeInACutAndReturnsItAfterwards() {
     frankfurt.accept(
         Command.newBuilder()
             .setPinLease(LeasePin.newBuilder().setScope("refs/heads").setSite("frankfurt")));
     frankfurt.reconcileLeases(bangalore);
+    Command.Builder claim = Command.newBuilder().setDisconnected(true);
+    claim.getClaimScopesBuilder().addDelegationsBuilder().setScope("refs/heads/PAY-*").setSite("bangalore");
 
-    assertThat(listUnclaimedScopes("refs/heads/PAY-*", frankfurt.buildPush("PAY-9", 2)))
-        .as("claims that the pinned site needs")
-        .isEmpty();
+    bangalore.accept(claim);
+    bangalore.accept(bangalore.buildPush("PAY-9", 2));
+    bangalore.accept(bangalore.buildPush("PAY-9", 3));
+    bangalore.accept(bangalore.buildPush("PAY-10", 3));
+    frankfurt.reconcileLeases(bangalore);
+
+    assertThat(List.of("PAY-9", "PAY-10", "PAY-11")).map(bangalore::getOwner).containsOnly("frankfurt");
   }
 
   private static Command.Builder buildQueueRule() {

@@ -49,6 +49,22 @@ class ReviewLoansTest extends TwoSiteFixture {
   }
 
   @Test
+  void loanThatReturnsAfterTheAdoptionEndsWithTheRecovery() {
+    Command.Builder adoption = Command.newBuilder().setIncarnation(1).setAdoptIncarnation(true);
+    bangalore.accept(adoption);
+    frankfurt.accept(Command.newBuilder().setPlaceScopes(ScopeList.newBuilder().addScopes(Scopes.ofReview(number))));
+    for (Command.Builder delivery : frankfurt.buildDeliveries(bangalore)) {
+      delivery.getApplyRecordBuilder().setRecovering(true);
+      bangalore.accept(delivery);
+    }
+    assertThat(getReview(bangalore).hasLoan()).isTrue();
+
+    bangalore.accept(adoption);
+
+    assertThat(getReview(bangalore).hasLoan()).isFalse();
+  }
+
+  @Test
   void pushDuringMergeKeepsTheBranchAndAddsNoRevision() {
     assertThat(bangalore.accept(buildBranchPush(bangalore, BRANCH, 3)).getReviewsList())
         .extracting(ReviewResult::getOutcome)

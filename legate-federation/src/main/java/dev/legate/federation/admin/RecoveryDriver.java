@@ -1,5 +1,6 @@
 package dev.legate.federation.admin;
 
+import com.google.common.collect.Lists;
 import static dev.legate.core.ProjectView.CATALOG_ID;
 
 import com.google.protobuf.BoolValue;
@@ -155,16 +156,17 @@ final class RecoveryDriver implements Recovery.Environment {
             .accept(digests.exchange(exchange.peer(), exchange.projectIds(), options));
       }
       case RecoveryEffect.Commit(List<Long> projectIds, Command command) ->
-          site.evaluateAll(
-              projectIds.stream()
-                  .map(id -> site.newCommand(id).mergeFrom(command).build())
-                  .toList());
+          commitInProjects(projectIds, command);
       case RecoveryEffect.Pause(List<Map.Entry<String, Long>> incomplete) -> {
         storeWaitReason(describeProjects(incomplete));
         Blocking.sleep(PAUSE_TIME);
       }
       case RecoveryEffect.Finish(boolean writable) -> finishRecovery(writable);
     }
+  }
+
+  private void commitInProjects(List<Long> projectIds, Command command) {
+    site.evaluateAll(projectIds.stream().map(id -> site.newCommand(id).mergeFrom(command).build()).toList());
   }
 
   private void finishRecovery(boolean writable) {
@@ -174,6 +176,11 @@ final class RecoveryDriver implements Recovery.Environment {
         LocalMutation.newBuilder().setKey(WAIT_REASON_KEY));
     if (writable) {
       logger.info("Site {} has recovered, and accepts writes again", site.name());
+      // Records that arrived since the adoption may have returned a loan or asked for a closing.
+      log.syncCatalog();
+      Command adoption = Command.newBuilder().setAdoptIncarnation(true).build();
+      Lists.partition(listProjectIds(), DigestExchange.PROJECTS_PER_PAGE)
+          .forEach(page -> commitInProjects(page, adoption));
     } else {
       logger.error(
           "Site {} has recovered, but stays read-only after {} restores",

@@ -70,9 +70,9 @@ public final class SiteMembership {
 
   /**
    * Adds a replica, or replaces the addresses of one that was added before. At a recovering
-   * primary, it names a replica that joined after the backup.
+   * primary, it only names a replica that joined after the backup, and returns false.
    */
-  public void addSite(Actor actor, String name, Map<String, String> addressesByNode) {
+  public boolean addSite(Actor actor, String name, Map<String, String> addressesByNode) {
     Topology topology = requirePrimary();
     requireValidAddresses(name, addressesByNode);
     if (name.equals(site.name()) || topology.listRetiredSites().contains(name)) {
@@ -85,7 +85,7 @@ public final class SiteMembership {
     site.writeLocal(CATALOG_ID, LocalEntries.putMessage(Links.ADDRESSES_PREFIX + name, addresses));
     if (site.isRecovering()) {
       site.addLaterPeer(name);
-      return;
+      return false;
     }
     commitToCatalog(
         site.newCommand(CATALOG_ID)
@@ -99,6 +99,7 @@ public final class SiteMembership {
               .setActor(actor)
               .setJoinSites(topology.toJoinSites().toBuilder().addSites(name)));
     }
+    return true;
   }
 
   /**

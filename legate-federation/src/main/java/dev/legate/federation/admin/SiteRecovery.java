@@ -2,7 +2,6 @@ package dev.legate.federation.admin;
 
 import static dev.legate.core.ProjectView.CATALOG_ID;
 
-import com.google.common.collect.Lists;
 import com.google.protobuf.BoolValue;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Int32Value;
@@ -13,9 +12,7 @@ import dev.legate.core.RefusedException;
 import dev.legate.core.number.ReviewNumbers;
 import dev.legate.core.proto.LocalMutation;
 import dev.legate.core.proto.Refusal.Code;
-import dev.legate.core.proto.StreamHead;
 import dev.legate.core.site.Membership;
-import dev.legate.core.stream.VersionVectors;
 import dev.legate.federation.link.SiteTransport;
 import dev.legate.federation.site.LocalSite;
 import dev.legate.storage.scheduler.Scheduler;
@@ -118,25 +115,26 @@ public final class SiteRecovery {
    * Starts a recovery, because all projects may have lost writes that no peer has. A project with
    * two histories stays stopped afterwards, and must not start another one.
    */
-  void announceRollback(String peer, List<DigestPair> rolledBack) {
-    List<LocalMutation.Builder> evidence = new ArrayList<>();
-    for (DigestPair pair : rolledBack) {
-      String key = ROLLBACK_PREFIX + peer + "/" + pair.getProjectId();
-      StreamHead head = VersionVectors.getHead(pair.remote().getApplied(), site.name());
-      ByteString stored = cluster.catalog().local().find(key).orElse(ByteString.EMPTY);
-      if (!stored.equals(head.toByteString())) {
-        evidence.add(LocalEntries.putMessage(key, head).setExpectedValue(stored));
-      }
+  void announceRollback(String peer, List<DigestPair> pairs) {
+    List<LocalMutation.Builder> mutations = new ArrayList<>();
+    for (DigestPair pair : pairs) {
+      pair.findRollbackEvidence(site.name(), peer)
+          .ifPresent(head -> {
+            String key = ROLLBACK_PREFIX + peer + "/" + pair.getProjectId();
+            ByteString stored = cluster.catalog().local().find(key).orElse(ByteString.EMPTY);
+            if (!stored.equals(head.toByteString())) {
+              mutations.add(LocalEntries.putMessage(key, head).setExpectedValue(stored));
+            }
+          });
     }
-    for (List<LocalMutation.Builder> page :
-        Lists.partition(evidence, DigestExchange.PROJECTS_PER_PAGE)) {
-      List<LocalMutation.Builder> mutations = new ArrayList<>(page);
-      RestoreMarker marker = readMarker();
-      if (marker.getPhase() == RestoreMarker.Phase.NONE) {
-        mutations.add(marker.planReplacement(RestoreMarker.ANNOUNCED));
-      }
-      site.writeLocal(CATALOG_ID, mutations.toArray(LocalMutation.Builder[]::new));
+    if (mutations.isEmpty()) {
+      return;
     }
+    RestoreMarker marker = readMarker();
+    if (marker.getPhase() == RestoreMarker.Phase.NONE) {
+      mutations.add(marker.planReplacement(RestoreMarker.ANNOUNCED));
+    }
+    site.writeLocal(CATALOG_ID, mutations.toArray(LocalMutation.Builder[]::new));
   }
 
   private RestoreMarker readMarker() {

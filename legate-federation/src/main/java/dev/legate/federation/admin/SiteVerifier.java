@@ -1,5 +1,11 @@
 package dev.legate.federation.admin;
 
+import dev.legate.cluster.SiteCluster;
+import dev.legate.cluster.ShardLocation;
+import dev.legate.cluster.ShardHandle;
+import java.util.TreeSet;
+import java.util.SortedSet;
+import java.util.Iterator;
 import com.google.common.collect.Iterators;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.legate.cluster.concurrent.Deadline;
@@ -29,6 +35,7 @@ import org.slf4j.LoggerFactory;
 public final class SiteVerifier {
   private static final Logger logger = LoggerFactory.getLogger(SiteVerifier.class);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
+  private static final Duration ROLLBACK_POLL_INTERVAL = Duration.ofSeconds(5);
   private static final Duration HANDSHAKE_INTERVAL = Duration.ofHours(1);
 
   /** The outcome of comparing one project. */
@@ -52,6 +59,7 @@ public final class SiteVerifier {
   private record Handshake(Instant connectedSince, Deadline expiry) {}
 
   private final LocalSite site;
+  private final SiteCluster cluster;
   private final Scheduler scheduler;
   private final Links links;
   private final DigestExchange digests;
@@ -63,6 +71,7 @@ public final class SiteVerifier {
 
   public SiteVerifier(
       LocalSite site,
+      SiteCluster cluster,
       Scheduler scheduler,
       Links links,
       DigestExchange digests,
@@ -70,6 +79,7 @@ public final class SiteVerifier {
       SiteRecovery recovery,
       MeterRegistry meters) {
     this.site = site;
+    this.cluster = cluster;
     this.scheduler = scheduler;
     this.links = links;
     this.digests = digests;
@@ -81,6 +91,7 @@ public final class SiteVerifier {
 
   public void start() {
     scheduler.repeat("reconnection-handshake", POLL_INTERVAL, this::runDueHandshakes);
+    scheduler.repeat("check-rolled-back-projects", ROLLBACK_POLL_INTERVAL, this::checkRolledBackProjects);
   }
 
   /**
@@ -99,16 +110,39 @@ public final class SiteVerifier {
         : verifyProjects(peer, digests.compare(peer, projectIds, true), true);
   }
 
-  /** Compares all projects, and starts a recovery if this site has lost records of its own. */
+  /** Compares all projects, and starts a recovery if this site has lost records. */
   void runHandshake(String peer) {
-    List<DigestPair> rolledBack = new ArrayList<>();
-    Iterators.partition(digests.streamProjectIds(-1).iterator(), DigestExchange.PROJECTS_PER_PAGE)
-        .forEachRemaining(projectIds -> {
-          List<DigestPair> pairs = digests.compare(peer, projectIds, false);
-          pairs.stream().filter(pair -> pair.local().getRolledBack()).forEach(rolledBack::add);
+    runHandshake(peer, digests.streamProjectIds(-1).iterator());
+  }
+
+  private void runHandshake(String peer, Iterator<Long> projectIds) {
+    Iterators.partition(projectIds, DigestExchange.PROJECTS_PER_PAGE)
+        .forEachRemaining(page -> {
+          List<DigestPair> pairs = digests.compare(peer, page, false);
+          // First, because a rewind removes the evidence.
+          recovery.announceRollback(peer, pairs);
           verifyProjects(peer, pairs, false);
         });
-    recovery.announceRollback(peer, rolledBack);
+  }
+
+  /** A delivery can reveal a rollback between handshakes, and stops only its own project. */
+  private void checkRolledBackProjects() {
+    SortedSet<Long> projectIds = new TreeSet<>();
+    for (ShardLocation location : cluster.listShards()) {
+      if (cluster.isLeader(location.shardId())) {
+        try (ShardHandle shard = cluster.readShardStale(location.shardId())) {
+          shard.view().listStoppedProjects().stream()
+              .filter(projectId -> shard.project(projectId).log().state().getRolledBack())
+              .forEach(projectIds::add);
+        }
+      }
+    }
+    if (projectIds.isEmpty() || site.isRecovering() || site.isRetired()) {
+      return;
+    }
+    links.list().stream()
+        .filter(link -> link.getState().connected())
+        .forEach(link -> runHandshake(link.peer(), projectIds.iterator()));
   }
 
   private void runDueHandshakes() {

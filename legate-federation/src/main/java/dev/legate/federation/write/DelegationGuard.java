@@ -149,6 +149,7 @@ final class DelegationGuard {
                 // A claim reads the rows itself.
                 .setDeletedLeaseCount(Long.MAX_VALUE)
                 .setClaimScopes(delegations)
+                .setDisconnected(!links.isReachable(site.topology().getPrimary()))
                 .build()));
   }
 

@@ -33,6 +33,7 @@ public final class AccessControl {
           "/metrics",
           "/logout",
           "/api/legate/v1/recovery",
+          "/api/legate/v1/sites/{site}",
           "/api/legate/v1/sites/{site}/retire",
           "/api/legate/v1/nodes",
           "/api/legate/v1/nodes/{node}",

@@ -107,6 +107,10 @@ final class SiteRoutes {
   }
 
   private void listSites(RequestContext request) {
+    request.respond(describeSites());
+  }
+
+  private ObjectNode describeSites() {
     ObjectNode json = Json.object();
     ArrayNode sites = json.putArray("sites");
     for (SiteState site : federation.membership().listSites()) {
@@ -117,7 +121,7 @@ final class SiteRoutes {
           .put("role", site.getRetired() ? "retired" : activeRole)
           .put("incarnation", site.getIncarnation());
     }
-    request.respond(json.put("outdatedProjects", federation.membership().countOutdatedProjects()));
+    return json.put("outdatedProjects", federation.membership().countOutdatedProjects());
   }
 
   private void addSite(RequestContext request) {
@@ -126,10 +130,10 @@ final class SiteRoutes {
     if (addresses.values().stream().anyMatch(Objects::isNull)) {
       throw HttpError.invalid("each value of addresses must be host:port");
     }
-    federation
+    boolean added = federation
         .membership()
         .addSite(request.principal().toActor(), request.pathParam("site"), addresses);
-    listSites(request);
+    request.respond(describeSites().put("recovering", !added));
   }
 
   private void retireSite(RequestContext request) {

@@ -1,5 +1,6 @@
 package dev.legate.testing.federation;
 
+import java.util.Map;
 import static dev.legate.testing.federation.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -101,5 +102,21 @@ class AddedSiteTest {
     topic.verifyContent(cluster.primary());
     main.verifyContent(austin);
     cluster.primary().runCli(cluster.admin(), "site", "verify").requireSuccess();
+  }
+
+  @Test
+  @Order(4)
+  void recoveringPrimaryTakesTheAddressesOfAReplica() {
+    TestSite primary = cluster.primary();
+    RestClient api = primary.api(cluster.admin());
+    cluster.cutLinkAndAwaitDetection();
+    api.post("/api/legate/v1/recovery", Map.of());
+
+    var result = primary.runCli(cluster.admin(), "site", "add", "austin");
+
+    assertThat(result.exitCode()).as(result.stderr()).isZero();
+    assertThat(result.stdout()).contains("The recovery now includes austin");
+    cluster.healLink();
+    cluster.awaitReady(primary.node(0));
   }
 }

@@ -35,7 +35,7 @@ class DelegationTest {
 
   @Test
   void namesWorkInAProjectThatIsFirstClonedDuringACut(@TempDir Path directory) {
-    learnNames();
+    learnNames(untouched);
     assertThat(frankfurt.api(jonas).get(untouched.legateApiPath("/leases")).toString())
         .doesNotContain(ravi.login(), ticketKey);
     cluster.cutLinkAndAwaitDetection();
@@ -91,7 +91,7 @@ class DelegationTest {
 
   @Test
   void anotherSiteCanUseTheNamesWhileConnected() {
-    learnNames();
+    learnNames(untouched);
     for (String name : names) {
       TrackedBranch branch = new TrackedBranch(jonas, untouched, name);
       branch.push(frankfurt);
@@ -101,7 +101,7 @@ class DelegationTest {
 
   @Test
   void projectThatIsCreatedInACutProtectsADelegatedDefaultBranch() {
-    learnNames();
+    learnNames(untouched);
     cluster.awaitConvergence();
     cluster.cutLinkAndAwaitDetection();
     String branch = ticketKey + "-trunk";
@@ -118,7 +118,24 @@ class DelegationTest {
     assertThat(bangalore.api(jonas).get(path).has("required_pull_request_reviews")).isTrue();
   }
 
-  private void learnNames() {
+  @Test
+  void delegatedNameInAPinnedScopeHasAWriterDuringACut() {
+    frankfurt.api(jonas).post(untouched.legateApiPath("/leases/pin"), Map.of("scope", "refs/heads", "site", "frankfurt"));
+    TestProject unpinned = cluster.createProjectWithMain(jonas, ravi);
+    learnNames(unpinned);
+    cluster.awaitConvergence();
+    cluster.cutLinkAndAwaitDetection();
+    TrackedBranch branch = new TrackedBranch(ravi, untouched, ticketKey + "-9");
+
+    branch.push(bangalore);
+    branch.push(bangalore);
+
+    cluster.healLink();
+    waitUntil("the return to the pinned site", () -> branch.getOwner(bangalore).equals("frankfurt"));
+    branch.verifyContent(frankfurt);
+  }
+
+  private void learnNames(TestProject observed) {
     TestProject known = cluster.createProjectWithMain(jonas, ravi);
     for (int number = 1; number <= 3; number++) {
       new TrackedBranch(ravi, known, ticketKey + "-" + number).push(bangalore);
@@ -126,7 +143,7 @@ class DelegationTest {
     for (String name : names) {
       waitUntil(
           "the delegation of " + name,
-          () -> new TrackedBranch(ravi, untouched, name).getOwner(bangalore).equals("bangalore"));
+          () -> new TrackedBranch(ravi, observed, name).getOwner(bangalore).equals("bangalore"));
     }
   }
 }

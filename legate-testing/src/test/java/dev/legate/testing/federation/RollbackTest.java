@@ -1,5 +1,6 @@
 package dev.legate.testing.federation;
 
+import org.junit.jupiter.api.Test;
 import static dev.legate.testing.federation.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.entry;
@@ -130,6 +131,27 @@ class RollbackTest {
       cluster.awaitConvergence();
       assertThat(replica.api(admin).get(project.apiPath("/pulls"))).hasSize(4);
       replica.runCli(admin, "site", "verify").requireSuccess();
+    }
+  }
+
+  @Test
+  void replicaRecoversWritesInAProjectThatIsNewerThanItsDisk() throws IOException {
+    try (TestCluster cluster = TestCluster.builder().nodesPerSite(1).start()) {
+      TestSite replica = cluster.replica();
+      TestUser admin = cluster.admin();
+      cluster.awaitConvergence();
+      cluster.killSite(replica);
+      cluster.saveDisk(replica.node(0));
+      cluster.startSite(replica);
+      TrackedBranch branch = new TrackedBranch(admin, cluster.createProject(admin), "bangalore/topic");
+      branch.push(replica);
+      cluster.awaitConvergence();
+
+      cluster.rollBackDisk(replica.node(0));
+      cluster.startSite(replica);
+
+      assertThat(replica.smartHttp(admin, branch.project()).listRefs()).containsKey(branch.ref());
+      branch.push(replica);
     }
   }
 
