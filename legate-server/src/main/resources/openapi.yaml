@@ -1496,6 +1496,7 @@ components:
         role: {enum: [primary, replica]}
         recovering: {type: boolean}
         peers: {type: array, items: {$ref: "#/components/schemas/Peer"}}
+        recoveryWaitReason: {type: [string, "null"]}
         stoppedStreams: {type: array, items: {$ref: "#/components/schemas/StoppedStream"}}
         stalledStreams: {type: array, items: {$ref: "#/components/schemas/StalledStream"}}
     Peer:
@@ -1529,6 +1530,7 @@ components:
       properties:
         sites: {type: array, items: {$ref: "#/components/schemas/Site"}}
         outdatedProjects: {type: integer}
+        recovering: {type: boolean, description: Only after adding a site}
     Site:
       type: object
       properties:

@@ -243,11 +243,16 @@ public final class ShardStateMachine {
     ProjectView view = new ProjectView(buffer, site, command.getProjectId());
     // A reopening ends with a change of a site, and a recovery with ADOPT_INCARNATION.
     boolean endsRecovery = command.hasAdoptIncarnation() && !outcome.result().hasRefusal();
-    if (!(changesOwners || endsRecovery) || command.getApplyRecord().getRecovering() || view.isClosed()) {
+    if (!(changesOwners || endsRecovery)
+        || command.getApplyRecord().getRecovering()
+        || view.isClosed()) {
       return outcome;
     }
     List<LoggedRecord> records = new ArrayList<>(outcome.records());
-    long timeMillis = Math.max(command.getTimeMillis(), records.isEmpty() ? 0 : records.getLast().record().getTimeMillis());
+    long timeMillis =
+        Math.max(
+            command.getTimeMillis(),
+            records.isEmpty() ? 0 : records.getLast().record().getTimeMillis());
     Optional<RuntimeException> defect = Optional.empty();
     for (Review review : LentReviews.listReturnedReviews(view)) {
       Command response =

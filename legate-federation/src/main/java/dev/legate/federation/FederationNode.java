@@ -142,7 +142,8 @@ public final class FederationNode implements Federation, AutoCloseable {
             new HistoryUploader(site, cluster, scheduler, transport, receiver));
     recovery =
         new SiteRecovery(site, cluster, scheduler, transport, digests, historyReplacer, meters);
-    verifier = new SiteVerifier(site, cluster, scheduler, links, digests, monitor, recovery, meters);
+    verifier =
+        new SiteVerifier(site, cluster, scheduler, links, digests, monitor, recovery, meters);
     startupCheck = new StartupCheck(site, cluster, config, links, verifier);
     membership =
         new SiteMembership(

@@ -119,7 +119,9 @@ public final class SiteCommand {
                 Map.of("addresses", requireNonNullElse(addresses, Map.of())));
     if (sites.path("recovering").asBoolean()) {
       options.printResult(
-          sites, "The recovery now includes %s. To add a new site, repeat this command afterwards.".formatted(site));
+          sites,
+          "The recovery now includes %s. To add a new site, repeat this command afterwards."
+              .formatted(site));
       return;
     }
     if (noWait) {

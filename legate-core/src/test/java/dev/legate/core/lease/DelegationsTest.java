@@ -94,7 +94,11 @@ class DelegationsTest extends TwoSiteFixture {
             .setPinLease(LeasePin.newBuilder().setScope("refs/heads").setSite("frankfurt")));
     frankfurt.reconcileLeases(bangalore);
     Command.Builder claim = Command.newBuilder().setDisconnected(true);
-    claim.getClaimScopesBuilder().addDelegationsBuilder().setScope("refs/heads/PAY-*").setSite("bangalore");
+    claim
+        .getClaimScopesBuilder()
+        .addDelegationsBuilder()
+        .setScope("refs/heads/PAY-*")
+        .setSite("bangalore");
 
     bangalore.accept(claim);
     bangalore.accept(bangalore.buildPush("PAY-9", 2));
@@ -102,7 +106,9 @@ class DelegationsTest extends TwoSiteFixture {
     bangalore.accept(bangalore.buildPush("PAY-10", 3));
     frankfurt.reconcileLeases(bangalore);
 
-    assertThat(List.of("PAY-9", "PAY-10", "PAY-11")).map(bangalore::getOwner).containsOnly("frankfurt");
+    assertThat(List.of("PAY-9", "PAY-10", "PAY-11"))
+        .map(bangalore::getOwner)
+        .containsOnly("frankfurt");
   }
 
   private static Command.Builder buildQueueRule() {

@@ -52,7 +52,9 @@ class ReviewLoansTest extends TwoSiteFixture {
   void loanThatReturnsAfterTheAdoptionEndsWithTheRecovery() {
     Command.Builder adoption = Command.newBuilder().setIncarnation(1).setAdoptIncarnation(true);
     bangalore.accept(adoption);
-    frankfurt.accept(Command.newBuilder().setPlaceScopes(ScopeList.newBuilder().addScopes(Scopes.ofReview(number))));
+    frankfurt.accept(
+        Command.newBuilder()
+            .setPlaceScopes(ScopeList.newBuilder().addScopes(Scopes.ofReview(number))));
     for (Command.Builder delivery : frankfurt.buildDeliveries(bangalore)) {
       delivery.getApplyRecordBuilder().setRecovering(true);
       bangalore.accept(delivery);

@@ -1,7 +1,7 @@
 package dev.legate.federation.admin;
 
-import dev.legate.core.stream.LogRetention;
 import dev.legate.core.proto.StreamHead;
+import dev.legate.core.stream.LogRetention;
 import dev.legate.core.stream.VersionVectors;
 import dev.legate.federation.proto.ProjectDigest;
 import java.util.Optional;
@@ -24,7 +24,9 @@ public record DigestPair(ProjectDigest local, ProjectDigest remote, Optional<Str
     }
     // The lost writes can be in projects that this site's catalog no longer has.
     return Optional.of(VersionVectors.getHead(remote.getAcknowledged(), peer))
-        .filter(head -> getStreamFault().isEmpty() && head.getSequence() > VersionVectors.getSequence(local.getApplied(), peer));
+        .filter(head ->
+            getStreamFault().isEmpty()
+                && head.getSequence() > VersionVectors.getSequence(local.getApplied(), peer));
   }
 
   String getStreamFault() {

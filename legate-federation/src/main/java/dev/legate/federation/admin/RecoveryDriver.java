@@ -1,8 +1,8 @@
 package dev.legate.federation.admin;
 
-import com.google.common.collect.Lists;
 import static dev.legate.core.ProjectView.CATALOG_ID;
 
+import com.google.common.collect.Lists;
 import com.google.protobuf.BoolValue;
 import com.google.protobuf.Int32Value;
 import com.google.protobuf.StringValue;
@@ -166,7 +166,8 @@ final class RecoveryDriver implements Recovery.Environment {
   }
 
   private void commitInProjects(List<Long> projectIds, Command command) {
-    site.evaluateAll(projectIds.stream().map(id -> site.newCommand(id).mergeFrom(command).build()).toList());
+    site.evaluateAll(
+        projectIds.stream().map(id -> site.newCommand(id).mergeFrom(command).build()).toList());
   }
 
   private void finishRecovery(boolean writable) {

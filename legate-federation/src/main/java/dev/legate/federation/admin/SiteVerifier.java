@@ -1,13 +1,10 @@
 package dev.legate.federation.admin;
 
-import dev.legate.cluster.SiteCluster;
-import dev.legate.cluster.ShardLocation;
-import dev.legate.cluster.ShardHandle;
-import java.util.TreeSet;
-import java.util.SortedSet;
-import java.util.Iterator;
 import com.google.common.collect.Iterators;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import dev.legate.cluster.ShardHandle;
+import dev.legate.cluster.ShardLocation;
+import dev.legate.cluster.SiteCluster;
 import dev.legate.cluster.concurrent.Deadline;
 import dev.legate.core.RefusedException;
 import dev.legate.core.proto.Refusal.Code;
@@ -23,10 +20,13 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.SortedSet;
+import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -91,7 +91,8 @@ public final class SiteVerifier {
 
   public void start() {
     scheduler.repeat("reconnection-handshake", POLL_INTERVAL, this::runDueHandshakes);
-    scheduler.repeat("check-rolled-back-projects", ROLLBACK_POLL_INTERVAL, this::checkRolledBackProjects);
+    scheduler.repeat(
+        "check-rolled-back-projects", ROLLBACK_POLL_INTERVAL, this::checkRolledBackProjects);
   }
 
   /**

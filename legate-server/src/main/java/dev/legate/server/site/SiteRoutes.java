@@ -130,9 +130,10 @@ final class SiteRoutes {
     if (addresses.values().stream().anyMatch(Objects::isNull)) {
       throw HttpError.invalid("each value of addresses must be host:port");
     }
-    boolean added = federation
-        .membership()
-        .addSite(request.principal().toActor(), request.pathParam("site"), addresses);
+    boolean added =
+        federation
+            .membership()
+            .addSite(request.principal().toActor(), request.pathParam("site"), addresses);
     request.respond(describeSites().put("recovering", !added));
   }
 

@@ -120,7 +120,11 @@ class DelegationTest {
 
   @Test
   void delegatedNameInAPinnedScopeHasAWriterDuringACut() {
-    frankfurt.api(jonas).post(untouched.legateApiPath("/leases/pin"), Map.of("scope", "refs/heads", "site", "frankfurt"));
+    frankfurt
+        .api(jonas)
+        .post(
+            untouched.legateApiPath("/leases/pin"),
+            Map.of("scope", "refs/heads", "site", "frankfurt"));
     TestProject unpinned = cluster.createProjectWithMain(jonas, ravi);
     learnNames(unpinned);
     cluster.awaitConvergence();
@@ -131,7 +135,8 @@ class DelegationTest {
     branch.push(bangalore);
 
     cluster.healLink();
-    waitUntil("the return to the pinned site", () -> branch.getOwner(bangalore).equals("frankfurt"));
+    waitUntil(
+        "the return to the pinned site", () -> branch.getOwner(bangalore).equals("frankfurt"));
     branch.verifyContent(frankfurt);
   }
 

@@ -1,6 +1,5 @@
 package dev.legate.testing.federation;
 
-import org.junit.jupiter.api.Test;
 import static dev.legate.testing.federation.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.entry;
@@ -17,6 +16,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.eclipse.jgit.lib.ObjectId;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -143,7 +143,8 @@ class RollbackTest {
       cluster.killSite(replica);
       cluster.saveDisk(replica.node(0));
       cluster.startSite(replica);
-      TrackedBranch branch = new TrackedBranch(admin, cluster.createProject(admin), "bangalore/topic");
+      TrackedBranch branch =
+          new TrackedBranch(admin, cluster.createProject(admin), "bangalore/topic");
       branch.push(replica);
       cluster.awaitConvergence();
 
