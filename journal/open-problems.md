@@ -8,7 +8,6 @@ models. Each `bug-*.md` file here gives one bug's state.
 ### With a test that is expected to fail
 
 - [A snapshot starts again when its sender's leader changes](bug-snapshot-restarts.md)
-- [A pinned scope with a delegation has no writer in a cut](bug-pinned-scope-has-no-writer.md)
 - [Open: import refuses an export with a review number of 10,000,000 or more](bug-import-refuses-high-review-number.md)
 - [Open: a patch series gives other content than the review's head](bug-patch-omits-merges.md)
 - [A proxied write fails with the node that serves it (partly open)](bug-proxied-write-fails.md)
@@ -21,7 +20,7 @@ models. Each `bug-*.md` file here gives one bug's state.
 ### Without a test
 
 - The README's bugs under Merges, Restores and Between sites, and those of search, webhook order, archives, blame and the pages.
-- [An unprotected default branch](bug-new-project-default-branch-unprotected.md), [ignored fields](bug-ignored-fields.md) and [push events](bug-push-event-omits-content.md).
+- [Ignored fields](bug-ignored-fields.md) and [push events](bug-push-event-omits-content.md).
 - A project that is archived or gets a new default branch during a backup is writable or unprotected after a restore without peers,
   because `BackupWriter` copies the catalog last.
 - Partly fixed: [a wrong clock](bug-wrong-clock-deletes-history.md) and [a file on one disk](bug-move-leaves-one-file-copy.md).
@@ -102,7 +101,6 @@ No checker run lost an acknowledged write. [Testing](../docs/testing.md) lists t
 - A restore loses the drafts, sessions and unsent queued votes from after the backup.
 - A forwarded push waits for all earlier LFS objects.
   Pushes over 512 KiB, LFS objects and cancellations wait for the backlog. Nothing overtakes records of format 3.
-- Read: a loan that returns in the last moments of a recovery ends only at the project's next lease change.
 - Each kind of change that brings objects must be listed in `Records.listTipIds`. No test enforces that, and an omission once made a
   restored site lack the commits of uploads.
 
