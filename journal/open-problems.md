@@ -19,7 +19,7 @@ models. Each `bug-*.md` file here gives one bug's state.
 
 ### Without a test
 
-- The README's bugs under Merges, Restores and Between sites, and those of search, webhook order, archives, blame and the pages.
+- The README's bugs under Merges and Restores, and those of search, webhook order, archives, blame and the pages.
 - [Ignored fields](bug-ignored-fields.md) and [push events](bug-push-event-omits-content.md).
 - A project that is archived or gets a new default branch during a backup is writable or unprotected after a restore without peers,
   because `BackupWriter` copies the catalog last.

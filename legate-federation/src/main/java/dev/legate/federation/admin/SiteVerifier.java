@@ -25,7 +25,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import org.slf4j.Logger;
@@ -128,7 +127,7 @@ public final class SiteVerifier {
 
   /** A delivery can reveal a rollback between handshakes, and stops only its own project. */
   private void checkRolledBackProjects() {
-    SortedSet<Long> projectIds = new TreeSet<>();
+    Set<Long> projectIds = new TreeSet<>();
     for (ShardLocation location : cluster.listShards()) {
       if (cluster.isLeader(location.shardId())) {
         try (ShardHandle shard = cluster.readShardStale(location.shardId())) {
