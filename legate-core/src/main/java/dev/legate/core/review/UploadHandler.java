@@ -100,6 +100,9 @@ final class UploadHandler {
           : new Keep(known.get(), /* outdated= */ false);
     }
     Review review = matches.getFirst();
+    if (commit.getOutdated()) {
+      return new Keep(review, /* outdated= */ false);
+    }
     if (!Reviews.isOpen(review)) {
       throw new RefusedException(
           Code.CONFLICT,

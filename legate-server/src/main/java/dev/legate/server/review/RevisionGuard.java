@@ -19,23 +19,25 @@ import org.eclipse.jgit.revwalk.RevCommit;
 import org.eclipse.jgit.revwalk.RevWalk;
 
 /**
- * Refuses an upload that would undo a colleague's edit of a review. A rebase gives an outdated
- * commit a new ID, so only its content shows that it is outdated.
+ * Keeps an upload from undoing a colleague's edit of a review. A rebase gives an outdated commit a
+ * new ID, so only its content shows that it is outdated.
  */
 record RevisionGuard(ReviewView reviews, ObjectReader reader, DiffService diffs, long pusherId) {
   /** Checks the commits of {@code upload}, and adds the heads with which it compared them. */
   void checkUpload(ReviewUpload.Builder upload) throws IOException {
-    for (UploadedCommit commit : upload.getCommitsList()) {
+    for (int index = 0; index < upload.getCommitsCount(); index++) {
+      UploadedCommit.Builder commit = upload.getCommitsBuilder(index);
       for (Review review : reviews.listByChangeId(commit.getChangeId())) {
         if (Reviews.isOpen(review) && review.getTargetBranch().equals(upload.getTargetBranch())) {
-          checkCommit(review, commit, commit.equals(upload.getCommitsList().getLast()));
+          checkCommit(review, commit, index == upload.getCommitsCount() - 1);
           upload.addCheckedHeadIds(Reviews.getHeadId(review));
         }
       }
     }
   }
 
-  private void checkCommit(Review review, UploadedCommit commit, boolean tip) throws IOException {
+  private void checkCommit(Review review, UploadedCommit.Builder commit, boolean tip)
+      throws IOException {
     List<Revision> revisions = reviews.listRevisions(review.getNumber());
     if (revisions.stream().skip(1).allMatch(this::isOwn)
         || revisions.stream().anyMatch(known -> known.getHeadId().equals(commit.getId()))
@@ -49,10 +51,14 @@ record RevisionGuard(ReviewView reviews, ObjectReader reader, DiffService diffs,
       editIndex--;
     }
     Revision lastEdit = revisions.get(editIndex);
+    if (editIndex == 0 || isOwn(lastEdit)) {
+      return;
+    }
+    boolean outdated = isRebaseOfAny(commit.build(), revisions.subList(0, editIndex));
     // The pusher means the tip, but carries the commits below it along, also through conflicts.
-    if (editIndex > 0
-        && !isOwn(lastEdit)
-        && (!tip || isRebaseOfAny(commit, revisions.subList(0, editIndex)))) {
+    if (outdated && !tip) {
+      commit.setOutdated(true);
+    } else if (outdated || !tip) {
       throw new RefusedException(
           Code.CONFLICT,
           "commit %.10s would replace revision %d of review #%d by %s; rebase onto %s, or push that commit as the tip%s"

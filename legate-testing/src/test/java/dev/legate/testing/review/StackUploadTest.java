@@ -28,8 +28,8 @@ class StackUploadTest {
     int number = uploadTwoRevisionsAsBen();
     git.run("rebase", "main", "work");
 
-    assertThat(fixture.tryPush(replica, "HEAD:refs/for/main").stderr())
-        .contains("would replace revision 2");
+    assertThat(fixture.push(replica, "HEAD:refs/for/main%auto_merge")).hasSize(2);
+    assertThat(fixture.getReview(number, "/events").toString()).doesNotContain("auto_merge");
     assertThat(fixture.tryPush(replica, "HEAD^:refs/for/main").stderr())
         .contains("would replace revision 2");
     assertThat(fixture.getReview(number, "").path("revision").asInt()).isEqualTo(2);
