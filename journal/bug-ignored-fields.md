@@ -1,4 +1,4 @@
-# Fields were neither applied nor refused
+# Partly open: fields were neither applied nor refused
 
 - **Found by:** An independent tester, which was a model.
 - **Symptom:** `make_latest`, the `date` of a file write's author or committer and an empty merge message had no effect, and `label:a,b`

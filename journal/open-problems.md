@@ -8,18 +8,18 @@ models. Each `bug-*.md` file here gives one bug's state.
 ### With a test that is expected to fail
 
 - [A snapshot starts again when its sender's leader changes](bug-snapshot-restarts.md)
-- [Open: import refuses an export with a review number of 10,000,000 or more](bug-import-refuses-high-review-number.md)
-- [Open: a patch series gives other content than the review's head](bug-patch-omits-merges.md)
+- [Partly open: archives differ from those of `git archive`](bug-archive-has-ignored-files.md)
 - [A proxied write fails with the node that serves it (partly open)](bug-proxied-write-fails.md)
 - [Purged bytes stay on the disks after the purge reports `removed`](bug-purged-bytes-stay-on-disk.md)
 - [A copy of a push applied twice, and two equal deletions were both acknowledged](bug-push-copies.md)
-- [Open: a release that was published in a cut is hidden afterwards](bug-release-hidden-after-cut.md)
 - [Four pushes that were run again in order never succeeded](bug-reruns-never-succeed.md)
 - [`site verify` exits with 0 without comparing a project in transit](bug-verify-skips-projects-in-transit.md)
 
 ### Without a test
 
-- The README's bugs under Merges and Restores, and those of search, webhook order, archives, blame and the pages.
+- The README's bugs under Merges and Restores.
+- [Blame's alignment of equal lines](bug-blame-misses-rename.md), [ignored fields](bug-ignored-fields.md), and
+  [a viewed mark after a rename](bug-pages-state-untrue-things.md).
 - [Ignored fields](bug-ignored-fields.md) and [push events](bug-push-event-omits-content.md).
 - A project that is archived or gets a new default branch during a backup is writable or unprotected after a restore without peers,
   because `BackupWriter` copies the catalog last.
@@ -38,7 +38,6 @@ These commits are in the history, but their changes are not applied, because the
 ### Leads
 
 - Read: `PATCH /git/refs` answers 200 without forwarding if the commit equals the local copy's, and stores no result for a repeat.
-- Read: a release's edit that equals a stale value gets no stamp, and a refused release can leave its tag.
 - Seen once: a commit with a NUL byte is accepted, and fails a fetch with `transfer.fsckObjects`. A purge stayed `pending`.
 - Read: retiring a peer during a recovery's snapshot may leave the project empty. A redirect of format 4 can lose its guard.
 - Seen once: a primary that was restored from before a third site joined was not ready after 90 s. A restore lost an organization's hook
@@ -117,10 +116,9 @@ No checker run lost an acknowledged write. [Testing](../docs/testing.md) lists t
 - Of two edits of one field within a replication delay the later one wins, except for protection rules.
 - A concurrent change can [stop a stack merge partway](bug-stack-merges-partly.md). Without a named reporter, an author can report success before CI reports anything.
 - Replies that a resolution hid before the upgrade stay hidden. Reviews detached before it cannot be reopened.
-- A `patch` series omits merge commits. `/commits/SHA/pulls` can miss a commit dated over seven days ahead. `sparse:oid=` is refused.
-  Archives ignore `export-ignore`.
-- An open page does not show new comments. Settings forms keep no text through a reload. Text search has no index and was not timed.
-- Every site stores all webhook secrets in plaintext. A payload that was rejected six times can arrive out of order.
+- `/commits/SHA/pulls` can miss a commit dated over seven days ahead. `sparse:oid=` is refused.
+- An open page does not show new comments. Text search has no index and was not timed.
+- Every site stores all webhook secrets in plaintext.
 - A disconnected replica cannot change LFS locks or deploy keys, or create tags, so semantic-release cannot publish there in a cut.
   Releases send no webhook. Two sites can each upload an asset with one name.
 - A purge needs the REST API, and omits backups, LFS, webhook payloads and review text. Only pushes refuse the purged object afterwards.
@@ -176,7 +174,7 @@ No target was measured on the final commit. Figures are one to three runs of rec
   It repeats an oversized request whose refusal its client lost. Nobody else has read that rewrite, or the changes to `SimulatedRecovery` and to the emulated link.
 - The history checker covers neither the merge queue nor purges.
 - No test of their own: `LoadSensor`, `ChunkCopier`, the wait for a slow node, delayed acknowledgements, a lagging copy's withdrawal,
-  the directory sync after a log truncation, HAProxy's overload settings, SMTP errors, and the alert rules.
+  the directory sync after a log truncation, HAProxy's overload settings, and the alert rules.
 - Deletion in steps and the shedding of shards from a full disk are tested in one JVM only. The Raft and import-list parsers are not fuzzed.
 - The 80 GB run had a link delay only in its drain, and imported by pushes.
 - The upgrade was not tested with a restore of the replica, or with sites on different versions.
