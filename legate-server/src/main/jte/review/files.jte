@@ -2,16 +2,15 @@
 @import dev.legate.server.web.page.Page
 @import dev.legate.server.web.review.ReviewContext
 @import dev.legate.server.web.review.RevisionSelection
-@import dev.legate.core.proto.Review
-@import dev.legate.core.review.ReviewStack
+@import dev.legate.server.web.review.StackMember
 @import java.util.List
 @param Page page
 @param ReviewContext context
 @param RevisionSelection selection
 @param DiffView diff
-!{List<Review> stack = new ReviewStack(context.reviews()).listAround(context.review());}
+@param List<StackMember> stack
 @template.review.layout(page = page, context = context, tab = "files", actions = @`
-  @if(stack.size() > 1)
+  @if(!stack.isEmpty())
     <details class="menu">
       <summary class="button">Stack of ${stack.size()} @template.ui.icon("chevron")</summary>
       <div class="menu-panel form stack tight">@template.review.stack(context, stack, "/files")</div>

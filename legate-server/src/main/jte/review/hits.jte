@@ -34,7 +34,7 @@
           <span class="badge warning">${attention.getReason()}</span>
         @endif
       @endfor
-      @template.review.votes(review)
+      @template.review.votes(hit.votes())
       @if(commentCount > 0)
         <span class="muted small nowrap" title="${formatCount(commentCount, "comment")}">@template.ui.icon("comment") ${commentCount}</span>
       @endif

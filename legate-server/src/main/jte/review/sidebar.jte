@@ -1,4 +1,3 @@
-@import dev.legate.core.review.ReviewStack
 @import dev.legate.core.proto.Attention
 @import dev.legate.core.proto.Review
 @import dev.legate.core.proto.ReviewUser
@@ -14,15 +13,14 @@
 !{Review review = context.review();}
 !{String editUrl = context.url() + "/edit";}
 !{boolean editable = context.mayEdit() && Reviews.isOpen(review);}
-!{List<Review> stack = new ReviewStack(context.reviews()).listAround(review);}
 <div class="sidebar stack">
   <datalist id="users" data-options="${page.projectUrl()}/user-options"></datalist>
   @if(context.mayEdit())
     @template.ui.unreachable(page, context.owner(), "Changing this review")
   @endif
-  @if(stack.size() > 1)
+  @if(!conversation.stack().isEmpty())
     <section class="stack tight">
-      @template.review.stack(context, stack)
+      @template.review.stack(context, conversation.stack())
     </section>
   @endif
   <section id="reviewers" class="stack tight">

@@ -1,5 +1,8 @@
 package dev.legate.core.review;
 
+import static java.util.Objects.requireNonNullElse;
+import java.util.TreeMap;
+import java.util.Map;
 import dev.legate.core.kv.Key;
 import dev.legate.core.kv.ScanOrder;
 import dev.legate.core.proto.CommitStatus;
@@ -54,6 +57,33 @@ public final class RequiredStatuses {
         .flatMap(requirement -> requirement.findBlocker().stream())
         .distinct()
         .toList();
+  }
+
+  /**
+   * Returns one status for each context of the review's head: the one that decides it if it is
+   * required, and otherwise the latest. A missing one is pending, and has the ID 0.
+   */
+  public static List<CommitStatus> listByContext(
+      ReviewView view, Review review, Set<String> pusherLogins) {
+    String headId = Reviews.getHeadId(review);
+    Map<String, CommitStatus> byContext = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+    for (Requirement requirement : evaluateRequirements(view, review, headId, pusherLogins)) {
+      CommitStatus missing =
+          CommitStatus.newBuilder()
+              .setCommitId(headId)
+              .setContext(requirement.context)
+              .setCreated(review.getUpdated())
+              .setDescription("Waiting for this required status")
+              .build();
+      // Several rules can require one context, from different reporters.
+      byContext.merge(
+          requirement.context,
+          requireNonNullElse(requirement.counted, missing),
+          (first, next) -> first.getState() == CommitStatus.State.SUCCESS ? next : first);
+    }
+    view.listLatestStatuses(headId)
+        .forEach(status -> byContext.putIfAbsent(status.getContext(), status));
+    return List.copyOf(byContext.values());
   }
 
   /** Returns the statuses that decide the requirements. */

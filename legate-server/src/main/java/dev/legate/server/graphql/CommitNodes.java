@@ -1,5 +1,8 @@
 package dev.legate.server.graphql;
 
+import dev.legate.server.review.ReviewStore;
+import dev.legate.core.proto.Review;
+import dev.legate.server.merge.CountedStatuses;
 import static com.google.common.base.Strings.emptyToNull;
 
 import com.google.common.base.Ascii;
@@ -26,9 +29,17 @@ import org.eclipse.jgit.revwalk.RevWalk;
 /** A project's commits and their statuses. */
 record CommitNodes(QueryContext context, ProjectAccess access) {
   GraphObject renderCommit(String id) {
+    return renderCommit(id, snapshot -> snapshot.reviews().listLatestStatuses(id));
+  }
+
+  GraphObject renderReviewCommit(Review review, String id) {
+    return renderCommit(id, snapshot -> CountedStatuses.listByContext(snapshot, review, id));
+  }
+
+  private GraphObject renderCommit(String id, ReviewStore.Query<List<CommitStatus>> statusQuery) {
     return new GraphObject()
         .put("oid", id)
-        .compute("statusCheckRollup", _ -> findRollup(id))
+        .compute("statusCheckRollup", _ -> findRollup(statusQuery))
         .compute(
             "associatedPullRequests",
             arguments ->
@@ -101,10 +112,7 @@ record CommitNodes(QueryContext context, ProjectAccess access) {
     }
   }
 
-  private Optional<GraphObject> findRollup(String commitId) {
-    return Optional.of(
-            context.readProject(
-                access, snapshot -> snapshot.reviews().listLatestStatuses(commitId)))
+  private Optional<GraphObject> findRollup(ReviewStore.Query<List<CommitStatus>> statusQuery) { return Optional.of(context.readProject(access, statusQuery))
         .filter(statuses -> !statuses.isEmpty())
         .map(statuses ->
             new GraphObject()

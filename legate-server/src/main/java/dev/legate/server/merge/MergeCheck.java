@@ -19,7 +19,12 @@ public record MergeCheck(
     List<CountedVote> votes,
     VoteTally tally) {
   /** A vote and its effect on the current revision. */
-  public record CountedVote(Vote vote, Validity validity) {}
+  public record CountedVote(Vote vote, Validity validity) {
+    /** Returns those of {@code votes} that count. */
+    public static List<Vote> listEffective(List<CountedVote> votes) {
+      return votes.stream().filter(counted -> counted.validity().counts()).map(CountedVote::vote).toList();
+    }
+  }
 
   /** Whether a vote counts, and why. */
   public enum Validity {

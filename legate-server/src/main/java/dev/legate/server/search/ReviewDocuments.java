@@ -32,7 +32,7 @@ import org.apache.lucene.util.QueryBuilder;
 /** The schema of the index: how reviews become documents, and search terms Lucene queries. */
 final class ReviewDocuments {
   /** Raise it with any change to this class, so that nodes rebuild their index. */
-  static final String SCHEMA_VERSION = "5";
+  static final String SCHEMA_VERSION = "6";
 
   static final Analyzer ANALYZER = new TextAnalyzer();
   static final String PROJECT_ID_VALUES = "projectIdValue";
@@ -193,7 +193,8 @@ final class ReviewDocuments {
       case STATE -> listStates(review).stream();
       case AUTHOR -> Stream.of(review.getAuthor().getLogin());
       case REVIEWER -> review.getReviewersList().stream().map(ReviewUser::getLogin);
-      case ATTENTION ->
+      case REQUESTED_REVIEWER -> Reviews.listRequestedReviewers(review).stream().map(ReviewUser::getLogin);
+case ATTENTION ->
           view.listAttention(review.getNumber()).stream().map(entry -> entry.getUser().getLogin());
       case COMMENTER -> commenters.stream();
       case LABEL -> review.getLabelsList().stream();

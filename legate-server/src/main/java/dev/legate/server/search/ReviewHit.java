@@ -1,5 +1,6 @@
 package dev.legate.server.search;
 
+import dev.legate.core.proto.Vote;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.legate.core.proto.Attention;
@@ -11,21 +12,19 @@ import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 
-/** A review that a search found. {@code attention} lists the users whose turn it is. */
+/** A review that a search found. {@code attention} lists the users whose turn it is, and {@code votes} the votes that count. */
 public record ReviewHit(
-    Project project, Review review, ReviewActivity activity, List<Attention> attention) {
+    Project project, Review review, ReviewActivity activity, List<Attention> attention, List<Vote> votes) {
   static ReviewHit decode(Project project, ShardMatch match) {
     try {
       List<Attention> attention = new ArrayList<>();
       for (ByteString entry : match.getAttentionList()) {
         attention.add(Attention.parseFrom(entry));
       }
-      return new ReviewHit(
-          project,
-          Review.parseFrom(match.getReview()),
+      Review review = Review.parseFrom(match.getReview());
+return new ReviewHit(project, review,
           ReviewActivity.parseFrom(match.getActivity()),
-          attention);
-    } catch (InvalidProtocolBufferException e) {
+          attention, review.getVotesList().stream().filter(vote -> match.getVoterIdsList().contains(vote.getUser().getId())).toList()); } catch (InvalidProtocolBufferException e) {
       throw new UncheckedIOException(e);
     }
   }

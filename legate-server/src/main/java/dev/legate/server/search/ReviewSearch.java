@@ -1,5 +1,7 @@
 package dev.legate.server.search;
 
+import dev.legate.server.auth.Catalog;
+import dev.legate.server.merge.MergeChecker;
 import dev.legate.cluster.ShardLocation;
 import dev.legate.cluster.ShardQuery;
 import dev.legate.cluster.SiteCluster;
@@ -55,6 +57,7 @@ public final class ReviewSearch {
   private final SiteCluster cluster;
   private final Authorizer authorizer;
   private final ShardSearcher localSearcher;
+private final MatchLoader loader;
   private final Admission admission;
   private final Timer timer;
 
@@ -62,13 +65,14 @@ public final class ReviewSearch {
       SiteCluster cluster,
       SearchIndexer indexer,
       Authenticator authenticator,
-      Authorizer authorizer,
-      Admission admission,
+      Authorizer authorizer, Catalog catalog, MergeChecker checker, Admission admission,
       MeterRegistry meters) {
     ShardSearcher searcher = new ShardSearcher(cluster, indexer, authorizer);
-    this.cluster = cluster;
+    MatchLoader matchLoader = new MatchLoader(catalog, checker, admission);
+this.cluster = cluster;
     this.authorizer = authorizer;
     this.localSearcher = searcher;
+this.loader = matchLoader;
     this.admission = admission;
     this.timer = meters.timer("legate.search.duration");
     cluster
@@ -84,7 +88,7 @@ public final class ReviewSearch {
                     request));
     cluster
         .rpcServer()
-        .register(LOAD_MATCH, (_, match) -> ShardSearcher.loadMatch(match, cluster::read));
+        .register(LOAD_MATCH, (_, match) -> matchLoader.loadMatch(match, cluster::read));
   }
 
   /** Searches every project that {@code principal} can read, or refuses an invalid query. */
@@ -204,6 +208,6 @@ public final class ReviewSearch {
         .tryCall(
             cluster.locate(match.getProjectId()),
             match,
-            local -> ShardSearcher.loadMatch(local, cluster::readStale));
+            local -> loader.loadMatch(local, cluster::readStale));
   }
 }

@@ -10,7 +10,9 @@ enum SearchField {
   TEXT(""),
   STATE("is state status type"),
   AUTHOR("author owner"),
-  REVIEWER("reviewer review-requested assignee"),
+  REVIEWER("reviewer assignee"),
+  /** A reviewer who has not voted since they were last asked. */
+  REQUESTED_REVIEWER("review-requested"),
   ATTENTION("attention"),
   COMMENTER("commenter reviewed-by"),
   LABEL("label"),
@@ -37,7 +39,7 @@ enum SearchField {
   }
 
   boolean namesUser() {
-    return this == AUTHOR || this == REVIEWER || this == ATTENTION || this == COMMENTER;
+    return this == AUTHOR || this == REVIEWER || this == REQUESTED_REVIEWER || this == ATTENTION || this == COMMENTER;
   }
 
   /** Project names can change, so they are matched against the catalog instead of the index. */

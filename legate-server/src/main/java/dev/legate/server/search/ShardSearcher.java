@@ -78,21 +78,4 @@ final class ShardSearcher {
       });
     }
   }
-
-  /** Adds the content of {@code match}, unless its review has been erased. */
-  static ShardMatch loadMatch(ShardMatch match, LongFunction<ProjectHandle> openProject) {
-    try (ProjectHandle project = openProject.apply(match.getProjectId())) {
-      ReviewView view = new ReviewView(project.view());
-      int number = match.getNumber();
-      return view.findReview(number)
-          .map(review ->
-              match.toBuilder()
-                  .setReview(review.toByteString())
-                  .setActivity(view.getActivity(number).toByteString())
-                  .addAllAttention(
-                      Lists.transform(view.listAttention(number), Attention::toByteString))
-                  .build())
-          .orElse(match);
-    }
-  }
 }

@@ -7,7 +7,6 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.legate.cli.client.RestClient;
 import dev.legate.testing.client.WebSession;
 import dev.legate.testing.cluster.TestUser;
-import dev.legate.testsupport.ExpectedFailure;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -26,7 +25,6 @@ class MergeStateReportTest {
     fixture = new ReviewFixture(directory);
   }
 
-  @ExpectedFailure(journal = "bug-reported-merge-state.md", message = "ci=SUCCESS")
   @Test
   void checksAreTheStatusesThatCount() {
     List<String> reporters = List.of(fixture.chen.login());
@@ -54,7 +52,6 @@ class MergeStateReportTest {
     assertRefused(fixture.tryMerge(fixture.replica, number, Map.of()), 405, "ci reports failure");
   }
 
-  @ExpectedFailure(journal = "bug-reported-merge-state.md", message = "ben")
   @Test
   void badgesAreTheApprovalsThatCount() {
     String changeId = "\n\nChange-Id: I" + "3".repeat(40);
@@ -81,7 +78,6 @@ class MergeStateReportTest {
     }
   }
 
-  @ExpectedFailure(journal = "bug-review-requested-after-vote.md", message = "Expecting empty")
   @Test
   void reviewIsRequestedUntilItsReviewerVotes() {
     int number = fixture.openReview(fixture.replica, "login", "a.txt", "a\n");

@@ -79,8 +79,7 @@ public final class ConversationPages {
                 ? checker.countVotes(
                     context.snapshot(), context.access().project(), context.review())
                 : merge.check().votes(),
-            merge,
-            headers.stream()
+            merge, StackMember.listAround(context, checker), headers.stream()
                 .filter(comment -> comment.getKind() == Comment.Kind.SUMMARY)
                 .filter(comment -> context.isCurrentUser(comment.getAuthor()))
                 .mapToInt(Comment::getRevision)

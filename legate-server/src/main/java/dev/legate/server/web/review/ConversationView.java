@@ -16,7 +16,7 @@ import java.util.stream.Stream;
 public record ConversationView(
     Slice<TimelineItem> timeline,
     List<CountedVote> votes,
-    MergeView merge,
+    MergeView merge, List<StackMember> stack,
     int lastReviewedRevision) {
 
   /** Returns the requested reviewers and all other voters. */

@@ -1,5 +1,6 @@
 package dev.legate.server.web.review;
 
+import dev.legate.server.merge.MergeChecker;
 import static dev.legate.server.web.review.ReviewContext.PATH;
 import static dev.legate.server.web.review.ReviewContext.RULE;
 
@@ -30,21 +31,22 @@ import java.util.function.Predicate;
 /** The diff of a revision, or between two, with its threads and viewed marks. */
 public final class FilePages {
   private final ReviewStore store;
-  private final ReviewDiffs diffs;
+  private final MergeChecker checker;
+private final ReviewDiffs diffs;
   private final ThreadLoader threads;
   private final ViewedFiles viewedFiles;
   private final DiffPresenter presenter;
   private final PageRenderer pages;
 
   public FilePages(
-      ReviewStore store,
-      ReviewDiffs diffs,
+      ReviewStore store, MergeChecker checker, ReviewDiffs diffs,
       ThreadLoader threads,
       ViewedFiles viewedFiles,
       DiffPresenter presenter,
       PageRenderer pages) {
     this.store = store;
-    this.diffs = diffs;
+    this.checker = checker;
+this.diffs = diffs;
     this.threads = threads;
     this.viewedFiles = viewedFiles;
     this.presenter = presenter;
@@ -63,7 +65,7 @@ public final class FilePages {
         presenter.createView(
             request, context.snapshot().reader(), createSource(request, context, selection));
     pages.render(
-        request, "review/files", Map.of("context", context, "selection", selection, "diff", diff));
+        request, "review/files", Map.of("context", context, "selection", selection, "diff", diff, "stack", StackMember.listAround(context, checker)));
   }
 
   private void showFile(RequestContext request, ReviewContext context) throws IOException {

@@ -1,5 +1,6 @@
 package dev.legate.server.web.review;
 
+import dev.legate.server.merge.CountedStatuses;
 import dev.legate.core.proto.CommitStatus;
 import dev.legate.core.proto.Review;
 import dev.legate.core.proto.ReviewDraft;
@@ -89,7 +90,9 @@ public record ReviewContext(
 
   /** Returns the first statuses that count for {@code commitId}, with the successful ones last. */
   public Slice<CommitStatus> listStatuses(String commitId) {
-    List<CommitStatus> statuses = reviews().listLatestStatuses(commitId);
+    List<CommitStatus> statuses = CountedStatuses.listByContext(snapshot, review, commitId).stream()
+// The blockers already name each missing status.
+.filter(status -> status.getId() != 0).toList();
     List<CommitStatus> first =
         statuses.stream()
             .sorted(Comparator.comparing(status -> status.getState() == CommitStatus.State.SUCCESS))
