@@ -10,9 +10,8 @@ matched for 24 hours.
 **Fix.** A row matches in only one later generation. After that answer, the next run counts as new in any generation.
 
 **Cost.** Each of the four still fails once, and a loop that creates and deletes exactly four branches at one commit fails in
-every second round. A second delayed copy counts as new if it arrives four or more generations after a first one that was itself
-that late. It is the same bytes as that loop, so `delayedCopyHasNoEffectAfterAnyNumberOfRefusals` now delivers its copies after
-the refusals instead of between them.
+every second round. A second delayed copy of a refused push counts as new if it arrives four or more generations after a first one
+that was itself that late. The row of an applied push [matches every time again](bug-second-late-copy-applies.md).
 
 **Tests.** `RequestTableTest.asksOnlyOnceToRunEachOfFourRefusedPushesAgain`. The remaining failure is open, with the expected failure
 `appliesARevertedPushThatIsRunAgainAfterFourGenerations`.

@@ -19,6 +19,8 @@ import dev.legate.core.proto.TruncatedGeneration;
 import dev.legate.core.request.PushCopies;
 import dev.legate.core.request.RepeatableIds;
 import dev.legate.testsupport.ExpectedFailure;
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -253,6 +255,37 @@ class RequestTableTest extends TwoSiteFixture {
     }
 
     assertThat(frankfurt.accept(buildNewRun("a")).getUnconfirmedCopy()).as("the new run").isFalse();
+  }
+
+  @Test
+  void noLateCopyOfAnAppliedPushHasAnEffect() {
+    frankfurt.accept(buildCopy(0, 0));
+    frankfurt.accept(frankfurt.buildPush("topic", 0));
+
+    for (int index = 0; index < 20; index++) {
+      frankfurt.accept(buildClose(buildNewRun("refused" + index)));
+      frankfurt.accept(buildCopy(0, 0));
+      assertThat(frankfurt.view().refs().find("refs/heads/topic")).as("the deleted branch").isEmpty();
+      frankfurt.accept(buildClose(buildCopy(0)));
+    }
+  }
+
+  @Test
+  void loopOfFourRevertedPushesMakesProgress() {
+    Multiset<String> appliedBranches = HashMultiset.create();
+    for (int round = 0; round < 12; round++) {
+      for (String branch : List.of("a", "b", "c", "d")) {
+        Command.Builder push = buildNewRun(branch);
+        if (frankfurt.accept(push.clone()).getUnconfirmedCopy()) {
+          frankfurt.accept(buildClose(push));
+        } else {
+          appliedBranches.add(branch);
+          frankfurt.accept(frankfurt.buildPush(branch, 0));
+        }
+      }
+    }
+
+    assertThat(List.of("a", "b", "c", "d")).allMatch(branch -> appliedBranches.count(branch) >= 5);
   }
 
   private Command.Builder buildCopy(int generation, Integer... updateIndexes) {

@@ -1,5 +1,6 @@
 package dev.legate.core.request;
 
+import com.google.common.hash.Hashing;
 import dev.legate.core.RefusedException;
 import dev.legate.core.kv.Key;
 import dev.legate.core.kv.MutableTables;
@@ -94,7 +95,13 @@ public final class PushCopies {
     if (!closed.build().equals(outcome)) {
       putOutcome(part, closed, command.getTimeMillis() + RETENTION.toMillis());
     }
-    endGeneration(command.getActor().getUserId(), generation);
+    boolean matchesAgain = outcome.hasRerunGeneration() && outcome.getRerunGeneration() != generation;
+    endGenerations(command.getActor().getUserId(), generation, matchesAgain ? drawGenerationCount(generation) : 1);
+  }
+
+  /** Returns 1 to 3, so that a loop of pushes does not meet its own outcomes in every round. */
+  private static int drawGenerationCount(long generation) {
+    return 1 + Math.floorMod(Hashing.sha256().hashLong(generation).asInt(), 3);
   }
 
   private void putOutcome(PushPart part, PushOutcome.Builder outcome, long expiryMillis) {
@@ -193,11 +200,15 @@ public final class PushCopies {
   }
 
   private void endGeneration(long userId, long generation) {
+    endGenerations(userId, generation, 1);
+  }
+
+  private void endGenerations(long userId, long generation, int count) {
     if (view.getGeneration(userId) == generation) {
       tables.put(
           RequestView.ROWS,
           Key.of(RowKeys.ofGeneration(userId)),
-          RequestRow.newBuilder().setGeneration(generation + 1).build());
+          RequestRow.newBuilder().setGeneration(generation + count).build());
     }
   }
 

@@ -61,8 +61,8 @@ public final class RequestView {
 
   /**
    * Returns what all copies have done of the push that {@code command} is a part of. The latest run
-   * of a push also counts in one later generation with its residue, because a copy can be that
-   * late.
+   * of a push also counts in later generations with its residue, because a copy can be that late. A
+   * refused run does so only once.
    */
   public PushOutcome getPushOutcome(CommandOrBuilder command) {
     PushPart part = command.getPushPart();
@@ -70,9 +70,8 @@ public final class RequestView {
     return findOutcome(part, part.getGeneration().getResidue())
         .filter(outcome ->
             outcome.getGeneration() == generation
-                || (outcome.hasRerunGeneration()
-                    ? outcome.getRerunGeneration() == generation
-                    : isLatestRun(part, outcome)))
+                || (outcome.hasRerunGeneration() && outcome.getRerunGeneration() == generation)
+ || ((!outcome.hasRerunGeneration() || outcome.getAppliedPartsCount() > 0) && isLatestRun(part, outcome)))
         .or(() -> findOutcome(part, generation).filter(old -> old.getGeneration() == generation))
         .orElseGet(() -> PushOutcome.newBuilder().setGeneration(generation).build());
   }

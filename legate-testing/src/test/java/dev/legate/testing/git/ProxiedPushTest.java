@@ -177,9 +177,23 @@ class ProxiedPushTest {
     }
   }
 
+  @Test
+  void delayedCopyHasNoEffectAfterAnyNumberOfRefusals() throws IOException {
+    try (var proxy = new ResponseDroppingProxy(node.url(), () -> {})) {
+      assertThat(pushThrough(proxy, "main:frankfurt/new")).contains("new branch");
+      git.run("push", "origin", ":frankfurt/new");
+
+      for (int i = 0; i < 9; i++) {
+        assertThat(git.tryRun("push", "origin", ":main").stderr()).contains("protected");
+        proxy.replayFirstPush();
+        assertThat(git.listRemoteRefs("origin")).doesNotContainKey("refs/heads/frankfurt/new");
+      }
+    }
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {2, 3, 4, 7, 11})
-  void delayedCopyHasNoEffectAfterAnyNumberOfRefusals(int refusalCount) throws IOException {
+  void firstDelayedCopyHasNoEffectAfterRefusals(int refusalCount) throws IOException {
     try (var proxy = new ResponseDroppingProxy(node.url(), () -> {})) {
       assertThat(pushThrough(proxy, "main:frankfurt/new")).contains("new branch");
       git.run("push", "origin", ":frankfurt/new");
