@@ -2,6 +2,8 @@ package dev.legate.core;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import com.google.protobuf.ByteString;
 import dev.legate.core.kv.Key;
 import dev.legate.core.kv.MutableTables;
@@ -19,8 +21,6 @@ import dev.legate.core.proto.TruncatedGeneration;
 import dev.legate.core.request.PushCopies;
 import dev.legate.core.request.RepeatableIds;
 import dev.legate.testsupport.ExpectedFailure;
-import com.google.common.collect.HashMultiset;
-import com.google.common.collect.Multiset;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -265,7 +265,9 @@ class RequestTableTest extends TwoSiteFixture {
     for (int index = 0; index < 20; index++) {
       frankfurt.accept(buildClose(buildNewRun("refused" + index)));
       frankfurt.accept(buildCopy(0, 0));
-      assertThat(frankfurt.view().refs().find("refs/heads/topic")).as("the deleted branch").isEmpty();
+      assertThat(frankfurt.view().refs().find("refs/heads/topic"))
+          .as("the deleted branch")
+          .isEmpty();
       frankfurt.accept(buildClose(buildCopy(0)));
     }
   }

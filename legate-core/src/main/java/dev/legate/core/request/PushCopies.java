@@ -95,8 +95,12 @@ public final class PushCopies {
     if (!closed.build().equals(outcome)) {
       putOutcome(part, closed, command.getTimeMillis() + RETENTION.toMillis());
     }
-    boolean matchesAgain = outcome.hasRerunGeneration() && outcome.getRerunGeneration() != generation;
-    endGenerations(command.getActor().getUserId(), generation, matchesAgain ? drawGenerationCount(generation) : 1);
+    boolean matchesAgain =
+        outcome.hasRerunGeneration() && outcome.getRerunGeneration() != generation;
+    endGenerations(
+        command.getActor().getUserId(),
+        generation,
+        matchesAgain ? drawGenerationCount(generation) : 1);
   }
 
   /** Returns 1 to 3, so that a loop of pushes does not meet its own outcomes in every round. */

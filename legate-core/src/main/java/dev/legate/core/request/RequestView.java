@@ -71,7 +71,8 @@ public final class RequestView {
         .filter(outcome ->
             outcome.getGeneration() == generation
                 || (outcome.hasRerunGeneration() && outcome.getRerunGeneration() == generation)
- || ((!outcome.hasRerunGeneration() || outcome.getAppliedPartsCount() > 0) && isLatestRun(part, outcome)))
+                || ((!outcome.hasRerunGeneration() || outcome.getAppliedPartsCount() > 0)
+                    && isLatestRun(part, outcome)))
         .or(() -> findOutcome(part, generation).filter(old -> old.getGeneration() == generation))
         .orElseGet(() -> PushOutcome.newBuilder().setGeneration(generation).build());
   }

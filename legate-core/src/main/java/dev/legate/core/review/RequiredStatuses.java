@@ -1,8 +1,7 @@
 package dev.legate.core.review;
 
 import static java.util.Objects.requireNonNullElse;
-import java.util.TreeMap;
-import java.util.Map;
+
 import dev.legate.core.kv.Key;
 import dev.legate.core.kv.ScanOrder;
 import dev.legate.core.proto.CommitStatus;
@@ -15,8 +14,10 @@ import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;

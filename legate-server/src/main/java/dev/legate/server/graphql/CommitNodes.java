@@ -1,12 +1,10 @@
 package dev.legate.server.graphql;
 
-import dev.legate.server.review.ReviewStore;
-import dev.legate.core.proto.Review;
-import dev.legate.server.merge.CountedStatuses;
 import static com.google.common.base.Strings.emptyToNull;
 
 import com.google.common.base.Ascii;
 import dev.legate.core.proto.CommitStatus;
+import dev.legate.core.proto.Review;
 import dev.legate.core.review.Reviews;
 import dev.legate.server.auth.ProjectAccess;
 import dev.legate.server.browse.BrowseService;
@@ -14,8 +12,10 @@ import dev.legate.server.browse.CommitInfo;
 import dev.legate.server.browse.Comparison;
 import dev.legate.server.catalog.GitHubJson;
 import dev.legate.server.http.HttpError;
+import dev.legate.server.merge.CountedStatuses;
 import dev.legate.server.review.CommitReviews;
 import dev.legate.server.review.ReviewSnapshot;
+import dev.legate.server.review.ReviewStore;
 import dev.legate.server.review.StatusService;
 import dev.legate.storage.LegateRepository;
 import java.io.IOException;
@@ -112,7 +112,8 @@ record CommitNodes(QueryContext context, ProjectAccess access) {
     }
   }
 
-  private Optional<GraphObject> findRollup(ReviewStore.Query<List<CommitStatus>> statusQuery) { return Optional.of(context.readProject(access, statusQuery))
+  private Optional<GraphObject> findRollup(ReviewStore.Query<List<CommitStatus>> statusQuery) {
+    return Optional.of(context.readProject(access, statusQuery))
         .filter(statuses -> !statuses.isEmpty())
         .map(statuses ->
             new GraphObject()

@@ -178,7 +178,9 @@ record PullRequestNodes(QueryContext context, ProjectAccess access) {
     List<String> ids =
         RevisionRanges.listCommits(snapshot, review).stream().map(RevCommit::name).toList();
     return Connections.pageList(
-        arguments, ids, id -> new GraphObject().compute("commit", _ -> commits.renderReviewCommit(review, id)));
+        arguments,
+        ids,
+        id -> new GraphObject().compute("commit", _ -> commits.renderReviewCommit(review, id)));
   }
 
   private TreeDiff readDiff(Review review) {

@@ -17,7 +17,8 @@ public final class CountedStatuses {
       ReviewSnapshot snapshot, Review review, String commitId) {
     return Reviews.isOpen(review)
             && commitId.equals(Reviews.getHeadId(review))
-            && MergeRules.getEffectiveRule(snapshot.project(), review).getRequiredStatusesCount() > 0
+            && MergeRules.getEffectiveRule(snapshot.project(), review).getRequiredStatusesCount()
+                > 0
         ? RequiredStatuses.listByContext(
             snapshot.reviews(), review, Contributions.listPusherLogins(snapshot, review))
         : snapshot.reviews().listLatestStatuses(commitId);

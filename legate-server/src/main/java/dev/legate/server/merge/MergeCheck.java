@@ -22,7 +22,10 @@ public record MergeCheck(
   public record CountedVote(Vote vote, Validity validity) {
     /** Returns those of {@code votes} that count. */
     public static List<Vote> listEffective(List<CountedVote> votes) {
-      return votes.stream().filter(counted -> counted.validity().counts()).map(CountedVote::vote).toList();
+      return votes.stream()
+          .filter(counted -> counted.validity().counts())
+          .map(CountedVote::vote)
+          .toList();
     }
   }
 

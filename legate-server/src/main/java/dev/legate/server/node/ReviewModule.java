@@ -110,7 +110,14 @@ public final class ReviewModule implements AutoCloseable {
         new SearchIndexer(dataDirectory.resolve("search"), cluster, scheduler, admission, meters);
     search =
         new ReviewSearch(
-            cluster, indexer, catalog.authenticator(), catalog.authorizer(), admission, meters);
+            cluster,
+            indexer,
+            catalog.authenticator(),
+            catalog.authorizer(),
+            catalog.catalog(),
+            mergeChecker,
+            admission,
+            meters);
     renderers = new PullRenderers(services, mergeChecker, catalog.catalog());
     graphServices =
         new GraphServices(

@@ -131,7 +131,9 @@ final class WebModule implements AutoCloseable {
 
     new ConversationPages(services.store(), reviews.mergeChecker(), threads, pages)
         .registerRoutes(routes);
-    new FilePages(services.store(), reviews.mergeChecker(),
+    new FilePages(
+            services.store(),
+            reviews.mergeChecker(),
             reviewDiffs,
             threads,
             new ViewedFiles(federation, reviewDiffs),

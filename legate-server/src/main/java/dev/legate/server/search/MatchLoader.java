@@ -1,24 +1,24 @@
 package dev.legate.server.search;
 
 import com.google.common.collect.Lists;
+import dev.legate.cluster.ProjectHandle;
 import dev.legate.core.RefusedException;
 import dev.legate.core.proto.Attention;
 import dev.legate.core.proto.Project;
 import dev.legate.core.proto.Review;
 import dev.legate.core.review.ReviewView;
+import dev.legate.server.auth.Catalog;
 import dev.legate.server.merge.MergeCheck.CountedVote;
 import dev.legate.server.merge.MergeChecker;
 import dev.legate.server.review.ReviewSnapshot;
+import dev.legate.server.search.proto.ShardMatch;
+import dev.legate.storage.admission.Admission;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.function.LongFunction;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import dev.legate.cluster.ProjectHandle;
-import dev.legate.server.search.proto.ShardMatch;
-import dev.legate.storage.admission.Admission;
-import dev.legate.server.auth.Catalog;
 
 /** Reads the content of a match from a shard that this node holds. */
 final class MatchLoader {

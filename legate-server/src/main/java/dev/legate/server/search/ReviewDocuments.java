@@ -193,8 +193,9 @@ final class ReviewDocuments {
       case STATE -> listStates(review).stream();
       case AUTHOR -> Stream.of(review.getAuthor().getLogin());
       case REVIEWER -> review.getReviewersList().stream().map(ReviewUser::getLogin);
-      case REQUESTED_REVIEWER -> Reviews.listRequestedReviewers(review).stream().map(ReviewUser::getLogin);
-case ATTENTION ->
+      case REQUESTED_REVIEWER ->
+          Reviews.listRequestedReviewers(review).stream().map(ReviewUser::getLogin);
+      case ATTENTION ->
           view.listAttention(review.getNumber()).stream().map(entry -> entry.getUser().getLogin());
       case COMMENTER -> commenters.stream();
       case LABEL -> review.getLabelsList().stream();

@@ -1,7 +1,5 @@
 package dev.legate.server.search;
 
-import dev.legate.server.auth.Catalog;
-import dev.legate.server.merge.MergeChecker;
 import dev.legate.cluster.ShardLocation;
 import dev.legate.cluster.ShardQuery;
 import dev.legate.cluster.SiteCluster;
@@ -10,8 +8,10 @@ import dev.legate.core.RefusedException;
 import dev.legate.core.proto.Refusal.Code;
 import dev.legate.server.auth.Authenticator;
 import dev.legate.server.auth.Authorizer;
+import dev.legate.server.auth.Catalog;
 import dev.legate.server.auth.Principal;
 import dev.legate.server.auth.ProjectAccess;
+import dev.legate.server.merge.MergeChecker;
 import dev.legate.server.search.proto.ShardMatch;
 import dev.legate.server.search.proto.ShardMatches;
 import dev.legate.server.search.proto.ShardSearchRequest;
@@ -57,7 +57,7 @@ public final class ReviewSearch {
   private final SiteCluster cluster;
   private final Authorizer authorizer;
   private final ShardSearcher localSearcher;
-private final MatchLoader loader;
+  private final MatchLoader loader;
   private final Admission admission;
   private final Timer timer;
 
@@ -65,14 +65,17 @@ private final MatchLoader loader;
       SiteCluster cluster,
       SearchIndexer indexer,
       Authenticator authenticator,
-      Authorizer authorizer, Catalog catalog, MergeChecker checker, Admission admission,
+      Authorizer authorizer,
+      Catalog catalog,
+      MergeChecker checker,
+      Admission admission,
       MeterRegistry meters) {
     ShardSearcher searcher = new ShardSearcher(cluster, indexer, authorizer);
     MatchLoader matchLoader = new MatchLoader(catalog, checker, admission);
-this.cluster = cluster;
+    this.cluster = cluster;
     this.authorizer = authorizer;
     this.localSearcher = searcher;
-this.loader = matchLoader;
+    this.loader = matchLoader;
     this.admission = admission;
     this.timer = meters.timer("legate.search.duration");
     cluster

@@ -39,7 +39,11 @@ enum SearchField {
   }
 
   boolean namesUser() {
-    return this == AUTHOR || this == REVIEWER || this == REQUESTED_REVIEWER || this == ATTENTION || this == COMMENTER;
+    return this == AUTHOR
+        || this == REVIEWER
+        || this == REQUESTED_REVIEWER
+        || this == ATTENTION
+        || this == COMMENTER;
   }
 
   /** Project names can change, so they are matched against the catalog instead of the index. */

@@ -1,24 +1,18 @@
 package dev.legate.server.search;
 
-import com.google.common.collect.Lists;
-import dev.legate.cluster.ProjectHandle;
 import dev.legate.cluster.ShardHandle;
 import dev.legate.cluster.SiteLog;
 import dev.legate.core.RefusedException;
-import dev.legate.core.proto.Attention;
 import dev.legate.core.proto.Refusal.Code;
-import dev.legate.core.review.ReviewView;
 import dev.legate.server.auth.Authorizer;
 import dev.legate.server.auth.Principal;
 import dev.legate.server.auth.ProjectAccess;
-import dev.legate.server.search.proto.ShardMatch;
 import dev.legate.server.search.proto.ShardSearchRequest;
 import dev.legate.server.search.proto.ShardSearchResponse;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
-import java.util.function.LongFunction;
 import java.util.function.LongPredicate;
 import org.apache.lucene.index.Term;
 import org.apache.lucene.search.Query;

@@ -79,7 +79,9 @@ public final class ConversationPages {
                 ? checker.countVotes(
                     context.snapshot(), context.access().project(), context.review())
                 : merge.check().votes(),
-            merge, StackMember.listAround(context, checker), headers.stream()
+            merge,
+            StackMember.listAround(context, checker),
+            headers.stream()
                 .filter(comment -> comment.getKind() == Comment.Kind.SUMMARY)
                 .filter(comment -> context.isCurrentUser(comment.getAuthor()))
                 .mapToInt(Comment::getRevision)

@@ -16,7 +16,8 @@ import java.util.stream.Stream;
 public record ConversationView(
     Slice<TimelineItem> timeline,
     List<CountedVote> votes,
-    MergeView merge, List<StackMember> stack,
+    MergeView merge,
+    List<StackMember> stack,
     int lastReviewedRevision) {
 
   /** Returns the requested reviewers and all other voters. */

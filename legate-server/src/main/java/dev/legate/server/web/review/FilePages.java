@@ -1,6 +1,5 @@
 package dev.legate.server.web.review;
 
-import dev.legate.server.merge.MergeChecker;
 import static dev.legate.server.web.review.ReviewContext.PATH;
 import static dev.legate.server.web.review.ReviewContext.RULE;
 
@@ -10,6 +9,7 @@ import com.google.common.collect.Maps;
 import dev.legate.server.diff.TreeDiff;
 import dev.legate.server.http.RequestContext;
 import dev.legate.server.http.Routes;
+import dev.legate.server.merge.MergeChecker;
 import dev.legate.server.review.ReviewStore;
 import dev.legate.server.web.diff.DiffOverlay;
 import dev.legate.server.web.diff.DiffOverlay.Position;
@@ -32,21 +32,23 @@ import java.util.function.Predicate;
 public final class FilePages {
   private final ReviewStore store;
   private final MergeChecker checker;
-private final ReviewDiffs diffs;
+  private final ReviewDiffs diffs;
   private final ThreadLoader threads;
   private final ViewedFiles viewedFiles;
   private final DiffPresenter presenter;
   private final PageRenderer pages;
 
   public FilePages(
-      ReviewStore store, MergeChecker checker, ReviewDiffs diffs,
+      ReviewStore store,
+      MergeChecker checker,
+      ReviewDiffs diffs,
       ThreadLoader threads,
       ViewedFiles viewedFiles,
       DiffPresenter presenter,
       PageRenderer pages) {
     this.store = store;
     this.checker = checker;
-this.diffs = diffs;
+    this.diffs = diffs;
     this.threads = threads;
     this.viewedFiles = viewedFiles;
     this.presenter = presenter;
@@ -65,7 +67,17 @@ this.diffs = diffs;
         presenter.createView(
             request, context.snapshot().reader(), createSource(request, context, selection));
     pages.render(
-        request, "review/files", Map.of("context", context, "selection", selection, "diff", diff, "stack", StackMember.listAround(context, checker)));
+        request,
+        "review/files",
+        Map.of(
+            "context",
+            context,
+            "selection",
+            selection,
+            "diff",
+            diff,
+            "stack",
+            StackMember.listAround(context, checker)));
   }
 
   private void showFile(RequestContext request, ReviewContext context) throws IOException {

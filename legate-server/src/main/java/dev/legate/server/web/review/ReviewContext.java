@@ -1,6 +1,5 @@
 package dev.legate.server.web.review;
 
-import dev.legate.server.merge.CountedStatuses;
 import dev.legate.core.proto.CommitStatus;
 import dev.legate.core.proto.Review;
 import dev.legate.core.proto.ReviewDraft;
@@ -12,6 +11,7 @@ import dev.legate.server.auth.ProjectAccess;
 import dev.legate.server.http.AccessRule;
 import dev.legate.server.http.RequestContext;
 import dev.legate.server.http.RouteHandler;
+import dev.legate.server.merge.CountedStatuses;
 import dev.legate.server.review.DraftService;
 import dev.legate.server.review.ReviewSnapshot;
 import dev.legate.server.review.ReviewStore;
@@ -90,9 +90,11 @@ public record ReviewContext(
 
   /** Returns the first statuses that count for {@code commitId}, with the successful ones last. */
   public Slice<CommitStatus> listStatuses(String commitId) {
-    List<CommitStatus> statuses = CountedStatuses.listByContext(snapshot, review, commitId).stream()
-// The blockers already name each missing status.
-.filter(status -> status.getId() != 0).toList();
+    List<CommitStatus> statuses =
+        CountedStatuses.listByContext(snapshot, review, commitId).stream()
+            // The blockers already name each missing status.
+            .filter(status -> status.getId() != 0)
+            .toList();
     List<CommitStatus> first =
         statuses.stream()
             .sorted(Comparator.comparing(status -> status.getState() == CommitStatus.State.SUCCESS))
