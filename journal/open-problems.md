@@ -41,7 +41,7 @@ These commits are in the history, but their changes are not applied, because the
 - Seen once: a commit with a NUL byte is accepted, and fails a fetch with `transfer.fsckObjects`. A purge stayed `pending`.
 - Read: retiring a peer during a recovery's snapshot may leave the project empty. A redirect of format 4 can lose its guard.
 - Seen once: a primary that was restored from before a third site joined was not ready after 90 s. A restore lost an organization's hook
-  of format 3. A cut of one node's RPC port slowed the other nodes' pushes. `review-requested:` still matched after that user's vote.
+  of format 3. A cut of one node's RPC port slowed the other nodes' pushes.
 - Read: a project's creation or `site retire` during a backup may be split too. Some review webhooks look users up when they render.
 
 ### Checks
@@ -54,7 +54,7 @@ These commits are in the history, but their changes are not applied, because the
   70 s timeout of the measurement.
 - Tests that a second reader found weaker: `ProxiedPushTest` has no repeated deletion with stock Git, and `SimulatedPush.isMistakenFor`
   accepts [a rerun that fails once](bug-reruns-never-succeed.md).
-- `RequestTableTest.delayedCopyHasNoEffectAfterAnyNumberOfRefusals` was weakened. The history checker accepts an acknowledged copy after
+- The history checker accepts an acknowledged copy after
   its branch's deletion. The cluster test of a refused atomic push has no cut.
 - One promise became weaker, which is not a fix: copies of a push shared one outcome, and now a copy whose effect is gone, or a
   repeated deletion, is unknown.
