@@ -1,15 +1,15 @@
-# Open: protection not enforced
+# Accepted protection was not enforced
 
-**Found by:** an independent tester, a model.
-
-**Symptom:** `require_last_push_approval` is ignored with 0 required approvals, the rebase method can add a merge commit to a
-linear branch, a site administrator's `repo` token bypasses `restrictions`, and a review can target a queue branch.
-
-**Cause:** `ProtectionInput` accepts the option, `MergeBuilder` keeps all parents of a single commit, `ReviewUsers.mayMerge`
-ignores scopes, and only pushes check the queue prefix.
-
-**Fix:** None was attempted, for lack of time.
-
-**Test:** `lastPushApprovalNeedsARequiredApproval`, `rebaseAddsNoMergeCommitToALinearBranch`,
-`siteAdministratorsNarrowTokenIsSubjectToRestrictions`, `reviewCannotTargetAQueueBranch` in `MergeRuleEnforcementTest`, expected
-to fail.
+- **Found by:** An independent tester, which was a model.
+- **Symptom:** `require_last_push_approval` was ignored with 0 required approvals, as were `dismissal_restrictions`,
+  `bypass_pull_request_allowances` and misspelled options. The rebase method added a merge commit to a linear branch. A site
+  administrator's `repo` token bypassed `restrictions`. A review could merge into a queue branch.
+- **Cause:** `ProtectionInput` skipped unknown fields, `MergeBuilder` keeps all parents of a single commit, `ReviewUsers.mayMerge`
+  ignored scopes, and only pushes checked the queue's prefix.
+- **Fix:** A rule is refused if it enables anything that is not enforced. `MergeMethods` refuses that rebase. The exemption from
+  `restrictions` needs the role of the request's credential, also for merge when ready. A review from or to a queue branch cannot be
+  opened, and an existing one cannot merge.
+- **Test:** `lastPushApprovalNeedsARequiredApproval`, `unknownProtectionOptionsAreRefusedUnlessDisabled`,
+  `rebaseAddsNoMergeCommitToALinearBranch`, `siteAdministratorsNarrowTokenIsSubjectToRestrictions`, `reviewCannotTargetAQueueBranch` and
+  `earlierReviewCannotMergeIntoAQueueBranch` in `MergeRuleEnforcementTest`.
+- **Cost:** Scripts that enable such options must drop them. Rules that were saved earlier never stored them.

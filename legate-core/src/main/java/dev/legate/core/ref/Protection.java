@@ -146,9 +146,13 @@ public final class Protection {
         .findFirst();
   }
 
+  /** Returns whether only the merge queue may write {@code name}. */
+  public static boolean isQueueRef(ProjectView view, String name) {
+    return (name + "/").startsWith(RefNames.QUEUE_PREFIX) && hasMergeQueue(view);
+  }
+
   static void requirePushAllowed(CommandContext context, RefUpdate update) {
-    if ((update.getName() + "/").startsWith(RefNames.QUEUE_PREFIX)
-        && hasMergeQueue(context.view())) {
+    if (isQueueRef(context.view(), update.getName())) {
       throw new RefusedException(Code.FORBIDDEN, "only the merge queue writes " + update.getName());
     }
     if (!context.view().isProtected(update.getName())) {

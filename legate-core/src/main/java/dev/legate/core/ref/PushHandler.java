@@ -8,6 +8,7 @@ import dev.legate.core.lease.Handoff;
 import dev.legate.core.lease.Placement;
 import dev.legate.core.lease.ScopeQueries;
 import dev.legate.core.proto.Push;
+import dev.legate.core.proto.RefChange;
 import dev.legate.core.proto.RefState;
 import dev.legate.core.proto.RefUpdate;
 import dev.legate.core.proto.Refusal;
@@ -15,6 +16,7 @@ import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.review.ReviewStateMachine;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -56,12 +58,17 @@ public final class PushHandler {
             .filter(RefNames::isBranch)
             .map(context.view().refs()::getState)
             .toList();
+    Map<String, String> oldNamesByNewName = new HashMap<>();
+    push.getUpdatesList().stream()
+        .filter(update -> !update.getRenamedTo().isEmpty())
+        .forEach(update -> oldNamesByNewName.put(update.getRenamedTo(), update.getName()));
     // Deletions go first, so that one push can replace "a" with "a/b".
     checkEach(
         push.getUpdatesList().stream()
             .sorted(Comparator.comparing(update -> !update.getNewId().isEmpty()))
             .toList(),
-        update -> handleUpdate(context, update));
+        update ->
+            handleUpdate(context, update, oldNamesByNewName.getOrDefault(update.getName(), "")));
     // Leases move last, because creating "a" needs the lease of a deleted "a/b".
     for (RefState previous : previousBranches) {
       Handoff.moveLeaseIfDue(context, previous);
@@ -71,14 +78,21 @@ public final class PushHandler {
     }
   }
 
-  private static void handleUpdate(CommandContext context, RefUpdate update) {
+  private static void handleUpdate(CommandContext context, RefUpdate update, String renamedFrom) {
     String name = update.getName();
     if (RefNames.isUpload(name)) {
       ReviewStateMachine.handleUpload(context, update);
       return;
     }
     Protection.requirePushAllowed(context, update);
-    Refs.update(context, name, update.getOldId(), update.getNewId(), update.getRenamedTo());
+    Refs.update(
+        context,
+        RefChange.newBuilder()
+            .setName(name)
+            .setOldId(update.getOldId())
+            .setNewId(update.getNewId())
+            .setRenamedFrom(renamedFrom)
+            .setRenamedTo(update.getRenamedTo()));
     if (RefNames.isBranch(name)) {
       ReviewStateMachine.handleBranchUpdate(context, update);
     }

@@ -35,11 +35,13 @@ public final class Refs {
    * is the caller's concern.
    */
   public static void update(CommandContext context, String name, String oldId, String newId) {
-    update(context, name, oldId, newId, /* renamedTo= */ "");
+    update(context, RefChange.newBuilder().setName(name).setOldId(oldId).setNewId(newId));
   }
 
-  static void update(
-      CommandContext context, String name, String oldId, String newId, String renamedTo) {
+  /** Completes {@code change} with its version and lease epoch, and emits it. */
+  static void update(CommandContext context, RefChange.Builder change) {
+    String name = change.getName();
+    String oldId = change.getOldId();
     Lease lease = context.view().leases().findLongestMatch(name);
     if (!lease.getSite().equals(context.site())) {
       throw RefusedException.forOtherOwner(name, lease.getSite());
@@ -51,7 +53,7 @@ public final class Refs {
           "%s is %s, expected %s; fetch first"
               .formatted(name, describeId(current.getObjectId()), describeId(oldId)));
     }
-    if (oldId.equals(newId)) {
+    if (oldId.equals(change.getNewId())) {
       return;
     }
     if (oldId.isEmpty()) {
@@ -59,14 +61,7 @@ public final class Refs {
     }
     context.emit(
         Change.newBuilder()
-            .setRef(
-                RefChange.newBuilder()
-                    .setName(name)
-                    .setOldId(oldId)
-                    .setNewId(newId)
-                    .setRenamedTo(renamedTo)
-                    .setVersion(current.getVersion() + 1)
-                    .setLeaseEpoch(lease.getEpoch())));
+            .setRef(change.setVersion(current.getVersion() + 1).setLeaseEpoch(lease.getEpoch())));
     if (RefNames.isBranch(name) && (!lease.getScope().equals(name) || lease.getTemporary())) {
       LeaseRows.setBranchRow(context, name, findLender(context.view(), lease));
     }
@@ -126,6 +121,7 @@ public final class Refs {
             .setVersion(change.getVersion())
             .setOldId(change.getOldId())
             .setNewId(change.getNewId())
+            .setRenamedFrom(change.getRenamedFrom())
             .setRenamedTo(change.getRenamedTo())
             .setSite(origin)
             .setSequence(context.record().getSequence())

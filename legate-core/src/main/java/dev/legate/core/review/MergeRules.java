@@ -68,6 +68,8 @@ public final class MergeRules {
                   .formatted(review.getTargetBranch())));
     }
     new TargetSuccessors(view).findBlocker(review).ifPresent(blockers::add);
+    ReviewTargets.findQueueViolation(view.project(), review)
+        .ifPresent(message -> blockers.add(new MergeBlocker(Kind.STALE, message)));
     String sourceTipId = view.project().refs().getObjectId(Reviews.getSourceRef(review));
     if (review.getDetached()
         && !sourceTipId.isEmpty()

@@ -2,6 +2,8 @@ package dev.legate.core.review;
 
 import dev.legate.core.ProjectView;
 import dev.legate.core.proto.Review;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -36,13 +38,17 @@ public final class ReviewRoots {
       }
     }
     // Reading whole histories is linear, whereas each of a branch's reviews would read most of it.
-    for (String ref : sourceRefs) {
+    Deque<String> pendingRefs = new ArrayDeque<>(sourceRefs);
+    while (!pendingRefs.isEmpty()) {
       project
           .refs()
           .scanHistoryBackward(
-              ref,
+              pendingRefs.pop(),
               entry -> {
                 idVisitor.accept(entry.getNewId());
+                if (!entry.getRenamedFrom().isEmpty() && sourceRefs.add(entry.getRenamedFrom())) {
+                  pendingRefs.push(entry.getRenamedFrom());
+                }
                 return true;
               });
     }

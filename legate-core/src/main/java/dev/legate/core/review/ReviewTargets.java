@@ -6,7 +6,10 @@ import dev.legate.core.proto.RefState;
 import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.proto.Review;
 import dev.legate.core.proto.ReviewOrBuilder;
+import dev.legate.core.ref.Protection;
 import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
 
 /** The rules for the branch that a review is merged into. */
 final class ReviewTargets {
@@ -20,12 +23,24 @@ final class ReviewTargets {
         .orElse(review.getCurrentRevision().getTargetTipId());
   }
 
+  /** A merge moves the review's target, and can delete its source. */
+  static Optional<String> findQueueViolation(ProjectView view, ReviewOrBuilder review) {
+    return Stream.of(Reviews.getTargetRef(review), Reviews.getSourceRef(review))
+        .filter(ref -> Protection.isQueueRef(view, ref))
+        .findFirst()
+        .map(ref -> "only the merge queue writes %s, so no review can use it".formatted(ref));
+  }
+
   static void requireValid(ProjectView view, ReviewOrBuilder review) {
     String target = review.getTargetBranch();
     if (view.refs().find(Reviews.getTargetRef(review)).isEmpty()) {
       throw new RefusedException(
           Code.INVALID, "the target branch %s does not exist".formatted(target));
     }
+    findQueueViolation(view, review)
+        .ifPresent(message -> {
+          throw new RefusedException(Code.INVALID, message);
+        });
     if (!Reviews.followsBranch(review)) {
       return;
     }

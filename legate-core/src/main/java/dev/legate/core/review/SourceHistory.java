@@ -84,7 +84,10 @@ public final class SourceHistory extends AbstractIterator<RefHistoryEntry> {
 
   /** A rename deletes one name and creates the other in one record. */
   private Optional<Iterator<RefHistoryEntry>> findEntriesBeforeRename(RefHistoryEntry creation) {
-    List<String> names = streamFormerRefs(reviews, review).distinct().toList();
+    List<String> names =
+        creation.getRenamedFrom().isEmpty()
+            ? streamFormerRefs(reviews, review).distinct().toList()
+            : List.of(creation.getRenamedFrom());
     for (String name : names) {
       Iterator<RefHistoryEntry> candidates = streamEntries(name).iterator();
       if (Iterators.any(

@@ -82,9 +82,6 @@ class MergeRuleEnforcementTest {
   }
 
   @Test
-  @ExpectedFailure(
-      journal = "bug-rename-changes-approvals.md",
-      message = "\"current\", \"contributor\"")
   void renameBeforeTheReviewOpensKeepsItsContributors() {
     git.commitFile("a.txt", "a\n", "Add a");
     pushAs(fixture.ben, "refs/heads/bangalore/first");
@@ -295,7 +292,26 @@ class MergeRuleEnforcementTest {
   }
 
   @Test
-  @ExpectedFailure(journal = "bug-protection-not-enforced.md", message = "but was: 201")
+  void earlierReviewCannotMergeIntoAQueueBranch() {
+    fixture.push(replica, "main:refs/heads/gh-readonly-queue/main/x");
+    git.run("switch", "--create", "bangalore/work");
+    git.commitFile("b.txt", "b\n", "Add b");
+    int number =
+        fixture
+            .push(
+                replica,
+                "-o",
+                "review.create",
+                "-o",
+                "review.target=gh-readonly-queue/main/x",
+                "HEAD")
+            .getFirst();
+    fixture.protectMain(Map.of("merge_queue", true));
+
+    assertRefused(tryMerge(number), 405, "only the merge queue");
+  }
+
+  @Test
   void reviewCannotTargetAQueueBranch() {
     enqueueReview("queued");
     String branch = awaitQueueBranch("pr-");
