@@ -112,7 +112,7 @@ No checker run lost an acknowledged write. [Testing](../docs/testing.md) lists t
 
 ### Merges, reviews, tools and pages
 
-- Git changed its diff in 2.54, so 11 of 24,000 random merges equal Git 2.39 and differ from 2.56. Ten are under `merge=union`.
+- [A push that was pruned before its review opened](bug-pruning-changes-reviews.md) makes its pusher a contributor.
 - Of two edits of one field within a replication delay the later one wins, except for protection rules.
 - A concurrent change can [stop a stack merge partway](bug-stack-merges-partly.md). Without a named reporter, an author can report success before CI reports anything.
 - Replies that a resolution hid before the upgrade stay hidden. Reviews detached before it cannot be reopened.
