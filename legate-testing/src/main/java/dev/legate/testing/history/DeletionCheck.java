@@ -9,9 +9,7 @@ import java.util.Set;
 
 /** A deletion completes unless it was refused, and the author of each later push is told. */
 final class DeletionCheck extends Check {
-  private static final int MAX_NOTICES_PER_USER = 1_000;
-
-  /** The projects and notices that a site shows to the user of {@link DeletionClient}. */
+  /** The projects and notices that a site shows to the users of {@link DeletionClient}. */
   record SiteState(String site, Set<String> projects, Set<ProjectKey<String>> notifiedRefs) {}
 
   private final List<SiteState> states;
@@ -37,7 +35,7 @@ final class DeletionCheck extends Check {
       report(Promise.P6, "A refused deletion of a project took effect", state.site(), deletion);
     } else if (deletion.wasAcknowledged() && exists) {
       report(Promise.P1, "The deletion of a project did not complete", state.site(), deletion);
-    } else if (deletion.wasAcknowledged() && state.notifiedRefs().size() < MAX_NOTICES_PER_USER) {
+    } else if (deletion.wasAcknowledged()) {
       for (Operation<PushAroundDeletion> push : pushesByProject.get(deletion.project())) {
         if (deletion.endedBefore(push)
             && !state.notifiedRefs().contains(push.qualify(push.action().ref()))) {

@@ -10,14 +10,16 @@ import dev.legate.testing.history.Action.DeleteProject;
 import dev.legate.testing.history.Action.PushAroundDeletion;
 import java.util.ArrayDeque;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
 import org.eclipse.jgit.lib.ObjectId;
 
 /**
- * Creates a project, deletes it, and pushes to it before and afterwards. The reviewer owns these
- * projects, which keeps them out of the final states.
+ * Creates a project, deletes it, and pushes to it before and afterwards. Each client has its own
+ * user, which keeps these projects out of the final states, and the notices below a site's limit of
+ * 1,000 for each user.
  */
 final class DeletionClient {
   private static final String NAME_PREFIX = "deleted-";
@@ -26,26 +28,28 @@ final class DeletionClient {
   private final TestUser user;
   private final Queue<TestProject> createdProjects = new ArrayDeque<>();
 
-  DeletionClient(ClientContext context) {
+  DeletionClient(ClientContext context, TestUser user) {
     this.context = context;
-    user = context.workspace().reviewer();
+    this.user = user;
   }
 
   static boolean isCreatedForDeletion(String fullName) {
     return fullName.contains("/" + NAME_PREFIX);
   }
 
-  static DeletionCheck.SiteState readSiteState(TestSite site, TestUser user) {
+  static DeletionCheck.SiteState readSiteState(TestSite site, List<TestUser> users) {
     Set<String> projects = new HashSet<>();
-    site.api(user)
-        .getAllPages("/api/v3/user/repos")
-        .forEach(project -> projects.add(project.path("full_name").asText()));
     Set<ProjectKey<String>> notifiedRefs = new HashSet<>();
-    site.api(user)
-        .get("/api/legate/v1/rescue-notices")
-        .forEach(notice ->
-            notifiedRefs.add(
-                new ProjectKey<>(notice.path("project").asText(), notice.path("ref").asText())));
+    for (TestUser user : users) {
+      site.api(user)
+          .getAllPages("/api/v3/user/repos")
+          .forEach(project -> projects.add(project.path("full_name").asText()));
+      site.api(user)
+          .get("/api/legate/v1/rescue-notices")
+          .forEach(notice ->
+              notifiedRefs.add(
+                  new ProjectKey<>(notice.path("project").asText(), notice.path("ref").asText())));
+    }
     return new DeletionCheck.SiteState(site.name(), projects, notifiedRefs);
   }
 

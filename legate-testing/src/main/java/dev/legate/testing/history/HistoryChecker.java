@@ -17,6 +17,7 @@ final class HistoryChecker {
             new ReviewCheck(history),
             new ProjectCheck(history),
             new WebhookCheck(history),
+            new ServerErrorCheck(history),
             new AvailabilityCheck(history),
             new DisconnectionCheck(history))) {
       violations.addAll(check.findViolations());

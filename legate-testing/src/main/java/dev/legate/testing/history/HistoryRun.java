@@ -26,6 +26,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /**
  * One run: clients work while faults are injected, the faults stop, every kind of request must
@@ -57,6 +58,7 @@ final class HistoryRun {
   private final Settings settings;
   private final Path cloneDirectory;
   private final SplittableRandom random;
+  private final List<TestUser> deletingUsers;
   private volatile boolean isHealed;
 
   private HistoryRun(
@@ -71,6 +73,11 @@ final class HistoryRun {
     this.settings = settings;
     cloneDirectory = directory.resolve("clones");
     random = new SplittableRandom(settings.seed());
+    deletingUsers =
+        Stream.generate(() -> workspace.cluster().createUserAtPrimary("deleter"))
+            .limit(settings.clientCount())
+            .toList();
+    workspace.cluster().awaitConvergence();
   }
 
   /**
@@ -139,7 +146,8 @@ final class HistoryRun {
     for (int index = 0; index < settings.clientCount(); index++) {
       ClientContext context = createContext(index);
       Path directory = cloneDirectory.resolve("client-" + index);
-      Workload workload = new Workload(context, reviews, directory, settings.thinkTime());
+      Workload workload =
+          new Workload(context, reviews, deletingUsers.get(index), directory, settings.thinkTime());
       tasks.startTask(() -> workload.runStep(isHealed));
     }
     for (int index = 0; index < settings.pushClientCount(); index++) {
@@ -250,7 +258,7 @@ final class HistoryRun {
 
   private List<DeletionCheck.SiteState> readDeletionStates() {
     return workspace.cluster().sites().stream()
-        .map(site -> DeletionClient.readSiteState(site, workspace.reviewer()))
+        .map(site -> DeletionClient.readSiteState(site, deletingUsers))
         .toList();
   }
 

@@ -65,6 +65,13 @@ final class RefWriteCheck extends Check {
     } else if (copy.outcome() == Outcome.REFUSED && tookEffect) {
       report(Promise.P6, "A push took effect, but its copy was refused", copy);
     }
+    RefChange deletion = new RefChange(change.ref(), change.newId(), RefChange.ABSENT);
+    for (Operation<Push> push : pushesByChange.get(copy.qualify(deletion))) {
+      if (copy.wasAcknowledged() && push.mustBeVisibleTo(copy)) {
+        report(
+            Promise.P1, "A copy of a push was acknowledged after its ref's deletion", copy, push);
+      }
+    }
   }
 
   private void checkRedirect(Operation<PushWithRedirect> push) {

@@ -33,9 +33,7 @@ record Report(History history, List<Violation> violations) {
             .collect(groupingBy(Operation::client, TreeMap::new, counting())));
     out.printf(
         "Status 500, which only a disk fault should cause: %d%n",
-        history.operations().stream()
-            .filter(operation -> operation.error().contains("HTTP 500"))
-            .count());
+        history.operations().stream().filter(ServerErrorCheck::hasStatus500).count());
     out.printf("Webhook deliveries: %d%n", history.deliveries().size());
     out.printf(
         "Faults: %s%n",

@@ -1,5 +1,6 @@
 package dev.legate.testing.history;
 
+import dev.legate.testing.cluster.TestUser;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -14,7 +15,12 @@ final class Workload {
   private final ClientContext context;
   private final Duration meanThinkTime;
 
-  Workload(ClientContext context, ReviewPool pool, Path cloneDirectory, Duration meanThinkTime) {
+  Workload(
+      ClientContext context,
+      ReviewPool pool,
+      TestUser deletingUser,
+      Path cloneDirectory,
+      Duration meanThinkTime) {
     this.context = context;
     this.meanThinkTime = meanThinkTime;
     BranchClient branches = new BranchClient(context);
@@ -36,7 +42,7 @@ final class Workload {
     addStep(5, reviews::mergeReview);
     addStep(4, new AutoMergeClient(context, reviews)::requestAndCancel);
     addStep(1, new ProjectClient(context, branches)::createAndPush);
-    addStep(1, new DeletionClient(context)::deleteAndPush);
+    addStep(1, new DeletionClient(context, deletingUser)::deleteAndPush);
   }
 
   void runStep(boolean isHealed) {

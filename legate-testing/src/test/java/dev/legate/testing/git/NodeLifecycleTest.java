@@ -33,6 +33,7 @@ import org.junit.jupiter.api.io.TempDir;
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
 class NodeLifecycleTest {
   private static final int HEAP_MEBIBYTES = 160;
+  private static final Duration DEFAULT_QUEUE_TIMEOUT = Duration.ofSeconds(60);
   private static final String NODES_HEADER = "X-Legate-Nodes";
 
   @AutoClose
@@ -213,6 +214,8 @@ class NodeLifecycleTest {
       load.fetchOverHttp(commitId);
       load.fetchOverSsh("main", directory);
       load.readContents("large.bin", /* clientCount= */ 24);
+      // The heap admits these one at a time, so a busy machine cannot serve all within the timeout.
+      load.readContentsUntilTimeout("large.bin", /* clientCount= */ 120, DEFAULT_QUEUE_TIMEOUT);
       load.postLargeJson(HEAP_MEBIBYTES * 15_000);
       load.transferLfsObject();
       pushes.awaitProgress();

@@ -1,5 +1,6 @@
 package dev.legate.testing.history;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -60,6 +61,16 @@ final class HistoryBuilder {
     long startNanos = ++nowNanos;
     addOperations.run();
     faults.add(new Fault(Fault.Kind.FREEZE_NODE, node, startNanos, ++nowNanos));
+  }
+
+  void duringFault(Fault.Kind kind, Runnable addOperations) {
+    long startNanos = ++nowNanos;
+    addOperations.run();
+    faults.add(new Fault(kind, "node", startNanos, ++nowNanos));
+  }
+
+  void advanceClock(Duration duration) {
+    nowNanos += duration.toNanos();
   }
 
   /** Appends to the final state. */

@@ -22,6 +22,7 @@ import dev.legate.testing.history.Action.ReadRefHistory;
 import dev.legate.testing.history.Action.ReadReview;
 import dev.legate.testing.history.Action.ReportStatus;
 import dev.legate.testing.history.Action.SetAutoMerge;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -463,6 +464,44 @@ class HistoryCheckerTest {
 
     assertViolations(
         "P6: A push took effect, but its copy was refused", "P1: An acknowledged push was lost");
+  }
+
+  @Test
+  void detectsCopyThatIsAcknowledgedAfterTheDeletionOfItsRef() {
+    pushAndApply(REPLICA, CREATE_A);
+    history.acknowledge(REPLICA, new CopyPush(CREATE_A));
+    pushAndApply(REPLICA, DELETE_A);
+    history.add(REPLICA, new CopyPush(CREATE_A), Outcome.UNKNOWN);
+    assertViolations();
+
+    history.acknowledge(REPLICA, new CopyPush(CREATE_A));
+
+    assertViolations("P1: A copy of a push was acknowledged after its ref's deletion");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "FAIL_DISK, HTTP 500: error, false",
+    "FILL_DISK, Error (HTTP 500 from /api), false",
+    "SLOW_DISK, HTTP 500: error, true",
+    "KILL_NODE, The requested URL returned error: 500, true",
+    "KILL_NODE, HTTP 504: outcome unknown, false"
+  })
+  void acceptsStatus500OnlyDuringDiskErrors(Fault.Kind kind, String error, boolean isViolation) {
+    history.duringFault(
+        kind, () -> history.add(REPLICA, createPush(CREATE_A), Outcome.UNKNOWN, error));
+
+    assertViolations(
+        isViolation ? new String[] {"P6: Status 500 without a disk fault"} : new String[0]);
+  }
+
+  @Test
+  void detectsStatus500AfterADiskFault() {
+    history.duringFault(Fault.Kind.FAIL_DISK, () -> {});
+    history.advanceClock(Duration.ofSeconds(3));
+    history.add(REPLICA, createPush(CREATE_A), Outcome.UNKNOWN, "HTTP 500: error");
+
+    assertViolations("P6: Status 500 without a disk fault");
   }
 
   @Test

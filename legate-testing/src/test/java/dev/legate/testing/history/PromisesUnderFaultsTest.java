@@ -12,17 +12,11 @@ import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 class PromisesUnderFaultsTest {
-  /**
-   * Slow nodes and the runbook's procedures would double the duration, and have their own tests.
-   */
+  /** The runbook's procedures would double the duration, and have their own tests. */
   private static final Set<Fault.Kind> FAULT_KINDS =
       EnumSet.complementOf(
           EnumSet.of(
-              Fault.Kind.DELAY_NODE,
-              Fault.Kind.SLOW_DISK,
-              Fault.Kind.ADD_AND_REMOVE_NODE,
-              Fault.Kind.REPLACE_NODE,
-              Fault.Kind.RESTORE_SITE));
+              Fault.Kind.ADD_AND_REMOVE_NODE, Fault.Kind.REPLACE_NODE, Fault.Kind.RESTORE_SITE));
 
   @Test
   void keepsEveryPromiseThroughFaultsThatNeedNoOperator() throws IOException {

@@ -7,6 +7,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.eclipse.jgit.lib.Constants.OBJ_BLOB;
 
+import com.google.common.base.Stopwatch;
 import com.google.common.hash.Hashing;
 import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Ints;
@@ -17,8 +18,10 @@ import dev.legate.testing.client.SyntheticCommit;
 import dev.legate.testing.cluster.TestNode;
 import dev.legate.testing.cluster.TestProject;
 import dev.legate.testing.cluster.TestUser;
+import dev.legate.testing.overload.LoadClient.Reply;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.UUID;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
@@ -131,6 +134,26 @@ public record TransferLoad(TestNode node, TestUser user, TestProject project) {
                   clientCount,
                   () -> client.sendBytes("GET", target, "application/json", new byte[0])))
           .allMatch(reply -> reply.status() == 200);
+    }
+  }
+
+  /** Like {@link #readContents}, but accepts the refusal of a request that waited to its limit. */
+  public void readContentsUntilTimeout(String path, int clientCount, Duration queueTimeout) {
+    record TimedReply(Reply reply, Duration duration) {}
+    String target = project.apiPath("/contents/" + path);
+    try (var client = new LoadClient(node, user)) {
+      assertThat(
+              runConcurrently(
+                  clientCount,
+                  () -> {
+                    Stopwatch stopwatch = Stopwatch.createStarted();
+                    Reply reply = client.sendBytes("GET", target, "application/json", new byte[0]);
+                    return new TimedReply(reply, stopwatch.elapsed());
+                  }))
+          .filteredOn(timed -> timed.reply().status() != 200)
+          .hasSizeLessThan(clientCount)
+          .allMatch(timed ->
+              timed.reply().status() == 429 && timed.duration().compareTo(queueTimeout) >= 0);
     }
   }
 
