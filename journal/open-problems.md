@@ -20,7 +20,6 @@ models. Each `bug-*.md` file here gives one bug's state.
 - The README's bugs under Merges and Restores.
 - [Blame's alignment of equal lines](bug-blame-misses-rename.md), [ignored fields](bug-ignored-fields.md), and
   [a viewed mark after a rename](bug-pages-state-untrue-things.md).
-- [Ignored fields](bug-ignored-fields.md) and [push events](bug-push-event-omits-content.md).
 - A project that is archived or gets a new default branch during a backup is writable or unprotected after a restore without peers,
   because `BackupWriter` copies the catalog last.
 - Partly fixed: [a wrong clock](bug-wrong-clock-deletes-history.md) and [a file on one disk](bug-move-leaves-one-file-copy.md).
