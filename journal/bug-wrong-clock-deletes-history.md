@@ -7,8 +7,8 @@ gone.
 
 **Cause:** The cutoffs came from the leader's clock alone.
 
-**Fix:** Pings carry the wall clock. Trims and the expiry of requests use the latest time
-that most connected nodes have reached. Not covered: the erasure of deleted projects, a site with one running node, and records that a slow clock has stamped
+**Fix:** Pings carry the wall clock. Trims, the expiry of requests and the erasure of deleted projects use the latest time
+that most connected nodes have reached. Not covered: a site with one running node, and records that a slow clock has stamped
 too early.
 
 **Cost:** None.

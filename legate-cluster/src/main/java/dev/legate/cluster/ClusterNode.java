@@ -180,7 +180,7 @@ public final class ClusterNode implements SiteCluster, AutoCloseable {
   }
 
   public BackupSource createBackupSource() {
-    return new SiteBackupSource(context, shards, router, moves);
+    return new SiteBackupSource(context, shards, router, moves, catalog.getStale());
   }
 
   public ProjectMoves getProjectMoves() {

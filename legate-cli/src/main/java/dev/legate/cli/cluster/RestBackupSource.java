@@ -12,7 +12,7 @@ import java.io.InputStream;
 import java.net.http.HttpRequest;
 
 /** Reads a site through its REST API. */
-record RestBackupSource(RestClient client) implements BackupSource {
+public record RestBackupSource(RestClient client) implements BackupSource {
   private static final String BACKUPS = "/api/legate/v1/backups";
 
   @Override

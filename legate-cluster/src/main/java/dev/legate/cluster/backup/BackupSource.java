@@ -10,8 +10,13 @@ public interface BackupSource {
   /** What a backup must copy. No project changes its shard while the plan stays equal. */
   record Plan(String site, int formatVersion, long placementEpoch, List<ShardNodes> shards) {}
 
-  /** A shard, and the nodes that have a copy of it. */
-  record ShardNodes(int id, List<String> nodes) {}
+  /**
+   * A shard, and the nodes that have a copy of it.
+   *
+   * @param settingsHash covers those settings of its projects that the catalog and the shard both
+   *     store
+   */
+  record ShardNodes(int id, List<String> nodes, int settingsHash) {}
 
   /** Also keeps projects from starting to move for some seconds. */
   Plan planBackup() throws IOException;

@@ -27,6 +27,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /** Adds one backup to a directory, downloading only the rows and files that the directory lacks. */
 public final class BackupWriter {
@@ -46,7 +47,7 @@ public final class BackupWriter {
   private final Consumer<String> retryListener;
   private final Map<Integer, BackupManifest.Shard> copiedShards = new ConcurrentHashMap<>();
   private final Map<Integer, List<String>> latestNodes = new ConcurrentHashMap<>();
-  private final AtomicLong totalBytes = new AtomicLong();
+  private final Map<Integer, Long> bytesByShard = new ConcurrentHashMap<>();
   private final AtomicLong addedBytes = new AtomicLong();
 
   public BackupWriter(
@@ -90,13 +91,11 @@ public final class BackupWriter {
           "The directory has backups of site %s; use another one for site %s"
               .formatted(previous.getSite(), plan.site()));
     }
-    copyShards(plan, previous);
-    for (Plan next = renewPlan();
-        next.placementEpoch() != plan.placementEpoch();
-        next = renewPlan()) {
-      retryListener.accept("Projects moved between shards during the backup");
+    for (List<ShardNodes> outdated = plan.shards(); !outdated.isEmpty(); ) {
+      copyShards(outdated, plan, previous);
+      Plan next = renewPlan();
+      outdated = listOutdatedShards(plan, next);
       plan = next;
-      copyShards(plan, previous);
     }
     Path file =
         directory.addManifest(
@@ -108,16 +107,34 @@ public final class BackupWriter {
                 .putAllShards(copiedShards)
                 .build());
     directory.quarantineDamagedManifests();
-    return new Result(file, plan.site(), totalBytes.get(), addedBytes.get());
+    return new Result(
+        file,
+        plan.site(),
+        bytesByShard.values().stream().mapToLong(Long::longValue).sum(),
+        addedBytes.get());
   }
 
-  private void copyShards(Plan plan, BackupManifest previous) throws IOException {
-    totalBytes.set(0);
-    List<ShardNodes> shards = new ArrayList<>(plan.shards());
-    ShardNodes catalog = shards.remove(SiteCluster.METADATA_SHARD_ID);
+  private List<ShardNodes> listOutdatedShards(Plan copied, Plan current) {
+    if (current.placementEpoch() != copied.placementEpoch()) {
+      retryListener.accept("Projects moved between shards during the backup");
+      return current.shards();
+    }
+    // Otherwise the catalog could have a default branch whose protection its shard lacks.
+    return current.shards().stream()
+        .filter(shard ->
+            copied.shards().stream()
+                .anyMatch(earlier ->
+                    earlier.id() == shard.id() && earlier.settingsHash() != shard.settingsHash()))
+        .toList();
+  }
+
+  private void copyShards(List<ShardNodes> outdated, Plan plan, BackupManifest previous)
+      throws IOException {
+    List<ShardNodes> shards =
+        outdated.stream().filter(shard -> shard.id() != SiteCluster.METADATA_SHARD_ID).toList();
     Parallel.forEach(shards, new Semaphore(shards.size()), shard -> copyShard(shard, previous));
     // The catalog goes last, so that it has every user and project that the other shards name.
-    copyShard(catalog, previous);
+    copyShard(plan.shards().get(SiteCluster.METADATA_SHARD_ID), previous);
   }
 
   /** An attempt keeps what it has downloaded, so the one after a concurrent repack is short. */
@@ -160,8 +177,9 @@ public final class BackupWriter {
     Parallel.forEach(files.values(), connections, file -> copyFile(shardId, node, file));
     copiedShards.put(
         shardId, BackupManifest.Shard.newBuilder().setNode(node).addAllChunks(chunks).build());
-    chunks.forEach(chunk -> totalBytes.addAndGet(chunk.getSize()));
-    files.keySet().forEach(file -> totalBytes.addAndGet(file.getSize()));
+    bytesByShard.put(
+        shardId,
+        Stream.concat(chunks.stream(), files.keySet().stream()).mapToLong(Blob::getSize).sum());
   }
 
   private List<Blob> copyChunks(int shardId, String node, List<Blob> earlierChunks)

@@ -8,11 +8,18 @@ import dev.legate.cluster.shard.Shard;
 import dev.legate.cluster.shard.ShardRegistry;
 import dev.legate.cluster.topology.ProjectMoves;
 import dev.legate.core.FormatVersion;
+import dev.legate.core.ProjectView;
 import dev.legate.core.RefusedException;
+import dev.legate.core.catalog.CatalogView;
+import dev.legate.core.proto.Project;
 import dev.legate.core.proto.Refusal.Code;
+import dev.legate.core.ref.Protection;
 import dev.legate.storage.FileStore;
 import dev.legate.storage.proto.SnapshotFrame;
 import java.io.InputStream;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
 
 /** Serves a backup from any node, by reading from the nodes that hold each shard. */
 public final class SiteBackupSource implements BackupSource {
@@ -20,9 +27,15 @@ public final class SiteBackupSource implements BackupSource {
   private final ShardRegistry shards;
   private final ProjectRouter router;
   private final ProjectMoves moves;
+  private final ProjectView catalog;
 
   public SiteBackupSource(
-      NodeContext context, ShardRegistry shards, ProjectRouter router, ProjectMoves moves) {
+      NodeContext context,
+      ShardRegistry shards,
+      ProjectRouter router,
+      ProjectMoves moves,
+      ProjectView catalog) {
+    this.catalog = catalog;
     this.moves = moves;
     this.router = router;
     this.context = context;
@@ -35,13 +48,16 @@ public final class SiteBackupSource implements BackupSource {
     shards.get(SiteCluster.METADATA_SHARD_ID).sync();
     context.topology().reload();
     Topology topology = router.queryAllShards(context.topology()::get);
+    Map<Integer, Integer> hashes = hashSettings();
     return new Plan(
         context.settings().site(),
         FormatVersion.CURRENT,
         topology.getPlacementEpoch(),
         topology.getShardsList().stream()
             .filter(shard -> !shard.getCreating())
-            .map(shard -> new ShardNodes(shard.getId(), shard.getMembersList()))
+            .map(shard ->
+                new ShardNodes(
+                    shard.getId(), shard.getMembersList(), hashes.getOrDefault(shard.getId(), 0)))
             .toList());
   }
 
@@ -53,6 +69,23 @@ public final class SiteBackupSource implements BackupSource {
   @Override
   public InputStream openFile(int shardId, String node, SnapshotFrame.File file) {
     return getShard(shardId).downloadFile(node, file.getProjectId(), FileStore.toStoredFile(file));
+  }
+
+  /** Omits the projects with default settings, so that creating one does not prolong a backup. */
+  private Map<Integer, Integer> hashSettings() {
+    Map<Integer, Integer> hashesByShard = new HashMap<>();
+    new CatalogView(catalog)
+        .streamProjectsById(0)
+        .filter(project ->
+            project.getLifecycle() != Project.Lifecycle.ACTIVE
+                || !project.getDefaultBranch().equals(Protection.DEFAULT_RULE.getPattern()))
+        .forEach(project ->
+            hashesByShard.merge(
+                router.getShardOf(project.getId()).id(),
+                Objects.hash(
+                    project.getId(), project.getLifecycleValue(), project.getDefaultBranch()),
+                (hash, next) -> 31 * hash + next));
+    return hashesByShard;
   }
 
   private Shard getShard(int shardId) {

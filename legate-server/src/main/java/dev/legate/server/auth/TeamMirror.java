@@ -109,6 +109,8 @@ public final class TeamMirror {
   }
 
   private Empty applyReport(GroupReport report) {
+    // A restored catalog may lack the membership that this report ends.
+    federation.requireReadable();
     LocalView local = catalog.syncLocal();
     String key = LATEST_PREFIX + report.getUserId();
     long appliedMillis = LocalEntries.readCounter(local, key);

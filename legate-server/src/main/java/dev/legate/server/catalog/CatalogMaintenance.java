@@ -20,7 +20,6 @@ import dev.legate.server.auth.TokenScope;
 import dev.legate.storage.scheduler.PeriodicTask;
 import dev.legate.storage.scheduler.Scheduler;
 import java.io.IOException;
-import java.time.Clock;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.regex.Pattern;
@@ -40,7 +39,7 @@ final class CatalogMaintenance implements AutoCloseable {
   private final Federation federation;
   private final ProjectCloser closer;
   private final CatalogConfig config;
-  private final Clock clock;
+
   private final PeriodicTask task;
   private Deadline nextPurge = Deadline.after(Duration.ZERO);
   private boolean hasFirstAdmin;
@@ -51,14 +50,13 @@ final class CatalogMaintenance implements AutoCloseable {
       Federation federation,
       ProjectCloser closer,
       CatalogConfig config,
-      Scheduler scheduler,
-      Clock clock) {
+      Scheduler scheduler) {
     this.catalog = catalog;
     this.cluster = cluster;
     this.federation = federation;
     this.closer = closer;
     this.config = config;
-    this.clock = clock;
+
     this.task = scheduler.createWorker("catalog-maintenance", INTERVAL, this::runOnce);
   }
 
@@ -104,7 +102,7 @@ final class CatalogMaintenance implements AutoCloseable {
     if (project.getPurged()) {
       eraseData(project.getId());
     } else if (isCoordinator()
-        && clock.millis() - project.getUpdatedAtMillis()
+        && cluster.getMajorityTime().toEpochMilli() - project.getUpdatedAtMillis()
             >= config.deletedProjectRetention().toMillis()) {
       UpdateProject.Builder update =
           UpdateProject.newBuilder().setId(project.getId()).setPurge(true);

@@ -60,8 +60,7 @@ public final class CatalogModule implements AutoCloseable {
     projects = new ProjectService(catalog, federation, closer, defaultBranches);
     statistics = new ProjectStatisticsReader(cluster);
     protection = new ProtectionService(catalog, cluster, federation);
-    maintenance =
-        new CatalogMaintenance(catalog, cluster, federation, closer, config, scheduler, clock);
+    maintenance = new CatalogMaintenance(catalog, cluster, federation, closer, config, scheduler);
     TeamMirror teams = new TeamMirror(catalog, federation);
     groupDelivery =
         scheduler.createTask(

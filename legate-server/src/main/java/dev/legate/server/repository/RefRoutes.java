@@ -108,8 +108,11 @@ final class RefRoutes {
     RefBody body = request.context().readBody(RefBody.class);
     ObjectId id = requireTarget(request, getName(request), body);
     RefState ref = requireRef(request);
-    if (RefWriter.findEarlierChange(request).isEmpty() && !ref.getObjectId().equals(id.name())) {
-      boolean fastForward = isAncestor(request, ObjectId.fromString(ref.getObjectId()), id);
+    // An equal ID needs the owner too, because this copy of the ref may be outdated.
+    if (RefWriter.findEarlierChange(request).isEmpty()) {
+      boolean fastForward =
+          ref.getObjectId().equals(id.name())
+              || isAncestor(request, ObjectId.fromString(ref.getObjectId()), id);
       if (!fastForward && !body.force()) {
         throw HttpError.invalid("Update is not a fast forward");
       }

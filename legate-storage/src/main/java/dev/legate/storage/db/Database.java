@@ -1,9 +1,11 @@
 package dev.legate.storage.db;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.legate.storage.io.CorruptDataException;
+import dev.legate.storage.io.Disk;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -86,7 +88,7 @@ public final class Database implements AutoCloseable {
               families);
     } catch (RocksDBException e) {
       options.close();
-      if (isCorruption(e)) {
+      if (isCorruption(e) || lacksManifest(directory)) {
         throw new CorruptDataException(
             "The database in %s is corrupt: %s", directory, e.getStatus().getState());
       }
@@ -336,6 +338,17 @@ public final class Database implements AutoCloseable {
         .setEnableBlobGarbageCollection(collects)
         .setBlobGarbageCollectionAgeCutoff(ageCutoff)
         .build();
+  }
+
+  /** RocksDB reports this as an I/O error, although no retry can succeed. */
+  private static boolean lacksManifest(Path directory) throws IOException {
+    Path current = directory.resolve("CURRENT");
+    if (!Files.exists(current)) {
+      return false;
+    }
+    String manifestName = Files.readString(current, ISO_8859_1).strip();
+    return Disk.listDirectory(directory).stream()
+        .noneMatch(file -> file.getFileName().toString().equals(manifestName));
   }
 
   private static boolean isCorruption(RocksDBException failure) {

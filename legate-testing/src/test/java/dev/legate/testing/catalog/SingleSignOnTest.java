@@ -257,6 +257,37 @@ class SingleSignOnTest {
   }
 
   @Test
+  void appliesASignInAtARecoveringPrimaryAfterItsRecovery() throws Exception {
+    TestSite primary = cluster.primary();
+    Path backup = directory.resolve("backup");
+    joinMirroredTeam("restored");
+    signInWithGroups(primary, "restored", List.of("other"));
+    primary.runCli(cluster.admin(), "backup", "create", backup.toString()).requireSuccess();
+    signInWithGroups(primary, "restored", List.of("restored"));
+    cluster.awaitConvergence();
+    cluster.cutLink();
+    try {
+      cluster.restoreSite(primary, backup);
+      cluster.startNode(primary.node(0));
+      await().atMost(TestCluster.TIMEOUT).until(() -> admin.isAvailable("/api/v3/user"));
+      var _ =
+          signIn(
+              primary,
+              Map.of(
+                  "sub", "restored", "preferred_username", "restored", "groups", List.of("other")));
+      // Long enough for several attempts to deliver the report.
+      Thread.sleep(Duration.ofSeconds(5));
+    } finally {
+      cluster.recoverFromFaults();
+    }
+    cluster.awaitConvergence();
+
+    await()
+        .atMost(Duration.ofSeconds(40))
+        .untilAsserted(() -> assertThat(listTeamMembers("restored")).isEmpty());
+  }
+
+  @Test
   void rejectsCallbackThatThisBrowserDidNotStart() {
     HttpResponse<String> response =
         new WebSession(cluster.replica().url()).get("/login/oidc/callback?code=a&state=b");

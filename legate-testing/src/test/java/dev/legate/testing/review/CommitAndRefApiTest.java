@@ -32,6 +32,17 @@ class CommitAndRefApiTest {
   }
 
   @Test
+  void refusesAnUpdateThatOnlyEqualsAnOutdatedCopyOfAnotherSitesRef() {
+    String path = fixture.project.apiPath("/git/refs/heads/main");
+    Map<String, ?> update = Map.of("sha", api.get(path).at("/object/sha").asText());
+    api.patch(path, update);
+
+    fixture.cluster.cutLinkAndAwaitDetection();
+
+    assertThat(api.send("PATCH", path, update).status()).isEqualTo(503);
+  }
+
+  @Test
   void listsTheReviewOfEachOfItsCommitsAndOfThoseThatItsMergeCreated() {
     Map<String, Integer> numbersByCommit = new HashMap<>();
     for (String method : List.of("merge", "squash", "rebase")) {
