@@ -48,13 +48,16 @@ These commits are in the history, but their changes are not applied, because the
 - [A node exited once during the fault test](bug-node-exited-during-fault-test.md). Undiagnosed.
 - On `d62be848`, the history checker ran for 10 minutes with `payloadRetention=20s` and `recordRetention=40s`: 71,933 operations,
   245 faults of nodes, sites and the link, and no violation. Nothing confirmed that a prune ran, and the run was not repeated on format 4.
+- Seen in three runs with a retention of 12 s, at a load average near 200: a recovery took 52 and 107 s, and one had not ended after 95 s,
+  while the link was cut every 15 s or so. Each cut made the recovery task fail and retry. Undiagnosed.
+- With 120 readers of a 7 MiB file on a 160 MiB heap, a busy machine refused six after `git.queueTimeout`. `NodeLifecycleTest` therefore
+  requires success only of 24, and of 120 that none is refused earlier.
 - The cost of all fixes together, from `scripts/benchmark latency --cores 3 --servers legate --warm-up 1000 --pushes 150 --link-pushes 10`
   in alternating runs: a push's median was 43.0 and 41.2 ms, against 39.3 and 40.7 ms on `9f4fdfa5`. The first run of each exceeded the
   70 s timeout of the measurement.
 - Tests that a second reader found weaker: `ProxiedPushTest` has no repeated deletion with stock Git, and `SimulatedPush.isMistakenFor`
   accepts [a rerun that fails once](bug-reruns-never-succeed.md).
-- The history checker accepts an acknowledged copy after
-  its branch's deletion. The cluster test of a refused atomic push has no cut.
+- The cluster test of a refused atomic push has no cut.
 - One promise became weaker, which is not a fix: copies of a push shared one outcome, and now a copy whose effect is gone, or a
   repeated deletion, is unknown.
 
