@@ -1,5 +1,7 @@
 package dev.legate.federation.admin;
 
+import dev.legate.core.stream.VersionVectors;
+import dev.legate.core.site.Retirement;
 import static dev.legate.core.ProjectView.CATALOG_ID;
 
 import com.google.common.collect.ArrayListMultimap;
@@ -43,6 +45,8 @@ public final class DigestExchange {
 
   private static final SiteMethod<DigestRequest, DigestList> EXCHANGE =
       new SiteMethod<>("ExchangeDigests", DigestRequest.parser(), DigestList.parser());
+  private static final SiteMethod<DigestRequest, DigestList> LIST_RESCUE_POSITIONS =
+      new SiteMethod<>("ListRescuePositions", DigestRequest.parser(), DigestList.parser());
   private static final RpcMethod<DigestRequest, DigestList> DIGEST =
       RpcMethod.unary(
           "Federation/Digest", DigestRequest.getDefaultInstance(), DigestList.getDefaultInstance());
@@ -64,6 +68,12 @@ public final class DigestExchange {
     this.queries =
         new ShardQueries<>(
             site, cluster, DIGEST, config.progressTimeout(), this::digestHeldProjects);
+    transport.register(
+        LIST_RESCUE_POSITIONS,
+        SiteTransport.Callers.PEERS_AND_RETIRED_SITES,
+        (sender, _, request) ->
+            digestProjects(
+                DigestRequest.newBuilder().addAllDigests(request.getDigestsList()).setRetiredSite(sender).build()));
     transport.register(
         EXCHANGE,
         SiteTransport.Callers.PEERS,
@@ -93,6 +103,16 @@ public final class DigestExchange {
   /** Makes the peer send every record that this site lacks. */
   void rewindStreams(String peer, List<Long> projectIds) {
     var _ = exchange(peer, projectIds, Handshake.requestRewind(site.getIncarnation(site.name())));
+  }
+
+  /** At a retired site, requeues the delivered records that the primary has lost in a restore. */
+  void rewindForRescue(String primary, List<Long> projectIds) {
+    DigestRequest.Builder request = DigestRequest.newBuilder();
+    projectIds.forEach(projectId -> request.addDigestsBuilder().setProjectId(projectId));
+    List<ProjectDigest> local = digestProjects(request.build()).getDigestsList();
+    DigestList positions =
+        transport.openRoute(primary, CATALOG_ID).sendBulk(LIST_RESCUE_POSITIONS, request.clearDigests().addAllDigests(local).build());
+    var _ = digestProjects(request.setPeer(primary).setRewind(true).clearDigests().addAllDigests(positions.getDigestsList()).build());
   }
 
   /** Like {@link #compare}, with the options of the request to the peer. */
@@ -159,6 +179,10 @@ public final class DigestExchange {
 
   private DigestList digestHeldProjects(DigestRequest request) {
     DigestList.Builder response = DigestList.newBuilder();
+    if (!request.getRetiredSite().isEmpty()) {
+      readProjects(request, (digest, view) -> response.addDigests(computeRescuePosition(view, digest, request.getRetiredSite())));
+      return response.build();
+    }
     if (!request.getPeer().isEmpty()) {
       checkPeerDigests(request);
     }
@@ -177,6 +201,15 @@ public final class DigestExchange {
             && site.isDeleted(view.projectId())
         ? ProjectDigest.newBuilder().setProjectId(view.projectId()).build()
         : Handshake.computeDigest(view, request);
+  }
+
+  /** Only its own stream is owed by a retired site, so the other heads are those of {@code digest}. */
+  private ProjectDigest computeRescuePosition(ProjectView view, ProjectDigest digest, String retiredSite) {
+    ProjectDigest.Builder position = digest.toBuilder();
+    if (!site.isPurged(view.projectId())) {
+      position.getAppliedBuilder().putHeads(retiredSite, VersionVectors.getHead(Retirement.getReceived(view), retiredSite));
+    }
+    return position.build();
   }
 
   private void checkPeerDigests(DigestRequest request) {

@@ -37,10 +37,9 @@ public final class RescueNotifier {
   }
 
   private void publishNotices() {
-    if (site.topology().listRetiredSites().isEmpty()) {
+    if (!site.topology().isPrimary() || site.topology().members().size() < 2) {
       return;
     }
-    site.requireWritable();
     cluster.listShards().stream()
         .map(ShardLocation::shardId)
         .filter(cluster::isLeader)
@@ -52,6 +51,10 @@ public final class RescueNotifier {
     try (ShardHandle shard = cluster.readShardStale(shardId)) {
       notices = shard.view().listQueuedRescueNotices(MAX_NOTICES_PER_POLL);
     }
+    if (notices.isEmpty()) {
+      return;
+    }
+    site.requireWritable();
     // After a crash between the two steps, the request ID keeps a dismissed notice from returning.
     submitAll(
         notices,

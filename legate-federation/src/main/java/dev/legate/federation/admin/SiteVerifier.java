@@ -118,6 +118,10 @@ public final class SiteVerifier {
   private void runHandshake(String peer, Iterator<Long> projectIds) {
     Iterators.partition(projectIds, DigestExchange.PROJECTS_PER_PAGE)
         .forEachRemaining(page -> {
+          if (site.isRetired()) {
+            digests.rewindForRescue(peer, page);
+            return;
+          }
           List<DigestPair> pairs = digests.compare(peer, page, false);
           // First, because a rewind removes the evidence.
           recovery.announceRollback(peer, pairs);
@@ -146,7 +150,7 @@ public final class SiteVerifier {
   }
 
   private void runDueHandshakes() {
-    if (!site.isCoordinator() || site.isRecovering() || site.isRetired()) {
+    if (!site.isCoordinator() || site.isRecovering()) {
       return;
     }
     for (PeerLink link : links.list()) {

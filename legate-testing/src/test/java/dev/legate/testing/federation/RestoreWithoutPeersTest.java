@@ -1,5 +1,8 @@
 package dev.legate.testing.federation;
 
+import static dev.legate.testing.federation.Conditions.waitUntil;
+import dev.legate.testing.benchmark.federation.TrackedBranch;
+import dev.legate.testing.cluster.TestProject;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.legate.testing.cluster.TestCluster;
@@ -31,6 +34,33 @@ class RestoreWithoutPeersTest {
 
       assertThat(result.exitCode()).as(result.stderr()).isZero();
       cluster.createProjectWithMain(admin);
+    }
+  }
+
+  @Test
+  void retiredReplicaReturnsTheFinalPushesThatThePrimaryLost(@TempDir Path backup) {
+    try (TestCluster cluster = TestCluster.builder().nodesPerSite(1).start()) {
+      TestSite primary = cluster.primary();
+      TestUser admin = cluster.admin();
+      TestProject project = cluster.createProjectWithMain(admin);
+      cluster.awaitConvergence();
+      primary.runCli(admin, "backup", "create", backup.toString()).requireSuccess();
+      new TrackedBranch(admin, project, "frankfurt/late").push(primary);
+      cluster.awaitConvergence();
+      new TrackedBranch(admin, project, "bangalore/late").push(cluster.replica());
+      cluster.awaitConvergence();
+      cluster.cutLink();
+      cluster.restoreSite(primary, backup);
+      cluster.startNode(primary.node(0));
+      waitUntil("the start", () -> primary.api(admin).get("/api/legate/v1/status").has("recovering"));
+      primary.runCli(admin, "site", "retire", "bangalore", "--confirm=bangalore", "--restores-since-backup=0").requireSuccess();
+
+      cluster.healLink();
+
+      waitUntil(
+          "the rescue",
+          () -> primary.smartHttp(admin, project).listRefs("refs/rescue/").containsKey("refs/rescue/bangalore/heads/bangalore/late"));
+      assertThat(primary.api(admin).get("/api/legate/v1/status").path("stoppedStreams")).isEmpty();
     }
   }
 }
