@@ -1,7 +1,5 @@
 package dev.legate.federation.admin;
 
-import dev.legate.core.stream.VersionVectors;
-import dev.legate.core.site.Retirement;
 import static dev.legate.core.ProjectView.CATALOG_ID;
 
 import com.google.common.collect.ArrayListMultimap;
@@ -20,6 +18,8 @@ import dev.legate.core.policy.NumberReservations;
 import dev.legate.core.proto.Command;
 import dev.legate.core.proto.Project;
 import dev.legate.core.proto.Refusal.Code;
+import dev.legate.core.site.Retirement;
+import dev.legate.core.stream.VersionVectors;
 import dev.legate.federation.FederationConfig;
 import dev.legate.federation.SiteMethod;
 import dev.legate.federation.link.SiteTransport;
@@ -73,7 +73,10 @@ public final class DigestExchange {
         SiteTransport.Callers.PEERS_AND_RETIRED_SITES,
         (sender, _, request) ->
             digestProjects(
-                DigestRequest.newBuilder().addAllDigests(request.getDigestsList()).setRetiredSite(sender).build()));
+                DigestRequest.newBuilder()
+                    .addAllDigests(request.getDigestsList())
+                    .setRetiredSite(sender)
+                    .build()));
     transport.register(
         EXCHANGE,
         SiteTransport.Callers.PEERS,
@@ -111,8 +114,17 @@ public final class DigestExchange {
     projectIds.forEach(projectId -> request.addDigestsBuilder().setProjectId(projectId));
     List<ProjectDigest> local = digestProjects(request.build()).getDigestsList();
     DigestList positions =
-        transport.openRoute(primary, CATALOG_ID).sendBulk(LIST_RESCUE_POSITIONS, request.clearDigests().addAllDigests(local).build());
-    var _ = digestProjects(request.setPeer(primary).setRewind(true).clearDigests().addAllDigests(positions.getDigestsList()).build());
+        transport
+            .openRoute(primary, CATALOG_ID)
+            .sendBulk(LIST_RESCUE_POSITIONS, request.clearDigests().addAllDigests(local).build());
+    var _ =
+        digestProjects(
+            request
+                .setPeer(primary)
+                .setRewind(true)
+                .clearDigests()
+                .addAllDigests(positions.getDigestsList())
+                .build());
   }
 
   /** Like {@link #compare}, with the options of the request to the peer. */
@@ -180,7 +192,10 @@ public final class DigestExchange {
   private DigestList digestHeldProjects(DigestRequest request) {
     DigestList.Builder response = DigestList.newBuilder();
     if (!request.getRetiredSite().isEmpty()) {
-      readProjects(request, (digest, view) -> response.addDigests(computeRescuePosition(view, digest, request.getRetiredSite())));
+      readProjects(
+          request,
+          (digest, view) ->
+              response.addDigests(computeRescuePosition(view, digest, request.getRetiredSite())));
       return response.build();
     }
     if (!request.getPeer().isEmpty()) {
@@ -203,11 +218,16 @@ public final class DigestExchange {
         : Handshake.computeDigest(view, request);
   }
 
-  /** Only its own stream is owed by a retired site, so the other heads are those of {@code digest}. */
-  private ProjectDigest computeRescuePosition(ProjectView view, ProjectDigest digest, String retiredSite) {
+  /**
+   * Only its own stream is owed by a retired site, so the other heads are those of {@code digest}.
+   */
+  private ProjectDigest computeRescuePosition(
+      ProjectView view, ProjectDigest digest, String retiredSite) {
     ProjectDigest.Builder position = digest.toBuilder();
     if (!site.isPurged(view.projectId())) {
-      position.getAppliedBuilder().putHeads(retiredSite, VersionVectors.getHead(Retirement.getReceived(view), retiredSite));
+      position
+          .getAppliedBuilder()
+          .putHeads(retiredSite, VersionVectors.getHead(Retirement.getReceived(view), retiredSite));
     }
     return position.build();
   }

@@ -1,11 +1,11 @@
 package dev.legate.testing.federation;
 
 import static dev.legate.testing.federation.Conditions.waitUntil;
-import dev.legate.testing.benchmark.federation.TrackedBranch;
-import dev.legate.testing.cluster.TestProject;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.legate.testing.benchmark.federation.TrackedBranch;
 import dev.legate.testing.cluster.TestCluster;
+import dev.legate.testing.cluster.TestProject;
 import dev.legate.testing.cluster.TestSite;
 import dev.legate.testing.cluster.TestUser;
 import java.nio.file.Path;
@@ -52,14 +52,27 @@ class RestoreWithoutPeersTest {
       cluster.cutLink();
       cluster.restoreSite(primary, backup);
       cluster.startNode(primary.node(0));
-      waitUntil("the start", () -> primary.api(admin).get("/api/legate/v1/status").has("recovering"));
-      primary.runCli(admin, "site", "retire", "bangalore", "--confirm=bangalore", "--restores-since-backup=0").requireSuccess();
+      waitUntil(
+          "the start", () -> primary.api(admin).get("/api/legate/v1/status").has("recovering"));
+      primary
+          .runCli(
+              admin,
+              "site",
+              "retire",
+              "bangalore",
+              "--confirm=bangalore",
+              "--restores-since-backup=0")
+          .requireSuccess();
 
       cluster.healLink();
 
       waitUntil(
           "the rescue",
-          () -> primary.smartHttp(admin, project).listRefs("refs/rescue/").containsKey("refs/rescue/bangalore/heads/bangalore/late"));
+          () ->
+              primary
+                  .smartHttp(admin, project)
+                  .listRefs("refs/rescue/")
+                  .containsKey("refs/rescue/bangalore/heads/bangalore/late"));
       assertThat(primary.api(admin).get("/api/legate/v1/status").path("stoppedStreams")).isEmpty();
     }
   }

@@ -130,7 +130,14 @@ class RollbackTest {
           .forEach(writer -> openReview(writer, admin, main.fork(writer.name() + "/later")));
       cluster.awaitConvergence();
       assertThat(replica.api(admin).get(project.apiPath("/pulls"))).hasSize(4);
-      waitUntil("the notice", () -> replica.api(admin).get("/api/legate/v1/rescue-notices").toString().contains(rescued.ref()));
+      waitUntil(
+          "the notice",
+          () ->
+              replica
+                  .api(admin)
+                  .get("/api/legate/v1/rescue-notices")
+                  .toString()
+                  .contains(rescued.ref()));
       cluster.awaitConvergence();
       replica.runCli(admin, "site", "verify").requireSuccess();
     }
