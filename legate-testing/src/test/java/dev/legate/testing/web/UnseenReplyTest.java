@@ -7,6 +7,7 @@ import static dev.legate.testing.web.Chromium.findField;
 import static dev.legate.testing.web.Chromium.submitForm;
 
 import com.microsoft.playwright.Page;
+import dev.legate.testsupport.ExpectedFailure;
 import java.util.Map;
 import org.assertj.core.api.Assertions;
 import org.junit.jupiter.api.BeforeEach;
@@ -53,6 +54,22 @@ class UnseenReplyTest extends ReviewBrowserBase {
 
     page.locator("#review-menu").click();
     submitForm(page, "Publish review");
+
+    assertThreadIsOpen();
+  }
+
+  @ExpectedFailure(journal = "bug-resolution-hides-reply.md", message = "resolved")
+  @Test
+  void applyingSuggestionDoesNotResolveUnseenReply() {
+    review
+        .api()
+        .patch(
+            review.getApiPath("/pulls/comments/" + threadId),
+            Map.of("body", "```suggestion\nSuggested\n```"));
+    page.reload();
+    addReply();
+
+    submitForm(page, "Apply suggestion");
 
     assertThreadIsOpen();
   }
