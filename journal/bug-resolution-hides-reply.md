@@ -7,10 +7,9 @@ resolution collapsed it, and the review could merge.
 
 **Cause.** A resolution covered the comments that the thread had when the command ran.
 
-**Fix.** The page's forms and each draft carry the number of comments that the thread had. If it has more, it stays open
+**Fix.** The page's forms, also that of a suggestion, and each draft carry the number of comments that the thread had. If it has more, it stays open
 and the page shows them. A queued review is [published at once](bug-queued-vote-erased.md), so a concurrent reply
-reopens its threads. `PUT /threads/ID/resolution` and applying a suggestion carry no count, and still cover all that
-their site has.
+reopens its threads. The REST API carries no count, so a resolution through it covers all that its site has.
 
 **Cost.** None.
 

@@ -41,6 +41,7 @@
   @if(thread != null && thread.hasSuggestion(comment.getBody()) && !thread.location().outdated() && Reviews.isOpen(context.review()) && page.access().has(Permission.WRITE))
     @template.ui.form(page = page, action = url + "/apply", layout = "row", reload = true, requiredSite = context.owner(), content = @`
       <input type="hidden" name="expected_body" value="${comment.getBody()}">
+      <input type="hidden" name="seen_comment_count" value="${context.reviews().countThreadComments(context.number(), comment.getId())}">
       <button class="button small">@template.ui.icon("commit") Apply suggestion</button>
       @template.ui.unreachable(page, context.owner(), "Applying it")
     `)

@@ -9,6 +9,7 @@ import dev.legate.core.proto.AdvanceHead;
 import dev.legate.core.proto.Attention;
 import dev.legate.core.proto.ProjectRecord;
 import dev.legate.core.proto.RefUpdate;
+import dev.legate.core.proto.ThreadResolution;
 import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.proto.Review;
 import dev.legate.core.proto.ReviewChange;
@@ -157,6 +158,8 @@ public final class ReviewStateMachine {
       writer.commit();
     }
     CommentHandler comments = new CommentHandler(context, review);
-    command.getResolvedThreadIdsList().forEach(threadId -> comments.resolveThread(threadId, true));
+    for (long threadId : command.getResolvedThreadIdsList()) {
+      comments.resolveThread(ThreadResolution.newBuilder().setThreadId(threadId).setResolved(true).setSeenCommentCount(command.getSeenCommentCountsOrDefault(threadId, Integer.MAX_VALUE)).build());
+    }
   }
 }

@@ -7,7 +7,6 @@ import static dev.legate.testing.web.Chromium.findField;
 import static dev.legate.testing.web.Chromium.submitForm;
 
 import com.microsoft.playwright.Page;
-import dev.legate.testsupport.ExpectedFailure;
 import java.util.Map;
 import org.assertj.core.api.Assertions;
 import org.junit.jupiter.api.BeforeEach;
@@ -58,7 +57,6 @@ class UnseenReplyTest extends ReviewBrowserBase {
     assertThreadIsOpen();
   }
 
-  @ExpectedFailure(journal = "bug-resolution-hides-reply.md", message = "resolved")
   @Test
   void applyingSuggestionDoesNotResolveUnseenReply() {
     review

@@ -169,7 +169,7 @@ public final class CommentActions {
         request.access(), getNumber(request), resolution.build(), request.requestId());
   }
 
-  private static Optional<Integer> findSeenCommentCount(Form form) {
+  static Optional<Integer> findSeenCommentCount(Form form) {
     return Optional.of("seen_comment_count").filter(form::has).map(form::getInt);
   }
 

@@ -116,11 +116,12 @@ public final class ReviewActions {
 
   private void applySuggestion(RequestContext request) {
     long commentId = request.pathParamAsLong("id");
-    suggestions.applySuggestions(
+    Form form = Form.fromBody(request);
+suggestions.applySuggestions(
         request.access(),
         getNumber(request),
         List.of(commentId),
-        Map.of(commentId, Form.fromBody(request).get("expected_body")),
+        Map.of(commentId, form.get("expected_body")), CommentActions.findSeenCommentCount(form).map(count -> Map.of(commentId, count)).orElse(Map.of()),
         "",
         request.requestId());
   }
