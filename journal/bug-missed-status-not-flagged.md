@@ -15,4 +15,5 @@ flag: a merge that arrives inside a project snapshot, and a retired site's failu
 **Cost.** One site-local table. A retired site's failure counts even if that site later reported a success, which is not
 kept.
 
-**Test.** `MissedStatusesTest`.
+**Test.** `MissedStatusesTest`. The tester's script needs a merge in a cut, and passes with
+`federation.mergeWhileDisconnected`.

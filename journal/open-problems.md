@@ -7,6 +7,7 @@ models. Each `bug-*.md` file here gives one bug's state.
 
 ### With a test that is expected to fail
 
+- [A restore loses the drafts from after the backup](bug-restore-loses-drafts.md)
 - [A snapshot starts again when its sender's leader changes](bug-snapshot-restarts.md)
 - [Partly open: archives differ from those of `git archive`](bug-archive-has-ignored-files.md)
 - [A proxied write fails with the node that serves it (partly open)](bug-proxied-write-fails.md)

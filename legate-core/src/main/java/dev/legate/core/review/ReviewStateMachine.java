@@ -9,7 +9,6 @@ import dev.legate.core.proto.AdvanceHead;
 import dev.legate.core.proto.Attention;
 import dev.legate.core.proto.ProjectRecord;
 import dev.legate.core.proto.RefUpdate;
-import dev.legate.core.proto.ThreadResolution;
 import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.proto.Review;
 import dev.legate.core.proto.ReviewChange;
@@ -17,6 +16,7 @@ import dev.legate.core.proto.ReviewCommand;
 import dev.legate.core.proto.ReviewEdit;
 import dev.legate.core.proto.ReviewUpload;
 import dev.legate.core.proto.Revision;
+import dev.legate.core.proto.ThreadResolution;
 import dev.legate.core.ref.RefNames;
 import dev.legate.core.ref.Refs;
 import java.util.function.Supplier;
@@ -159,7 +159,13 @@ public final class ReviewStateMachine {
     }
     CommentHandler comments = new CommentHandler(context, review);
     for (long threadId : command.getResolvedThreadIdsList()) {
-      comments.resolveThread(ThreadResolution.newBuilder().setThreadId(threadId).setResolved(true).setSeenCommentCount(command.getSeenCommentCountsOrDefault(threadId, Integer.MAX_VALUE)).build());
+      comments.resolveThread(
+          ThreadResolution.newBuilder()
+              .setThreadId(threadId)
+              .setResolved(true)
+              .setSeenCommentCount(
+                  command.getSeenCommentCountsOrDefault(threadId, Integer.MAX_VALUE))
+              .build());
     }
   }
 }

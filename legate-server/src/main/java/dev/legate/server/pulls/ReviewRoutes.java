@@ -180,7 +180,8 @@ public final class ReviewRoutes {
             request.access(),
             getNumber(request),
             commentIds,
-            requireNonNullElse(input.expectedBodies(), Map.of()), /* seenCommentCounts= */ Map.of(),
+            requireNonNullElse(input.expectedBodies(), Map.of()),
+            /* seenCommentCounts= */ Map.of(),
             nullToEmpty(input.message()),
             request.requestId());
     renderers.respondAfterWrite(request, 200, context -> renderDetail(request, context));

@@ -49,8 +49,8 @@ public final class SuggestionService {
    * review of one commit gets that commit amended instead.
    *
    * @param expectedBodies the comments as the caller read them, by ID, for those that it has read
-   * @param seenCommentCounts the size of each comment's thread as the caller read it, by comment ID;
-   *     this site's count by default. A thread that has more comments stays open.
+   * @param seenCommentCounts the size of each comment's thread as the caller read it, by comment
+   *     ID; this site's count by default. A thread that has more comments stays open.
    * @param message the commit message; blank selects a default
    */
   @CanIgnoreReturnValue
@@ -58,7 +58,9 @@ public final class SuggestionService {
       ProjectAccess access,
       int number,
       List<Long> commentIds,
-      Map<Long, String> expectedBodies, Map<Long, Integer> seenCommentCounts, String message,
+      Map<Long, String> expectedBodies,
+      Map<Long, Integer> seenCommentCounts,
+      String message,
       String requestId) {
     access.require(Permission.WRITE);
     if (commentIds.isEmpty()) {
@@ -92,9 +94,13 @@ public final class SuggestionService {
                     .setOldHeadId(Reviews.getHeadId(review))
                     .setNewHeadId(commitId.name())
                     .addAllResolvedThreadIds(comments.stream().map(Comment::getThreadId).toList());
-for (Comment comment : comments) {
-  advance.putSeenCommentCounts(comment.getThreadId(), seenCommentCounts.getOrDefault(comment.getId(), snapshot.reviews().countThreadComments(number, comment.getId())));
-}
+            for (Comment comment : comments) {
+              advance.putSeenCommentCounts(
+                  comment.getThreadId(),
+                  seenCommentCounts.getOrDefault(
+                      comment.getId(),
+                      snapshot.reviews().countThreadComments(number, comment.getId())));
+            }
             return store.execute(
                 access,
                 access

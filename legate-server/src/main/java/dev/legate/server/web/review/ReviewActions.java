@@ -117,11 +117,14 @@ public final class ReviewActions {
   private void applySuggestion(RequestContext request) {
     long commentId = request.pathParamAsLong("id");
     Form form = Form.fromBody(request);
-suggestions.applySuggestions(
+    suggestions.applySuggestions(
         request.access(),
         getNumber(request),
         List.of(commentId),
-        Map.of(commentId, form.get("expected_body")), CommentActions.findSeenCommentCount(form).map(count -> Map.of(commentId, count)).orElse(Map.of()),
+        Map.of(commentId, form.get("expected_body")),
+        CommentActions.findSeenCommentCount(form)
+            .map(count -> Map.of(commentId, count))
+            .orElse(Map.of()),
         "",
         request.requestId());
   }
