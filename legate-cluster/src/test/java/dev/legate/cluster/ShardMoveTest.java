@@ -89,7 +89,9 @@ class ShardMoveTest {
           .atMost(TestSite.TIMEOUT)
           .until(() -> leaving.isLocal(PROJECT_ID));
       site.start("d", "e");
-      TestSite.waitUntil(() -> !leaving.locate(PROJECT_ID).nodes().contains("b"));
+      // The site rejects a removed node, which may therefore never learn of its removal.
+      TestSite.waitUntil(() -> site.getNode("d").listRemovedNodes().contains("b"));
+      assertThat(site.read("d", PROJECT_ID, "key")).isEqualTo("value");
     }
   }
 
