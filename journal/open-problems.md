@@ -14,30 +14,28 @@ models. Each `bug-*.md` file here gives one bug's state.
 - [Purged bytes stay on the disks after the purge reports `removed`](bug-purged-bytes-stay-on-disk.md)
 - [A copy of a push applied twice, and two equal deletions were both acknowledged](bug-push-copies.md)
 - [Four pushes that were run again in order never succeeded](bug-reruns-never-succeed.md)
-- [`site verify` exits with 0 without comparing a project in transit](bug-verify-skips-projects-in-transit.md)
 
 ### Without a test
 
 - The README's bugs under Merges and Restores.
 - [Blame's alignment of equal lines](bug-blame-misses-rename.md), [ignored fields](bug-ignored-fields.md), and
   [a viewed mark after a rename](bug-pages-state-untrue-things.md).
-- A project that is archived or gets a new default branch during a backup is writable or unprotected after a restore without peers,
-  because `BackupWriter` copies the catalog last.
 - Partly fixed: [a wrong clock](bug-wrong-clock-deletes-history.md) and [a file on one disk](bug-move-leaves-one-file-copy.md).
 - Earlier damage that the upgrade does not undo: a shard whose pack was deleted on every node stays stopped. An LFS object that no node
   has blocks backups until it is uploaded again. A project with a revision that no clone has is never pruned or purged.
 - `/readyz` passes while a data shard is unavailable.
 - An unknown SSH key can block an I/O thread. A REST write that gets no memory answers 504.
 
-### Unfinished fixes
-
-These commits are in the history, but their changes are not applied, because their tests have not passed. Cherry-pick them.
-
-- `9a294a6f..44b9c036`: merge rules.
-
 ### Leads
 
-- Read: `PATCH /git/refs` answers 200 without forwarding if the commit equals the local copy's, and stores no result for a repeat.
+- Seen once: a forwarded push that waited longer than `orphanGracePeriod` (40 s) lost its pack and got 500. At a round trip of 1.2 s,
+  reconnecting took 22 s. In a joint restore, `site recover` waited without saying that the replica needs a count.
+- Seen once, with sites on different versions: an atomic push took 46 s to end as unknown, and revoking all of a user's tokens at the
+  upgraded replica answered 422. An approval that format 4 queued counted after its voter's later veto was dismissed.
+- Seen once: a revoked token read the primary's flagged audit list as the link returned. Import missed an LFS object when a branch was
+  named `refs/notes/x`.
+- Read: canceling merge when ready at a cut replica can succeed while the primary's own request stays active. A repair that races a
+  project's drop can leave an outdated manifest. An LFS file that no node has may block a shard's snapshots.
 - Seen once: a commit with a NUL byte is accepted, and fails a fetch with `transfer.fsckObjects`. A purge stayed `pending`.
 - Read: retiring a peer during a recovery's snapshot may leave the project empty. A redirect of format 4 can lose its guard.
 - Seen once: a primary that was restored from before a third site joined was not ready after 90 s. A restore lost an organization's hook

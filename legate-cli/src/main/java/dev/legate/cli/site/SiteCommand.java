@@ -10,11 +10,13 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.base.Stopwatch;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
+import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.legate.cli.CommandException;
 import dev.legate.cli.client.ClientOptions;
 import dev.legate.cli.client.Column;
 import dev.legate.cli.client.RestClient;
+import dev.legate.cluster.concurrent.Deadline;
 import java.io.Console;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -23,7 +25,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.function.BiConsumer;
+import java.util.function.LongFunction;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -34,6 +39,8 @@ import picocli.CommandLine.Parameters;
 /** The {@code legate site} commands. */
 @Command(name = "site", description = "Monitor replication, and add, verify and retire sites.")
 public final class SiteCommand {
+  private static final Duration TRANSIT_TIMEOUT = Duration.ofSeconds(15);
+  private static final Duration TRANSIT_POLL_INTERVAL = Duration.ofMillis(200);
   private static final String STATUS_PATH = "/api/legate/v1/status";
   private static final String SITES_PATH = "/api/legate/v1/sites";
   private static final Duration POLL_INTERVAL = Duration.ofSeconds(1);
@@ -165,7 +172,7 @@ public final class SiteCommand {
   @Command(
       name = "verify",
       description =
-          "Compare the refs of every project with each peer, and check the content of every copy. Exits with 1 if a project differs, is stopped or stalled, lacks content, or has a copy that cannot be checked.")
+          "Compare the refs of every project with each peer, and check the content of every copy. Exits with 1 if a project differs, is stopped or stalled, lacks content, has a copy that cannot be checked, or has records in transit for 15 s.")
   int verifyProjects(@Mixin ClientOptions options) {
     RestClient client = options.createClient();
     ObjectNode report = JsonNodeFactory.instance.objectNode();
@@ -177,7 +184,7 @@ public final class SiteCommand {
           for (ObjectNode result : listVerifications(client, site, operation)) {
             String comparison = result.path("result").asText();
             comparisons.add(comparison);
-            if (!Set.of("equal", "in_transit", "complete").contains(comparison)) {
+            if (!Set.of("equal", "complete").contains(comparison)) {
               problems.add(result.put("peer", site));
             }
           }
@@ -196,7 +203,7 @@ public final class SiteCommand {
                 .formatted(
                     comparisons.count("equal"),
                     comparisons.count("in_transit"),
-                    comparisonProblemCount)
+                    comparisonProblemCount - comparisons.count("in_transit"))
             + (problems.size() == comparisonProblemCount
                 ? ""
                 : " Some copies lack content or could not be checked."));
@@ -222,7 +229,35 @@ public final class SiteCommand {
         page = slowClient.post(path + results.getLast().path("id").asLong(), null)) {
       page.forEach(result -> results.add((ObjectNode) result));
     }
-    return results;
+    return operation.equals("verify")
+        ? repeatInTransit(results, id -> slowClient.post(path + (id - 1), null))
+        : results;
+  }
+
+  /**
+   * Refs are comparable only while both sites have the same records, which holds between writes.
+   */
+  private static List<ObjectNode> repeatInTransit(
+      List<ObjectNode> results, LongFunction<JsonNode> verifyPageFrom) {
+    SortedMap<Long, ObjectNode> resultsById = new TreeMap<>();
+    results.forEach(result -> resultsById.put(result.path("id").asLong(), result));
+    Predicate<ObjectNode> isInTransit =
+        result -> result.path("result").asText().equals("in_transit");
+    Deadline deadline = Deadline.after(TRANSIT_TIMEOUT);
+    while (resultsById.values().stream().anyMatch(isInTransit) && !deadline.isExpired()) {
+      Uninterruptibles.sleepUninterruptibly(TRANSIT_POLL_INTERVAL);
+      long lastId = -1;
+      for (Map.Entry<Long, ObjectNode> entry : resultsById.entrySet()) {
+        if (entry.getKey() > lastId && isInTransit.test(entry.getValue())) {
+          for (JsonNode result : verifyPageFrom.apply(entry.getKey())) {
+            lastId = result.path("id").asLong();
+            resultsById.computeIfPresent(
+                lastId, (_, earlier) -> isInTransit.test(earlier) ? (ObjectNode) result : earlier);
+          }
+        }
+      }
+    }
+    return List.copyOf(resultsById.values());
   }
 
   @Command(

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.net.httpserver.HttpServer;
 import dev.legate.cli.LegateCommand;
-import dev.legate.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -16,35 +15,46 @@ import org.junit.jupiter.api.io.TempDir;
 
 class SiteVerifyTest {
   @Test
-  @ExpectedFailure(journal = "bug-verify-skips-projects-in-transit.md", message = "but was: 0")
   void failsForAProjectThatItCouldNotCompare(@TempDir Path directory) throws IOException {
+    assertThat(runVerify(directory, "in_transit")).isEqualTo(1);
+  }
+
+  @Test
+  void comparesAProjectAgainAfterItsRecordsHaveArrived(@TempDir Path directory) throws IOException {
+    assertThat(runVerify(directory, "equal")).isZero();
+    assertThat(runVerify(directory, "different")).isEqualTo(1);
+  }
+
+  private static int runVerify(Path directory, String laterResult) throws IOException {
     HttpServer server =
         HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
     server.createContext(
         "/",
         exchange -> {
-          byte[] body = getResponse(exchange.getRequestURI().toString()).getBytes(UTF_8);
+          byte[] body =
+              getResponse(exchange.getRequestURI().toString(), laterResult).getBytes(UTF_8);
           exchange.sendResponseHeaders(200, body.length);
           exchange.getResponseBody().write(body);
           exchange.close();
         });
     server.start();
     try {
-      int exitCode =
-          LegateCommand.createCommandLine()
-              .execute(
-                  "site",
-                  "verify",
-                  "--url=http://localhost:" + server.getAddress().getPort(),
-                  "--token-file=" + Files.writeString(directory.resolve("token"), "token"));
+      return LegateCommand.createCommandLine()
+          .execute(
+              "site",
+              "verify",
+              "--url=http://localhost:" + server.getAddress().getPort(),
+              "--token-file=" + Files.writeString(directory.resolve("token"), "token"));
 
-      assertThat(exitCode).isEqualTo(1);
     } finally {
       server.stop(0);
     }
   }
 
-  private static String getResponse(String uri) {
+  private static String getResponse(String uri, String laterResult) {
+    if (uri.endsWith("/verify?after=2")) {
+      return "[{\"id\": 3, \"project\": \"asha/app\", \"result\": \"%s\"}]".formatted(laterResult);
+    }
     if (uri.endsWith("/verify?after=-1")) {
       return "[{\"id\": 3, \"project\": \"asha/app\", \"result\": \"in_transit\"}]";
     }
