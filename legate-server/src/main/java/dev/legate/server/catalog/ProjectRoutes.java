@@ -190,7 +190,12 @@ final class ProjectRoutes {
         "license_template",
         "is_template",
         "delete_branch_on_merge",
-        "web_commit_signoff_required");
+        "web_commit_signoff_required",
+        "merge_commit_title",
+        "merge_commit_message",
+        "squash_merge_commit_title",
+        "squash_merge_commit_message");
+    Parameters.rejectFieldValue(request, "false", List.of("allow_auto_merge"));
 
     return request.readBody(ProjectSettings.class);
   }

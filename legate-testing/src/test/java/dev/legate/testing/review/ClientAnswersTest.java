@@ -309,4 +309,13 @@ class ClientAnswersTest {
       assertThat(new String(zip.readAllBytes(), UTF_8)).isEqualTo(commitId);
     }
   }
+
+  @Test
+  void refusesMergeSettingsThatItCannotApply() {
+    Map.of("allow_auto_merge", false, "squash_merge_commit_message", "BLANK")
+        .forEach((name, value) ->
+            ReviewFixture.assertRefused(
+                api.send("PATCH", project.apiPath(""), Map.of(name, value)), 422, name));
+    api.patch(project.apiPath(""), Map.of("allow_auto_merge", true));
+  }
 }
