@@ -257,6 +257,27 @@ class IngestTest extends StoreFixture {
   }
 
   @Test
+  void refusesDirectoryNamedGitmodules() throws IOException {
+    ObjectId blob = pack.add(OBJ_BLOB, new byte[0]);
+    ObjectId subtree = pack.add(OBJ_TREE, RawPack.encodeTree("100644", "a", blob));
+    pack.add(OBJ_TREE, RawPack.encodeTree("40000", ".gitmodules", subtree));
+
+    assertRefused(pack.toByteArray(), ".gitmodules is a directory");
+  }
+
+  @Test
+  void refusesNulInACommitHeader() throws IOException {
+    ObjectId tree = pack.add(OBJ_TREE, new byte[0]);
+    pack.add(
+        OBJ_COMMIT,
+        "tree %s\nauthor A\0B <a> 1 +0000\ncommitter A <a> 1 +0000\n\nText\n"
+            .formatted(tree.name())
+            .getBytes(UTF_8));
+
+    assertRefused(pack.toByteArray(), "NUL byte in the header");
+  }
+
+  @Test
   void acceptsOdditiesOfOldHistories() throws IOException {
     ObjectId subtree =
         pack.add(

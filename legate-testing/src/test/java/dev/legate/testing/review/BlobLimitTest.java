@@ -1,5 +1,6 @@
 package dev.legate.testing.review;
 
+import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.legate.cli.client.RestClient;
@@ -33,5 +34,20 @@ class BlobLimitTest {
         "limit of 1000");
     asha.patch(fixture.project.apiPath(""), Map.of("max_blob_bytes", 0));
     fixture.git.run("push", "origin", refspec);
+  }
+
+  @Test
+  void refusesSuggestionThatExceedsTheLimit(@TempDir Path directory) {
+    ReviewFixture fixture = new ReviewFixture(directory);
+    RestClient asha = fixture.replica.api(fixture.asha);
+    asha.patch(fixture.project.apiPath(""), Map.of("max_blob_bytes", 1000));
+    int number = fixture.openReview(fixture.replica, "work", "app.txt", "short\n");
+    long commentId =
+        fixture.commentOnLine(fixture.replica, number, 1, "```suggestion\n" + "x".repeat(1000) + "\n```");
+
+    ReviewFixture.assertRefused(
+        asha.send("POST", fixture.formatReviewPath(number, "/suggestions"), Map.of("comment_ids", List.of(commentId))),
+        422,
+        "limit of 1000");
   }
 }

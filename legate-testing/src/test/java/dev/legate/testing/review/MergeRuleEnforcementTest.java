@@ -1,5 +1,8 @@
 package dev.legate.testing.review;
 
+import dev.legate.testing.client.WebSession;
+import java.util.regex.Pattern;
+import java.util.HashMap;
 import static dev.legate.testing.review.ReviewFixture.assertRefused;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
@@ -41,16 +44,31 @@ class MergeRuleEnforcementTest {
   @Test
   void approvalEndsWhenAMovedBaseAddsEditsToTheDiff() {
     int fix = openApprovedReview("fix", "app.txt", "fixed\n");
-    git.run("switch", "--create", "bangalore/docs");
-    git.run("revert", "--no-edit", "HEAD");
-    git.commitFile("docs.txt", "docs\n", "Add docs");
-    int number = fixture.push(replica, "-o", "review.create", "HEAD").getFirst();
+    int number = openRevertingReview();
     fixture.approveReview(replica, fixture.ben, number);
     tryMerge(fix).requireSuccess();
 
     assertRefused(tryMerge(number), 405, "0 of 1 required approvals");
     fixture.approveReview(replica, fixture.ben, number);
     tryMerge(number).requireSuccess();
+  }
+
+  @Test
+  void approvalOnAPageRefersToTheDiffThatItShowed() {
+    int fix = openApprovedReview("fix", "app.txt", "fixed\n");
+    int number = openRevertingReview();
+    WebSession browser = WebSession.signIn(replica.url(), fixture.ben.token());
+    String path = "/%s/pull/%d".formatted(fixture.project.fullName(), number);
+    String page = browser.get(path + "/files").body();
+    Map<String, String> fields = new HashMap<>(Map.of("verdict", "approve"));
+    Pattern.compile("type=\"hidden\" name=\"(_csrf|revision|target_tip)\" value=\"([^\"]*)\"")
+        .matcher(page)
+        .results()
+        .forEach(field -> fields.put(field.group(1), field.group(2)));
+    tryMerge(fix).requireSuccess();
+
+    assertThat(browser.post(path + "/drafts/publish", fields).statusCode()).isEqualTo(303);
+    assertThat(getValidity(number)).isEqualTo("outdated");
   }
 
   @Test
@@ -268,18 +286,9 @@ class MergeRuleEnforcementTest {
 
   @Test
   void siteAdministratorsNarrowTokenIsSubjectToRestrictions() {
-    RestClient admin = replica.api(fixture.cluster.admin());
-    admin.put("/api/v3/users/" + fixture.chen.login() + "/site_admin", null);
-    String token =
-        admin
-            .post(
-                "/api/v3/admin/users/" + fixture.chen.login() + "/authorizations",
-                Map.of("scopes", List.of("repo")))
-            .path("token")
-            .asText();
+    RestClient narrowApi = createNarrowAdminClient();
     fixture.protectMain(Map.of("restrictions", Map.of("users", List.of(fixture.ben.login()))));
     int number = openApprovedReview("work", "a.txt", "a\n");
-    RestClient narrowApi = new RestClient(replica.url(), token);
 
     assertRefused(
         narrowApi.send("PUT", fixture.formatPullPath(number, "/merge"), Map.of()),
@@ -289,6 +298,19 @@ class MergeRuleEnforcementTest {
     fixture.awaitText(number, "attention", "is not among those");
     api.put(fixture.formatReviewPath(number, "/auto-merge"), Map.of());
     fixture.awaitText(number, "state", "merged");
+  }
+
+  @Test
+  void siteAdministratorsNarrowTokenCannotApproveAsAWriter() {
+    RestClient narrowApi = createNarrowAdminClient();
+    api.put(fixture.project.apiPath("/collaborators/" + fixture.chen.login()), Map.of("permission", "pull"));
+    int number = fixture.openReview(replica, "work", "a.txt", "a\n");
+
+    assertRefused(
+        narrowApi.send("POST", fixture.formatPullPath(number, "/reviews"), Map.of("event", "APPROVE")),
+        403,
+        "site_admin");
+    assertRefused(tryMerge(number), 405, "0 of 1 required approvals");
   }
 
   @Test
@@ -360,6 +382,28 @@ class MergeRuleEnforcementTest {
             Map.of("title", name, "head", "bangalore/" + name, "base", "main"))
         .path("number")
         .asInt();
+  }
+
+  /** Opens a review that contains the current commit and its revert. */
+  private int openRevertingReview() {
+    git.run("switch", "--create", "bangalore/docs");
+    git.run("revert", "--no-edit", "HEAD");
+    git.commitFile("docs.txt", "docs\n", "Add docs");
+    return fixture.push(replica, "-o", "review.create", "HEAD").getFirst();
+  }
+
+  /** Makes Chen a site administrator, and returns a client without the scope for that. */
+  private RestClient createNarrowAdminClient() {
+    RestClient admin = replica.api(fixture.cluster.admin());
+    admin.put("/api/v3/users/" + fixture.chen.login() + "/site_admin", null);
+    String token =
+        admin
+            .post(
+                "/api/v3/admin/users/" + fixture.chen.login() + "/authorizations",
+                Map.of("scopes", List.of("repo")))
+            .path("token")
+            .asText();
+    return new RestClient(replica.url(), token);
   }
 
   private int openApprovedReview(String name, String path, String content) {

@@ -55,6 +55,16 @@ class ProtectionTest {
   }
 
   @Test
+  void ruleCanBeReadAtThePathThatStoredIt() {
+    for (String pattern : List.of("release-[0-9]*", "refs/tags/v*", "refs/heads/v?.x")) {
+      putRule(pattern).requireSuccess();
+      String path = "/branches/" + RestClient.encode(pattern) + "/protection";
+
+      assertThat(api.get(fixture.project.apiPath(path)).path("enabled").asBoolean()).isTrue();
+    }
+  }
+
+  @Test
   void settingsFormNamesTheReporterOfARequiredStatus() {
     WebSession browser = WebSession.signIn(replica.url(), fixture.asha.token());
     String path = "/" + fixture.project.fullName() + "/settings/protection";
