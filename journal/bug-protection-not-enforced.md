@@ -12,4 +12,8 @@
 - **Test:** `lastPushApprovalNeedsARequiredApproval`, `unknownProtectionOptionsAreRefusedUnlessDisabled`,
   `rebaseAddsNoMergeCommitToALinearBranch`, `siteAdministratorsNarrowTokenIsSubjectToRestrictions`, `reviewCannotTargetAQueueBranch` and
   `earlierReviewCannotMergeIntoAQueueBranch` in `MergeRuleEnforcementTest`.
+- **The same mistake elsewhere:** A reader's approval counted if the account was a site administrator, whatever the token's scopes; that
+  vote is now refused (`siteAdministratorsNarrowTokenCannotApproveAsAWriter`). A suggestion could exceed `max_blob_bytes`
+  (`BlobLimitTest`). A rule for tags or with a set answered 404 at the path that had stored it (`ProtectionTest`).
+- **Script:** The tester's script for queue branches opens such a review to set up its case, which is now refused.
 - **Cost:** Scripts that enable such options must drop them. Rules that were saved earlier never stored them.

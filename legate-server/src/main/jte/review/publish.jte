@@ -20,6 +20,9 @@
     @template.ui.form(page = page, action = context.url() + "/drafts/publish", layout = "stack tight", content = @`
       <h2>Review revision ${revision}</h2>
       <input type="hidden" name="revision" value="${revision}">
+      @if(mayVote && revision == context.currentRevision())
+        <input type="hidden" name="target_tip" value="${context.snapshot().project().refs().getObjectId(Reviews.getTargetRef(context.review()))}">
+      @endif
       @if(mayVote)
         <div role="radiogroup" aria-label="Vote" data-scope="${revision}">
           <label class="choice"><input type="radio" name="verdict" value="no_verdict" checked="${savedVerdict == Verdict.NO_VERDICT}">No vote</label>

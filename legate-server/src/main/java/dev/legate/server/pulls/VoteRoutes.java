@@ -164,6 +164,7 @@ public final class VoteRoutes {
                 summary.getBody(),
                 summary.getVerdict(),
                 summary.getRevision(),
+                /* targetTipId= */ "",
                 input.queue(),
                 request.requestId());
     if (comments.isEmpty()) {

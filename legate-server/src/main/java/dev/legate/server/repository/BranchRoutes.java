@@ -114,6 +114,13 @@ final class BranchRoutes {
     }
     List<ProtectionRule> rules = request.view().listProtectionRules(RefNames.BRANCH_PREFIX + name);
     if (rules.isEmpty()) {
+      // A pattern of tags, or one with a set, does not match its own text as a branch name.
+      rules =
+          request.view().state().getProtectionRulesList().stream()
+              .filter(rule -> rule.getPattern().equals(RefNames.shortenBranch(name)))
+              .toList();
+    }
+    if (rules.isEmpty()) {
       throw HttpError.notFound("Branch not protected");
     }
     request.context().respond(renderProtection(request.context(), name, rules));

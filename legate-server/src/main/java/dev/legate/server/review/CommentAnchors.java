@@ -1,5 +1,6 @@
 package dev.legate.server.review;
 
+import org.eclipse.jgit.lib.Constants;
 import com.google.common.hash.HashCode;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
@@ -77,6 +78,19 @@ public final class CommentAnchors {
   /** Returns the base to which a new comment or vote on {@code revision} refers. */
   String getBaseId(ReviewSnapshot snapshot, Review review, Revision revision) throws IOException {
     return ranges.getRange(snapshot, review, revision).formatBaseId();
+  }
+
+  /** Returns the base that {@code revision} had while its target was at {@code targetTipId}. */
+  String getShownBaseId(ReviewSnapshot snapshot, int number, int revision, String targetTipId)
+      throws IOException {
+    ObjectReader reader = snapshot.reader();
+    if (!ObjectId.isId(targetTipId)
+        || !reader.has(ObjectId.fromString(targetTipId))
+        || reader.open(ObjectId.fromString(targetTipId)).getType() != Constants.OBJ_COMMIT) {
+      throw new RefusedException(Code.CONFLICT, "the target has changed; reload the page");
+    }
+    Revision shown = snapshot.reviews().getRevision(snapshot.reviews().getReview(number), revision);
+    return ranges.getRange(reader, shown.toBuilder().setTargetTipId(targetTipId).build()).formatBaseId();
   }
 
   /** Returns the position of {@code anchor} in {@code revision}, following edits and renames. */

@@ -1,5 +1,6 @@
 package dev.legate.server.review;
 
+import dev.legate.server.auth.Permission;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.legate.core.OutcomeUnknownException;
 import dev.legate.core.RefusedException;
@@ -62,6 +63,13 @@ public final class CommentService {
   private List<Comment> publishBatch(
       ProjectAccess access, int number, PublishComments batch, boolean mayQueue, String requestId) {
     boolean votes = batch.getVerdict() != Verdict.NO_VERDICT;
+    // A vote counts by the permission of its account, which must not exceed the credential's.
+    if (votes
+        && !access.has(Permission.WRITE)
+        && users.hasPermission(access.project(), access.principal().id(), Permission.WRITE)) {
+      throw new RefusedException(
+          Code.FORBIDDEN, "a vote with your account's write permission needs the scopes repo and site_admin");
+    }
     PublishComments identified = votes ? DraftService.assignIds(batch, requestId) : batch;
     record Publication(PublishComments batch, boolean isRepeat) {}
     Publication publication =
@@ -132,6 +140,7 @@ public final class CommentService {
    * Publishes the user's draft comments with a summary.
    *
    * @param revision the revision that the user reviewed, or 0 for the current one
+   * @param targetTipId the target's tip against which the user saw it, or empty for the current one
    * @param mayQueue whether a vote is queued, instead of refused, if the owner is disconnected
    * @return the new comments, or none if the vote was queued
    */
@@ -142,6 +151,7 @@ public final class CommentService {
       String body,
       Verdict verdict,
       int revision,
+      String targetTipId,
       boolean mayQueue,
       String requestId) {
     ReviewDraft draft =
@@ -155,6 +165,10 @@ public final class CommentService {
             .setBody(body)
             .setVerdict(verdict)
             .setRevision(revision)
+            .setBaseId(
+                targetTipId.isEmpty() || verdict != Verdict.APPROVE
+                    ? ""
+                    : store.read(access.projectId(), snapshot -> anchors.getShownBaseId(snapshot, number, revision, targetTipId)))
             .addAllComments(draft.getCommentsList())
             // Two pages that publish the same comments at once must agree on the summary's ID.
             .setDraftId(
@@ -229,8 +243,8 @@ public final class CommentService {
                     snapshot.project().log().state().getLogicalTime(),
                     TimeUnit.MILLISECONDS.toMicros(clock.millis())))
             .setBaseId(
-                anchors.getBaseId(
-                    snapshot, review, snapshot.reviews().getRevision(review, revision)));
+                batch.getBaseId().isEmpty() ? anchors.getBaseId(
+                    snapshot, review, snapshot.reviews().getRevision(review, revision)) : batch.getBaseId());
     for (NewComment.Builder comment : prepared.getCommentsBuilderList()) {
       if (comment.getReplyToId() == 0) {
         CommentAnchor anchor =

@@ -143,7 +143,7 @@ public final class SuggestionService {
         planReplacements(snapshot, review, comments).entrySet()) {
       tree.putFile(
           TreeEditor.toRawPath(file.getKey()),
-          editFile(reader, inserter, head, file.getKey(), file.getValue()));
+          editFile(reader, inserter, head, file.getKey(), file.getValue(), access.project().getMaxBlobBytes()));
     }
     // Replacing existing files cannot collide with a directory.
     ObjectId treeId = tree.writeTree(_ -> {});
@@ -171,7 +171,7 @@ public final class SuggestionService {
       ObjectInserter inserter,
       ObjectId commitId,
       String path,
-      List<LineReplacement> replacements)
+      List<LineReplacement> replacements, long maxBytes)
       throws IOException {
     TreeEditor.Entry file;
     try (TreeWalk walk = TreeFiles.findEntry(reader, commitId, path)) {
@@ -184,9 +184,12 @@ public final class SuggestionService {
     if (DiffService.isBinary(content)) {
       throw new RefusedException(Code.INVALID, path + " is a binary file");
     }
-    return new TreeEditor.Entry(
-        file.mode(),
-        inserter.insert(Constants.OBJ_BLOB, LineReplacement.applyAll(content, replacements)));
+    byte[] edited = LineReplacement.applyAll(content, replacements);
+    if (maxBytes > 0 && edited.length > maxBytes) {
+      throw new RefusedException(
+          Code.INVALID, "%s would exceed the project's limit of %d bytes".formatted(path, maxBytes));
+    }
+    return new TreeEditor.Entry(file.mode(), inserter.insert(Constants.OBJ_BLOB, edited));
   }
 
   private Map<String, List<LineReplacement>> planReplacements(

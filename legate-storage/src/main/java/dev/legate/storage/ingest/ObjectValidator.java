@@ -55,6 +55,8 @@ final class ObjectValidator {
       if (type == OBJ_TREE) {
         checkEntryNames(content);
         collectGitmodules(content);
+      } else {
+        checkHeader(content);
       }
       Referents.visitAll(type, content, visitor);
     } catch (CorruptObjectException e) {
@@ -75,6 +77,15 @@ final class ObjectValidator {
               : Gitmodules.findDanger(new String(blob.getCachedBytes(), UTF_8));
       if (danger.isPresent()) {
         throw refuse(OBJ_BLOB, id, ".gitmodules: " + danger.get());
+      }
+    }
+  }
+
+  /** Git's own check fails on such a commit or tag, and its parsers stop at the NUL. */
+  private static void checkHeader(byte[] content) throws CorruptObjectException {
+    for (int index = 1; index < content.length && (content[index - 1] != '\n' || content[index] != '\n'); index++) {
+      if (content[index] == 0) {
+        throw new CorruptObjectException("NUL byte in the header");
       }
     }
   }
@@ -105,6 +116,9 @@ final class ObjectValidator {
           OBJ_TREE,
           tree,
           (id, type, mode) -> {
+            if (type == OBJ_TREE && AnyObjectId.isEqual(id, entry.getBlobId())) {
+              throw refuse(OBJ_TREE, entry.getTreeId(), ".gitmodules is a directory");
+            }
             if (type == OBJ_BLOB && AnyObjectId.isEqual(id, entry.getBlobId())) {
               if ((mode & FileMode.TYPE_MASK) == FileMode.TYPE_SYMLINK) {
                 throw refuse(OBJ_TREE, entry.getTreeId(), ".gitmodules is a symbolic link");

@@ -135,6 +135,7 @@ public final class CommentActions {
         form.getText("body"),
         form.getChoice("verdict", VERDICTS),
         form.getInt("revision"),
+        form.get("target_tip"),
         /* mayQueue= */ true,
         request.requestId());
   }
