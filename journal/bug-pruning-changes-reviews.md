@@ -10,5 +10,6 @@
 - **Test:** `ReviewPruneTest`.
 - **Cost:** Those commits stay on disk, and a prune reads all reviews and their timelines. After a purge in a target, its open reviews
   from that time need a new revision.
-- **Not undone:** A merged review whose target tip is already gone still shows no changes. A push that was pruned before its branch got
+- **Not undone:** A merged review whose target tip is already gone still shows no changes if the target is deleted, because
+  its base was never stored. A test of this is expected to fail. A push that was pruned before its branch got
   a review makes its pusher a contributor.

@@ -1,5 +1,6 @@
 package dev.legate.testing.review;
 
+import dev.legate.testsupport.ExpectedFailure;
 import static dev.legate.testing.review.ReviewFixture.assertRefused;
 import static dev.legate.testing.review.ReviewFixture.listValues;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -64,16 +65,8 @@ class ReviewPruneTest {
   @Test
   void purgeOfTheFormerTargetTipLiftsNoBlocker() {
     int number = openReviewBehindTarget();
-    String secretId = git.resolveRevision("target:later.txt");
     fixture.push(replica, "main:bangalore/target");
-    cluster.awaitConvergence();
-    String purgesPath = fixture.project.legateApiPath("/purges");
-    primaryApi.put(purgesPath + "/" + secretId, Map.of());
-    await()
-        .atMost(TestCluster.TIMEOUT)
-        .untilAsserted(() ->
-            assertThat(listValues(primaryApi.get(purgesPath).at("/0/sites"), ""))
-                .containsExactly("removed", "removed"));
+    purgeTargetTip();
 
     assertRefused(fixture.tryMerge(replica, number, Map.of()), 405, "rebase onto the target");
     git.run("rebase", "--onto", "main", "HEAD^");
@@ -87,6 +80,18 @@ class ReviewPruneTest {
     fixture.tryMerge(replica, number, Map.of()).requireSuccess();
     fixture.push(replica, ":bangalore/target", ":bangalore/work");
     awaitPrune();
+
+    assertThat(listValues(primaryApi.get(fixture.formatPullPath(number, "/files")), "/filename"))
+        .containsExactly("work.txt");
+  }
+
+  @Test
+  @ExpectedFailure(journal = "bug-pruning-changes-reviews.md", message = "(?s)\\[\\].*work.txt")
+  void mergedReviewKeepsItsFilesAfterItsDeletedTargetIsPurged() {
+    int number = openReviewBehindTarget();
+    fixture.tryMerge(replica, number, Map.of()).requireSuccess();
+    fixture.push(replica, ":bangalore/target", ":bangalore/work");
+    purgeTargetTip();
 
     assertThat(listValues(primaryApi.get(fixture.formatPullPath(number, "/files")), "/filename"))
         .containsExactly("work.txt");
@@ -123,6 +128,17 @@ class ReviewPruneTest {
     return fixture
         .push(replica, "-o", "review.create", "-o", "review.target=bangalore/target", "HEAD")
         .getFirst();
+  }
+
+  private void purgeTargetTip() {
+    cluster.awaitConvergence();
+    String purgesPath = fixture.project.legateApiPath("/purges");
+    primaryApi.put(purgesPath + "/" + git.resolveRevision("target:later.txt"), Map.of());
+    await()
+        .atMost(TestCluster.TIMEOUT)
+        .untilAsserted(() ->
+            assertThat(listValues(primaryApi.get(purgesPath).at("/0/sites"), ""))
+                .containsExactly("removed", "removed"));
   }
 
   /** Waits until the primary has pruned a commit that became unreachable after all others. */
