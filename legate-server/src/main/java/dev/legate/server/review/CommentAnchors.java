@@ -1,6 +1,5 @@
 package dev.legate.server.review;
 
-import org.eclipse.jgit.lib.Constants;
 import com.google.common.hash.HashCode;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
@@ -18,6 +17,7 @@ import dev.legate.server.diff.TreeDiff;
 import java.io.IOException;
 import java.util.Optional;
 import org.eclipse.jgit.diff.RawText;
+import org.eclipse.jgit.lib.Constants;
 import org.eclipse.jgit.lib.ObjectId;
 import org.eclipse.jgit.lib.ObjectReader;
 import org.jspecify.annotations.Nullable;
@@ -90,7 +90,9 @@ public final class CommentAnchors {
       throw new RefusedException(Code.CONFLICT, "the target has changed; reload the page");
     }
     Revision shown = snapshot.reviews().getRevision(snapshot.reviews().getReview(number), revision);
-    return ranges.getRange(reader, shown.toBuilder().setTargetTipId(targetTipId).build()).formatBaseId();
+    return ranges
+        .getRange(reader, shown.toBuilder().setTargetTipId(targetTipId).build())
+        .formatBaseId();
   }
 
   /** Returns the position of {@code anchor} in {@code revision}, following edits and renames. */

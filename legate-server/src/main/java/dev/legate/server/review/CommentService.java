@@ -1,6 +1,5 @@
 package dev.legate.server.review;
 
-import dev.legate.server.auth.Permission;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.legate.core.OutcomeUnknownException;
 import dev.legate.core.RefusedException;
@@ -17,6 +16,7 @@ import dev.legate.core.proto.ReviewResult;
 import dev.legate.core.proto.ThreadResolution;
 import dev.legate.core.proto.Verdict;
 import dev.legate.core.review.ReviewLimits;
+import dev.legate.server.auth.Permission;
 import dev.legate.server.auth.ProjectAccess;
 import java.io.IOException;
 import java.time.Clock;
@@ -68,7 +68,8 @@ public final class CommentService {
         && !access.has(Permission.WRITE)
         && users.hasPermission(access.project(), access.principal().id(), Permission.WRITE)) {
       throw new RefusedException(
-          Code.FORBIDDEN, "a vote with your account's write permission needs the scopes repo and site_admin");
+          Code.FORBIDDEN,
+          "a vote with your account's write permission needs the scopes repo and site_admin");
     }
     PublishComments identified = votes ? DraftService.assignIds(batch, requestId) : batch;
     record Publication(PublishComments batch, boolean isRepeat) {}
@@ -168,7 +169,10 @@ public final class CommentService {
             .setBaseId(
                 targetTipId.isEmpty() || verdict != Verdict.APPROVE
                     ? ""
-                    : store.read(access.projectId(), snapshot -> anchors.getShownBaseId(snapshot, number, revision, targetTipId)))
+                    : store.read(
+                        access.projectId(),
+                        snapshot ->
+                            anchors.getShownBaseId(snapshot, number, revision, targetTipId)))
             .addAllComments(draft.getCommentsList())
             // Two pages that publish the same comments at once must agree on the summary's ID.
             .setDraftId(
@@ -243,8 +247,10 @@ public final class CommentService {
                     snapshot.project().log().state().getLogicalTime(),
                     TimeUnit.MILLISECONDS.toMicros(clock.millis())))
             .setBaseId(
-                batch.getBaseId().isEmpty() ? anchors.getBaseId(
-                    snapshot, review, snapshot.reviews().getRevision(review, revision)) : batch.getBaseId());
+                batch.getBaseId().isEmpty()
+                    ? anchors.getBaseId(
+                        snapshot, review, snapshot.reviews().getRevision(review, revision))
+                    : batch.getBaseId());
     for (NewComment.Builder comment : prepared.getCommentsBuilderList()) {
       if (comment.getReplyToId() == 0) {
         CommentAnchor anchor =

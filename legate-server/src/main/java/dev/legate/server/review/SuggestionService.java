@@ -143,7 +143,13 @@ public final class SuggestionService {
         planReplacements(snapshot, review, comments).entrySet()) {
       tree.putFile(
           TreeEditor.toRawPath(file.getKey()),
-          editFile(reader, inserter, head, file.getKey(), file.getValue(), access.project().getMaxBlobBytes()));
+          editFile(
+              reader,
+              inserter,
+              head,
+              file.getKey(),
+              file.getValue(),
+              access.project().getMaxBlobBytes()));
     }
     // Replacing existing files cannot collide with a directory.
     ObjectId treeId = tree.writeTree(_ -> {});
@@ -171,7 +177,8 @@ public final class SuggestionService {
       ObjectInserter inserter,
       ObjectId commitId,
       String path,
-      List<LineReplacement> replacements, long maxBytes)
+      List<LineReplacement> replacements,
+      long maxBytes)
       throws IOException {
     TreeEditor.Entry file;
     try (TreeWalk walk = TreeFiles.findEntry(reader, commitId, path)) {
@@ -187,7 +194,8 @@ public final class SuggestionService {
     byte[] edited = LineReplacement.applyAll(content, replacements);
     if (maxBytes > 0 && edited.length > maxBytes) {
       throw new RefusedException(
-          Code.INVALID, "%s would exceed the project's limit of %d bytes".formatted(path, maxBytes));
+          Code.INVALID,
+          "%s would exceed the project's limit of %d bytes".formatted(path, maxBytes));
     }
     return new TreeEditor.Entry(file.mode(), inserter.insert(Constants.OBJ_BLOB, edited));
   }

@@ -83,7 +83,9 @@ final class ObjectValidator {
 
   /** Git's own check fails on such a commit or tag, and its parsers stop at the NUL. */
   private static void checkHeader(byte[] content) throws CorruptObjectException {
-    for (int index = 1; index < content.length && (content[index - 1] != '\n' || content[index] != '\n'); index++) {
+    for (int index = 1;
+        index < content.length && (content[index - 1] != '\n' || content[index] != '\n');
+        index++) {
       if (content[index] == 0) {
         throw new CorruptObjectException("NUL byte in the header");
       }

@@ -1,10 +1,10 @@
 package dev.legate.testing.review;
 
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.legate.cli.client.RestClient;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -43,10 +43,14 @@ class BlobLimitTest {
     asha.patch(fixture.project.apiPath(""), Map.of("max_blob_bytes", 1000));
     int number = fixture.openReview(fixture.replica, "work", "app.txt", "short\n");
     long commentId =
-        fixture.commentOnLine(fixture.replica, number, 1, "```suggestion\n" + "x".repeat(1000) + "\n```");
+        fixture.commentOnLine(
+            fixture.replica, number, 1, "```suggestion\n" + "x".repeat(1000) + "\n```");
 
     ReviewFixture.assertRefused(
-        asha.send("POST", fixture.formatReviewPath(number, "/suggestions"), Map.of("comment_ids", List.of(commentId))),
+        asha.send(
+            "POST",
+            fixture.formatReviewPath(number, "/suggestions"),
+            Map.of("comment_ids", List.of(commentId))),
         422,
         "limit of 1000");
   }

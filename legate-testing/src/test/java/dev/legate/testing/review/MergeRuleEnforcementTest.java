@@ -1,8 +1,5 @@
 package dev.legate.testing.review;
 
-import dev.legate.testing.client.WebSession;
-import java.util.regex.Pattern;
-import java.util.HashMap;
 import static dev.legate.testing.review.ReviewFixture.assertRefused;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
@@ -11,15 +8,17 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.legate.cli.client.RestClient;
 import dev.legate.cli.client.RestResponse;
 import dev.legate.testing.client.StockGit;
+import dev.legate.testing.client.WebSession;
 import dev.legate.testing.cluster.TestCluster;
 import dev.legate.testing.cluster.TestSite;
 import dev.legate.testing.cluster.TestUser;
-import dev.legate.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -303,11 +302,14 @@ class MergeRuleEnforcementTest {
   @Test
   void siteAdministratorsNarrowTokenCannotApproveAsAWriter() {
     RestClient narrowApi = createNarrowAdminClient();
-    api.put(fixture.project.apiPath("/collaborators/" + fixture.chen.login()), Map.of("permission", "pull"));
+    api.put(
+        fixture.project.apiPath("/collaborators/" + fixture.chen.login()),
+        Map.of("permission", "pull"));
     int number = fixture.openReview(replica, "work", "a.txt", "a\n");
 
     assertRefused(
-        narrowApi.send("POST", fixture.formatPullPath(number, "/reviews"), Map.of("event", "APPROVE")),
+        narrowApi.send(
+            "POST", fixture.formatPullPath(number, "/reviews"), Map.of("event", "APPROVE")),
         403,
         "site_admin");
     assertRefused(tryMerge(number), 405, "0 of 1 required approvals");
@@ -350,7 +352,6 @@ class MergeRuleEnforcementTest {
   }
 
   @Test
-  @ExpectedFailure(journal = "bug-reports-disagree-with-merge-rules.md", message = "SUCCESS")
   void rollupIgnoresTheAuthorsSuccessAfterAFailure() {
     fixture.protectMain(Map.of("required_status_checks", CI_CHECK));
     int number = openApprovedReview("work", "a.txt", "a\n");
