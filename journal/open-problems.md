@@ -7,6 +7,7 @@ models. Each `bug-*.md` file here gives one bug's state.
 
 ### With a test that is expected to fail
 
+- [A purge can empty a merged review whose target was deleted](bug-pruning-changes-reviews.md)
 - [A restore loses the drafts from after the backup](bug-restore-loses-drafts.md)
 - [A snapshot starts again when its sender's leader changes](bug-snapshot-restarts.md)
 - [Partly open: archives differ from those of `git archive`](bug-archive-has-ignored-files.md)
@@ -36,7 +37,8 @@ models. Each `bug-*.md` file here gives one bug's state.
   named `refs/notes/x`.
 - Read: canceling merge when ready at a cut replica can succeed while the primary's own request stays active. A repair that races a
   project's drop can leave an outdated manifest. An LFS file that no node has may block a shard's snapshots.
-- Seen once: a commit with a NUL byte is accepted, and fails a fetch with `transfer.fsckObjects`. A purge stayed `pending`.
+- Read: a NUL byte in a commit's message is accepted, and may fail a fetch with `transfer.fsckObjects`.
+- Seen once: a purge stayed `pending`.
 - Read: retiring a peer during a recovery's snapshot may leave the project empty. A redirect of format 4 can lose its guard.
 - Seen once: a primary that was restored from before a third site joined was not ready after 90 s. A restore lost an organization's hook
   of format 3. A cut of one node's RPC port slowed the other nodes' pushes.
