@@ -8,6 +8,7 @@
 - **Fix:** `RevisionGuard` compares content. If a colleague made a review's last edit after revision 1, a rebase of an earlier revision
   leaves the review as it is, or is refused as the tip. Any other edit below the tip is refused. The review's owner refuses if it has a colleague's revision
   that the guard has not seen. Options skip colleagues' reviews below the tip.
+  A second tester found that the pusher's own later edit disabled the check; it now applies to the last edit by a colleague.
 - **Test:** `StackUploadTest`, and `ReviewStateMachineTest.uploadKeepsARevisionThatItsNodeHadNotChecked`.
 - **Cost:** To edit a commit on top of a colleague's edit, or to resolve its conflict, push it as the tip before the rest of the stack. The
   check costs diffs only for reviews that others have revised.

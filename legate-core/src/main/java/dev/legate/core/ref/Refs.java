@@ -39,7 +39,7 @@ public final class Refs {
   }
 
   /** Completes {@code change} with its version and lease epoch, and emits it. */
-  static void update(CommandContext context, RefChange.Builder change) {
+  public static void update(CommandContext context, RefChange.Builder change) {
     String name = change.getName();
     String oldId = change.getOldId();
     Lease lease = context.view().leases().findLongestMatch(name);
@@ -122,6 +122,7 @@ public final class Refs {
             .setOldId(change.getOldId())
             .setNewId(change.getNewId())
             .setRenamedFrom(change.getRenamedFrom())
+            .setMerge(change.getMerge())
             .setRenamedTo(change.getRenamedTo())
             .setSite(origin)
             .setSequence(context.record().getSequence())

@@ -6,6 +6,7 @@ import dev.legate.core.lease.Placement;
 import dev.legate.core.lease.Scopes;
 import dev.legate.core.proto.CommitMerge;
 import dev.legate.core.proto.DirectMerge;
+import dev.legate.core.proto.RefChange;
 import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.proto.Review;
 import dev.legate.core.proto.ReviewUpload;
@@ -57,7 +58,13 @@ final class MergeHandler {
         .allMatch(merge.getNewTargetId()::equals)) {
       throw new RefusedException(Code.CONFLICT, "the merge queue changed during the merge");
     }
-    Refs.update(context, targetRef, merge.getOldTargetId(), merge.getNewTargetId());
+    Refs.update(
+        context,
+        RefChange.newBuilder()
+            .setName(targetRef)
+            .setOldId(merge.getOldTargetId())
+            .setNewId(merge.getNewTargetId())
+            .setMerge(true));
 
     ReviewWriter writer = ReviewWriter.open(context, review);
     writer.markMerged(merge.getOldTargetId(), merge.getNewTargetId());

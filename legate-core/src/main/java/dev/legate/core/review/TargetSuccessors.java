@@ -6,13 +6,12 @@ import dev.legate.core.proto.Actor;
 import dev.legate.core.proto.RefHistoryEntry;
 import dev.legate.core.proto.Review;
 import dev.legate.core.proto.ReviewEdit;
-import dev.legate.core.proto.Revision;
 import dev.legate.core.ref.RefNames;
 import dev.legate.core.ref.RefView;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 
 /**
  * Finds the branch that takes the place of a review's target after that was renamed or merged. The
@@ -128,9 +127,26 @@ public record TargetSuccessors(ReviewView view) {
         .max(Comparator.comparing(Review::getClosed, StampOrder.ASCENDING));
   }
 
-  /** A long-lived branch keeps its reviews. It predates its target, or it has merged before. */
+  /**
+   * A long-lived branch keeps its reviews. It predates its target, or it has been the source or the
+   * target of a merge before {@code merged} was opened.
+   */
   private boolean isTopicBranch(Review merged) {
-    long createdMillis = findCreationTime(Reviews.getSourceRef(merged));
+    AtomicReference<RefHistoryEntry> oldest = new AtomicReference<>();
+    getRefs()
+        .scanHistoryBackward(
+            Reviews.getSourceRef(merged),
+            update -> {
+              oldest.set(update);
+              return !update.getOldId().isEmpty()
+                  && !(update.getMerge()
+                      && update.getTimeMillis() < merged.getCreated().getTimeMillis());
+            });
+    RefHistoryEntry creation = oldest.get();
+    if (creation == null || creation.getMerge()) {
+      return false;
+    }
+    long createdMillis = creation.getTimeMillis();
     List<RefHistoryEntry> targetHistory = getRefs().listHistory(Reviews.getTargetRef(merged), 1, 1);
     return targetHistory.stream().allMatch(first -> first.getTimeMillis() <= createdMillis)
         && view
@@ -141,15 +157,13 @@ public record TargetSuccessors(ReviewView view) {
                     && other.getClosed().getTimeMillis() > createdMillis);
   }
 
-  /** Returns whether {@code review} targeted a revision of {@code parent} before that merged. */
+  /** Returns whether {@code review} had its target before {@code parent} merged. */
   private boolean isStacked(Review review, Review parent) {
     String target = review.getCurrentRevision().getTargetBranch();
     return view.listLatestRevisions(review.getNumber(), MAX_STEP_COUNT).stream()
         .takeWhile(revision -> revision.getTargetBranch().equals(target))
-        .filter(
-            revision -> StampOrder.ASCENDING.compare(revision.getCreated(), parent.getClosed()) < 0)
-        .map(Revision::getTargetTipId)
-        .anyMatch(tipId -> view.hasRevisionWithHead(parent, tipId));
+        .anyMatch(revision ->
+            StampOrder.ASCENDING.compare(revision.getCreated(), parent.getClosed()) < 0);
   }
 
   private boolean isValidTarget(Review review, String branch) {
@@ -159,18 +173,6 @@ public record TargetSuccessors(ReviewView view) {
     } catch (RefusedException _) {
       return false;
     }
-  }
-
-  private long findCreationTime(String ref) {
-    AtomicLong timeMillis = new AtomicLong();
-    getRefs()
-        .scanHistoryBackward(
-            ref,
-            update -> {
-              timeMillis.set(update.getTimeMillis());
-              return !update.getOldId().isEmpty();
-            });
-    return timeMillis.get();
   }
 
   private Optional<RefHistoryEntry> findLastUpdate(String branch) {

@@ -101,12 +101,7 @@ public final class MergeChecker {
                     ? Set.of()
                     : Contributions.listPusherLogins(snapshot, review))
             .setCodeOwnersChecked(rule.getRequireCodeOwners())
-            .addAllCodeOwnerProblems(
-                trial
-                    .owners()
-                    .listProblems(owner ->
-                        approvers.stream()
-                            .anyMatch(user -> users.matchesCodeOwner(project, owner, user))))
+            .addAllCodeOwnerProblems(listOwnerProblems(project, trial.owners(), approvers))
             .build();
 
     List<MergeBlocker> blockers =
@@ -171,6 +166,20 @@ public final class MergeChecker {
                 "%s is owned by %s, which is disconnected; merge later or choose \"merge when ready\""
                     .formatted(subject, owner))
             .build());
+  }
+
+  /** Returns what {@code review} lacks to meet {@code owners} with its present votes. */
+  List<String> listOwnerProblems(
+      ReviewSnapshot snapshot, Project project, Review review, OwnerRequirements owners)
+      throws IOException {
+    return listOwnerProblems(
+        project, owners, listVoters(countVotes(snapshot, project, review), Verdict.APPROVE));
+  }
+
+  private List<String> listOwnerProblems(
+      Project project, OwnerRequirements owners, List<ReviewUser> approvers) {
+    return owners.listProblems(
+        owner -> approvers.stream().anyMatch(user -> users.matchesCodeOwner(project, owner, user)));
   }
 
   private static List<ReviewUser> listVoters(List<CountedVote> votes, Verdict verdict) {

@@ -3,26 +3,38 @@ package dev.legate.server.merge;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.legate.core.proto.Project;
+import dev.legate.core.proto.ProtectionRule;
 import dev.legate.core.proto.Review;
+import dev.legate.core.review.CodeOwners;
 import dev.legate.core.review.MergeBlocker;
 import dev.legate.core.review.MergeRules;
 import dev.legate.core.review.ReviewStack;
+import dev.legate.server.diff.DiffService;
 import dev.legate.server.review.ReviewSnapshot;
 import dev.legate.storage.WritableQuarantine;
 import java.io.IOException;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import org.eclipse.jgit.lib.ObjectId;
+import org.eclipse.jgit.lib.ObjectReader;
 import org.eclipse.jgit.lib.PersonIdent;
+import org.eclipse.jgit.revwalk.RevWalk;
 
 /** Predicts whether merging a stack in order would stop partway. */
 final class StackChecker {
   private static final int CACHE_SIZE = 1000;
   private static final PersonIdent TRIAL_COMMITTER = new PersonIdent("Legate", "");
 
-  private record TrialKey(long projectId, ObjectId targetId, String stack, boolean strict) {}
+  private record TrialKey(long projectId, ObjectId targetId, String stack, ProtectionRule rule) {}
 
-  private final Cache<TrialKey, List<MergeBlocker>> trials =
+  /** {@code ownersByNumber} has the reviews that follow a change of CODEOWNERS in the stack. */
+  private record Trial(
+      List<MergeBlocker> blockers, Map<Integer, OwnerRequirements> ownersByNumber) {}
+
+  private final Cache<TrialKey, Trial> trials =
       Caffeine.newBuilder().maximumSize(CACHE_SIZE).build();
 
   /** Returns the blockers of the first review of the stack that could not merge in its turn. */
@@ -43,13 +55,27 @@ final class StackChecker {
             project.getId(),
             snapshot.findBranchTip(review.getTargetBranch()).orElseThrow(),
             MergeService.describeStack(stack),
-            MergeRules.getEffectiveRule(snapshot.project(), review).getRequireUpToDate());
-    List<MergeBlocker> blockers = trials.getIfPresent(key);
-    if (blockers == null) {
-      blockers = runTrial(snapshot, stack, key);
-      trials.put(key, blockers);
+            MergeRules.getEffectiveRule(snapshot.project(), review));
+    Trial trial = trials.getIfPresent(key);
+    if (trial == null) {
+      trial = runTrial(snapshot, stack, key);
+      trials.put(key, trial);
     }
-    return blockers;
+    for (Review member : stack) {
+      OwnerRequirements owners = trial.ownersByNumber().get(member.getNumber());
+      List<String> problems =
+          owners == null
+              ? List.of()
+              : snapshot.runTransientStep(
+                  _ -> checker.listOwnerProblems(snapshot, project, member, owners));
+      if (!problems.isEmpty()) {
+        return problems.stream()
+            .map(problem -> new MergeBlocker(MergeBlocker.Kind.CODE_OWNERS, problem))
+            .map(blocker -> toStackBlocker(member, blocker))
+            .toList();
+      }
+    }
+    return trial.blockers();
   }
 
   static MergeBlocker createBehindBlocker(Review review) {
@@ -58,21 +84,38 @@ final class StackChecker {
         "the review lacks changes of %s; update it".formatted(review.getTargetBranch()));
   }
 
-  private static List<MergeBlocker> runTrial(
-      ReviewSnapshot snapshot, List<Review> stack, TrialKey key) throws IOException {
+  private static Trial runTrial(ReviewSnapshot snapshot, List<Review> stack, TrialKey key)
+      throws IOException {
+    Map<Integer, OwnerRequirements> ownersByNumber = new HashMap<>();
+    boolean ownersChanged = false;
     try (WritableQuarantine scratch = snapshot.objects().newQuarantine()) {
       var builder = new StackBuilder(snapshot, scratch.inserter(), TRIAL_COMMITTER, key.targetId());
       for (Review review : stack) {
-        Optional<MergeConflictException> conflict = builder.tryAddReview(review);
-        if (conflict.isPresent()) {
-          return List.of(toStackBlocker(review, conflict.get().toBlocker()));
+        ObjectId oldTipId = builder.getTipId();
+        Optional<MergeBlocker> blocker =
+            builder.tryAddReview(review).map(MergeConflictException::toBlocker);
+        if (blocker.isEmpty() && key.rule().getRequireUpToDate() && builder.isLastReviewBehind()) {
+          blocker = Optional.of(createBehindBlocker(review));
         }
-        if (key.strict() && builder.isLastReviewBehind()) {
-          return List.of(toStackBlocker(review, createBehindBlocker(review)));
+        if (blocker.isPresent()) {
+          return new Trial(List.of(toStackBlocker(review, blocker.get())), ownersByNumber);
+        }
+        if (key.rule().getRequireCodeOwners()) {
+          try (ObjectReader reader = scratch.newReader();
+              RevWalk walk = new RevWalk(reader)) {
+            ObjectId treeId = walk.parseTree(builder.getTipId());
+            List<String> paths =
+                DiffService.listChangedPaths(reader, walk.parseTree(oldTipId), treeId);
+            if (ownersChanged) {
+              ownersByNumber.put(
+                  review.getNumber(), OwnerRequirements.find(reader, oldTipId, treeId, paths));
+            }
+            ownersChanged |= !Collections.disjoint(paths, CodeOwners.PATHS);
+          }
         }
       }
     }
-    return List.of();
+    return new Trial(List.of(), ownersByNumber);
   }
 
   private static MergeBlocker toStackBlocker(Review review, MergeBlocker blocker) {

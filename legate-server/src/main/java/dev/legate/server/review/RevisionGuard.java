@@ -44,21 +44,40 @@ record RevisionGuard(ReviewView reviews, ObjectReader reader, DiffService diffs,
         || isSameChange(Reviews.getHeadId(review), commit.getId())) {
       return;
     }
-    int editIndex = revisions.size() - 1;
-    while (editIndex > 0
-        && isSameChange(
-            revisions.get(editIndex - 1).getHeadId(), revisions.get(editIndex).getHeadId())) {
-      editIndex--;
+    boolean editedSince = false;
+    for (int index = revisions.size() - 1; index > 0; index--) {
+      Revision edit = revisions.get(index);
+      if (isSameChange(revisions.get(index - 1).getHeadId(), edit.getHeadId())) {
+        continue;
+      }
+      if (!isOwn(edit)) {
+        checkAgainstEdit(review, commit, tip, revisions.subList(0, index + 1), editedSince);
+        return;
+      }
+      editedSince = true;
     }
-    Revision lastEdit = revisions.get(editIndex);
-    if (editIndex == 0 || isOwn(lastEdit)) {
-      return;
-    }
-    boolean outdated = isRebaseOfAny(commit.build(), revisions.subList(0, editIndex));
+  }
+
+  /**
+   * Marks {@code commit} as outdated, or refuses it, if it would undo the last of {@code
+   * revisions}.
+   *
+   * @param revisions those up to the last edit by a colleague
+   * @param editedSince whether the pusher has edited the review after that
+   */
+  private void checkAgainstEdit(
+      Review review,
+      UploadedCommit.Builder commit,
+      boolean tip,
+      List<Revision> revisions,
+      boolean editedSince)
+      throws IOException {
+    Revision lastEdit = revisions.getLast();
+    boolean outdated = isRebaseOfAny(commit.build(), revisions.subList(0, revisions.size() - 1));
     // The pusher means the tip, but carries the commits below it along, also through conflicts.
     if (outdated && !tip) {
       commit.setOutdated(true);
-    } else if (outdated || !tip) {
+    } else if (outdated || (!tip && !editedSince)) {
       throw new RefusedException(
           Code.CONFLICT,
           "commit %.10s would replace revision %d of review #%d by %s; rebase onto %s, or push that commit as the tip%s"

@@ -5,11 +5,13 @@ import static dev.legate.testing.review.ReviewFixture.listValues;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import dev.legate.cli.client.RestClient;
 import dev.legate.cli.client.RestResponse;
 import dev.legate.testing.client.StockGit;
 import dev.legate.testing.cluster.TestCluster;
 import dev.legate.testing.cluster.TestSite;
+import dev.legate.testsupport.ExpectedFailure;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -75,6 +77,49 @@ class ReviewTargetTest {
   }
 
   @Test
+  void childThatWasOpenedBeforeItsParentFollowsIt() {
+    git.run("switch", "--create", "bangalore/parent");
+    git.commitFile("a.txt", "a\n", "Add a");
+    fixture.push(replica, "HEAD");
+    int child = openChildReview(replica, "child", "bangalore/parent");
+
+    mergeAnotherCommitOf("bangalore/parent");
+
+    awaitField(child, "target", "main");
+  }
+
+  @Test
+  void integrationBranchKeepsItsReviewsAtItsFirstMerge() {
+    fixture.push(replica, "main:refs/heads/bangalore/develop");
+    fixture
+        .tryMerge(replica, openChildReview(replica, "done", "bangalore/develop"), Map.of())
+        .requireSuccess();
+    int feature = openChildReview(replica, "feature", "bangalore/develop");
+    git.run("fetch", "origin", "bangalore/develop:bangalore/develop");
+
+    mergeAnotherCommitOf("bangalore/develop");
+
+    JsonNode review = fixture.getReview(feature, "");
+    assertThat(review.path("target").asText()).isEqualTo("bangalore/develop");
+    assertThat(review.required("blockers")).isEmpty();
+  }
+
+  @Test
+  @ExpectedFailure(journal = "bug-squashed-parent-stays-in-child.md", message = "a\\.txt")
+  void childOfASquashedParentShowsOnlyItsOwnFiles() {
+    int parent = fixture.openReview(replica, "parent", "a.txt", "a\n");
+    int child = openChildReview(replica, "child", "bangalore/parent");
+    fixture.approveReview(replica, fixture.ben, parent);
+    fixture
+        .tryMerge(replica, parent, Map.of("merge_method", "squash", "delete_branch", true))
+        .requireSuccess();
+    awaitField(child, "target", "main");
+
+    assertThat(listValues(api.get(fixture.formatPullPath(child, "/files")), "/filename"))
+        .containsExactly("child.txt");
+  }
+
+  @Test
   void followsAMergeAndARenameThatHappenedInACut() {
     int parent = fixture.openReview(fixture.primary, "parent", "a.txt", "a\n");
     fixture.push(
@@ -122,6 +167,25 @@ class ReviewTargetTest {
     assertThat(listValues(api.get(fixture.formatPullPath(lower, "/files")), "/filename"))
         .containsExactly("a.txt");
     assertThat(fixture.getReview(upper, "").path("state").asText()).isEqualTo("open");
+  }
+
+  @Test
+  @ExpectedFailure(journal = "bug-review-open-after-direct-push.md", message = "but was: .closed")
+  void reviewIsMergedIfOnePushMergesAndDeletesItsBranch() {
+    int number = fixture.openReview(replica, "work", "a.txt", "a\n");
+    fixture.push(replica, "HEAD:main", ":bangalore/work");
+
+    await()
+        .untilAsserted(() ->
+            assertThat(fixture.getReview(number, "").path("state").asText()).isEqualTo("merged"));
+  }
+
+  private void mergeAnotherCommitOf(String branch) {
+    git.run("switch", branch);
+    git.commitFile("last.txt", "text\n", "Add the last file");
+    int number = fixture.push(replica, "-o", "review.create", "HEAD").getFirst();
+    fixture.approveReview(replica, fixture.chen, number);
+    fixture.tryMerge(replica, number, Map.of()).requireSuccess();
   }
 
   /** Opens an approved review of one more commit on top of HEAD. */

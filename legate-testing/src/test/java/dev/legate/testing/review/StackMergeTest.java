@@ -50,6 +50,21 @@ class StackMergeTest {
   }
 
   @Test
+  void stackNeedsTheOwnersThatItsLowerReviewAdds() {
+    fixture.protectMain(
+        Map.of("required_pull_request_reviews", Map.of("require_code_owner_reviews", true)));
+    git.commitFile("CODEOWNERS", "b.txt @" + fixture.chen.login(), "Add owners\n\nChange-Id: Ia");
+    git.commitFile("b.txt", "b\n", "Add b\n\nChange-Id: Ib");
+    List<Integer> numbers = fixture.push(replica, "HEAD:refs/for/main");
+    numbers.forEach(number -> fixture.approveReview(replica, fixture.ben, number));
+    String path = fixture.formatReviewPath(numbers.getLast(), "/stack/merge");
+
+    assertRefused(api.send("POST", path, Map.of()), 405, "b.txt needs the approval");
+    fixture.approveReview(replica, fixture.chen, numbers.getLast());
+    assertThat(api.post(path, Map.of()).path("merged")).hasSize(2);
+  }
+
+  @Test
   void mergeRefHasTheTreeThatMergingTheStackGives() {
     List<Integer> numbers = uploadStack();
     reviseParent();

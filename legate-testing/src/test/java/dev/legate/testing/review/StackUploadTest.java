@@ -61,6 +61,18 @@ class StackUploadTest {
     assertThat(fixture.push(replica, "HEAD:refs/for/main")).hasSize(2);
   }
 
+  @Test
+  void ownLaterEditDoesNotExposeAColleaguesRevision() {
+    int number = uploadTwoRevisionsAsBen();
+    git.run("switch", "--create", "edited", "main");
+    git.commitFile("a.txt", "fixed\nedited\n", "Add a\n\nChange-Id: Ia");
+    fixture.push(replica, "HEAD:refs/for/main");
+    git.run("rebase", "main", "work");
+
+    assertThat(fixture.push(replica, "HEAD:refs/for/main")).hasSize(2);
+    assertThat(fixture.getReview(number, "").path("revision").asInt()).isEqualTo(3);
+  }
+
   /** Leaves the branch "work" on revision 1 and "fix" at revision 2, both behind main. */
   private int uploadTwoRevisionsAsBen() {
     git.run("switch", "--create", "work");
