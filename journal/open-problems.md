@@ -7,6 +7,8 @@ models. Each `bug-*.md` file here gives one bug's state.
 
 ### With a test that is expected to fail
 
+- [A stacked branch shows the files of its squashed parent](bug-squashed-parent-stays-in-child.md)
+- [A direct push with a deletion closes a review as unmerged](bug-review-open-after-direct-push.md)
 - [A purge can empty a merged review whose target was deleted](bug-pruning-changes-reviews.md)
 - [A restore loses the drafts from after the backup](bug-restore-loses-drafts.md)
 - [A snapshot starts again when its sender's leader changes](bug-snapshot-restarts.md)
