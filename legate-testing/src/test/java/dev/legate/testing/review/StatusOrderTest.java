@@ -13,6 +13,9 @@ import dev.legate.testing.cluster.TestSite;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
+import dev.legate.testsupport.ExpectedFailure;
+import dev.legate.cli.client.RestResponse;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -41,6 +44,35 @@ class StatusOrderTest {
     startSlowDrain();
 
     assertRefused(fixture.tryMerge(fixture.primary, number, Map.of()), 405, "ci reports failure");
+  }
+
+  @ExpectedFailure(journal = "bug-merge-waits-for-outgoing-backlog.md", message = "the replica has the backlog")
+  @Test
+  void mergeReceivesFailureWithoutDeliveringItsOwnBacklog() {
+    fixture.protectMain(Map.of("required_status_checks", Map.of("contexts", List.of("lint"))));
+    int number = openPassingReview(fixture.primary);
+    createBacklog();
+    reportStatus("failure");
+    byte[] content = new byte[40 << 20];
+    new Random(1).nextBytes(content);
+    fixture.git.run("switch", "main");
+    String largeId = fixture.git.commitFile("large", content, "Add a large file");
+    fixture.push(fixture.primary, "main");
+    // The replica gets this rule only after the large commit.
+    fixture
+        .primary
+        .api(fixture.asha)
+        .put(
+            fixture.project.apiPath("/branches/main/protection"),
+            Map.of("required_status_checks", Map.of("contexts", List.of("ci"))));
+    startSlowDrain();
+
+    RestResponse response = fixture.tryMerge(fixture.primary, number, Map.of());
+
+    assertThat(fixture.replica.api(fixture.asha).isAvailable(fixture.project.apiPath("/commits/" + largeId)))
+        .as("the replica has the backlog")
+        .isFalse();
+    assertRefused(response, 405, "ci reports failure");
   }
 
   @Test
