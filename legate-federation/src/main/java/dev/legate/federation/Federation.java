@@ -138,6 +138,9 @@ public interface Federation {
   /** A {@link #call} with no handler: both sites apply each other's records so far. */
   void synchronize(String site, long projectId, String... subjects);
 
+  /** Like {@link #synchronize}, but {@code site} need not apply any record of this site. */
+  void receiveRecords(String site, long projectId, String subject);
+
   /** Sets the handler of {@code method}. Every node registers the same methods before it starts. */
   <Q extends Message, R extends Message> void register(
       SiteMethod<Q, R> method, SiteMethod.Handler<Q, R> handler);

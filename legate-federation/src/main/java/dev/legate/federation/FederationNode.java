@@ -298,6 +298,11 @@ public final class FederationNode implements Federation, AutoCloseable {
     calls.synchronize(otherSite, projectId, subjects);
   }
 
+  @Override
+  public void receiveRecords(String otherSite, long projectId, String subject) {
+    calls.receiveRecords(otherSite, projectId, subject);
+  }
+
   public LeaseDefaults leaseDefaults() {
     return leaseDefaults;
   }

@@ -69,9 +69,19 @@ public final class CallOrdering {
     streams.expedite(projectId, peer, log, progressListener);
   }
 
+  /** Makes the reply cover this site's reads, to which the callee's older state may not lead. */
+  CallRequest addLocalReads(long projectId, CallRequest request) {
+    CallRequest.Builder extended = request.toBuilder();
+    cluster
+        .read(projectId, view -> traceReads(view, request))
+        .ifPresentOrElse(
+            reads -> extended.getCoveredReadsBuilder().addAllHashes(reads), extended::clearSubjects);
+    return extended.build();
+  }
+
   /** The caller traced the call on its own state, and this site's may lead to other keys. */
   Optional<ReadKeys> findUncoveredReads(long projectId, CallRequest request) {
-    if (!request.hasCoveredReads()) {
+    if (!request.hasCoveredReads() || request.getReplyOnly()) {
       return Optional.empty();
     }
     return cluster

@@ -154,6 +154,9 @@ final class OutgoingCall {
   }
 
   private CallRequest orderRequest(CallRequest.Builder request) {
+    if (request.getReplyOnly()) {
+      return ordering.addLocalReads(projectId, request.build());
+    }
     Optional<EarlyDelivery.Result> early =
         ordering.tryOvertake(projectId, site.topology().getNextHop(callee), log, request.build());
     recordProgress();

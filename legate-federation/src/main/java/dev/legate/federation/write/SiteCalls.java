@@ -113,6 +113,12 @@ public final class SiteCalls {
     call(callee, projectId, SYNCHRONIZE, Empty.getDefaultInstance(), subjects);
   }
 
+  /** Returns when this site has applied what {@code callee} had written to {@code subject}. */
+  public void receiveRecords(String callee, long projectId, String subject) {
+    CallRequest request = createRequest(callee, Attempt.getDefaultInstance(), SYNCHRONIZE, Empty.getDefaultInstance(), List.of(subject));
+    var _ = transport.sendToLocalHolder(projectId, START_CALL, request.toBuilder().setReplyOnly(true).build());
+  }
+
   CallRequest createRequest(
       String callee,
       Attempt attempt,

@@ -28,7 +28,7 @@ import java.util.stream.Stream;
  * but not yet delivered.
  */
 public final class StatusCollector {
-  private record Sources(List<String> requiredSites, Collection<String> optionalSites) {}
+  private record Sources(List<String> requiredSites, Collection<String> optionalSites, String reviewOwner) {}
 
   private final ReviewStore store;
   private final Federation federation;
@@ -57,13 +57,13 @@ public final class StatusCollector {
             snapshot ->
                 new Sources(
                     listRequiredSites(snapshot.project(), snapshot.reviews().getReview(number)),
-                    listOptionalSites(snapshot.reviews(), request)));
+                    listOptionalSites(snapshot.reviews(), request), snapshot.reviews().getOwner(snapshot.reviews().getReview(number))));
     for (String site : federation.sites()) {
       boolean required = sources.requiredSites().contains(site);
       if ((required || sources.optionalSites().contains(site))
           && !site.equals(federation.site())
           && !site.equals(callerSite)) {
-        boolean received = federation.isConnected(site) && receiveFrom(site, projectId, number);
+        boolean received = federation.isConnected(site) && receiveFrom(site, projectId, number, sources.reviewOwner());
         if (required && !received) {
           throw new RefusedException(createRefusal(site, number));
         }
@@ -121,9 +121,14 @@ public final class StatusCollector {
   }
 
   /** Returns false if {@code site} turns out to be disconnected. */
-  private boolean receiveFrom(String site, long projectId, int number) {
+  private boolean receiveFrom(String site, long projectId, int number, String reviewOwner) {
     try {
-      federation.synchronize(site, projectId, Scopes.ofReview(number));
+      if (site.equals(reviewOwner)) {
+        // The owner may have a later revision, and needs this site's rules to select its statuses.
+        federation.synchronize(site, projectId, Scopes.ofReview(number));
+      } else {
+        federation.receiveRecords(site, projectId, Scopes.ofReview(number));
+      }
       return true;
     } catch (RefusedException | OutcomeUnknownException e) {
       boolean disconnected =

@@ -14,7 +14,6 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
-import dev.legate.testsupport.ExpectedFailure;
 import dev.legate.cli.client.RestResponse;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -46,7 +45,6 @@ class StatusOrderTest {
     assertRefused(fixture.tryMerge(fixture.primary, number, Map.of()), 405, "ci reports failure");
   }
 
-  @ExpectedFailure(journal = "bug-merge-waits-for-outgoing-backlog.md", message = "the replica has the backlog")
   @Test
   void mergeReceivesFailureWithoutDeliveringItsOwnBacklog() {
     fixture.protectMain(Map.of("required_status_checks", Map.of("contexts", List.of("lint"))));
