@@ -13,7 +13,7 @@ every site that is not retired. Otherwise it is refused with `site_disconnected`
 behavior remains behind `federation.mergeWhileDisconnected`, which is off by default. The history checker now reports
 every merge within a cut, and its clients report failures at any site.
 
-**Cost.** The primary cannot merge to protected branches while any site is disconnected or recovering, and its merge
+**Cost.** The primary cannot merge to protected branches while any site is disconnected, and its merge
 queues are empty meanwhile. Each such merge takes one more round trip for each site other than the primary and the one
 that asked.
 

@@ -75,7 +75,8 @@ public final class CallOrdering {
     cluster
         .read(projectId, view -> traceReads(view, request))
         .ifPresentOrElse(
-            reads -> extended.getCoveredReadsBuilder().addAllHashes(reads), extended::clearSubjects);
+            reads -> extended.getCoveredReadsBuilder().addAllHashes(reads),
+            extended::clearSubjects);
     return extended.build();
   }
 

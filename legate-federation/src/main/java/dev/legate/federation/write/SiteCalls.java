@@ -115,8 +115,16 @@ public final class SiteCalls {
 
   /** Returns when this site has applied what {@code callee} had written to {@code subject}. */
   public void receiveRecords(String callee, long projectId, String subject) {
-    CallRequest request = createRequest(callee, Attempt.getDefaultInstance(), SYNCHRONIZE, Empty.getDefaultInstance(), List.of(subject));
-    var _ = transport.sendToLocalHolder(projectId, START_CALL, request.toBuilder().setReplyOnly(true).build());
+    CallRequest request =
+        createRequest(
+            callee,
+            Attempt.getDefaultInstance(),
+            SYNCHRONIZE,
+            Empty.getDefaultInstance(),
+            List.of(subject));
+    var _ =
+        transport.sendToLocalHolder(
+            projectId, START_CALL, request.toBuilder().setReplyOnly(true).build());
   }
 
   CallRequest createRequest(

@@ -28,7 +28,8 @@ import java.util.stream.Stream;
  * but not yet delivered.
  */
 public final class StatusCollector {
-  private record Sources(List<String> requiredSites, Collection<String> optionalSites, String reviewOwner) {}
+  private record Sources(
+      List<String> requiredSites, Collection<String> optionalSites, String reviewOwner) {}
 
   private final ReviewStore store;
   private final Federation federation;
@@ -57,13 +58,16 @@ public final class StatusCollector {
             snapshot ->
                 new Sources(
                     listRequiredSites(snapshot.project(), snapshot.reviews().getReview(number)),
-                    listOptionalSites(snapshot.reviews(), request), snapshot.reviews().getOwner(snapshot.reviews().getReview(number))));
+                    listOptionalSites(snapshot.reviews(), request),
+                    snapshot.reviews().getOwner(snapshot.reviews().getReview(number))));
     for (String site : federation.sites()) {
       boolean required = sources.requiredSites().contains(site);
       if ((required || sources.optionalSites().contains(site))
           && !site.equals(federation.site())
           && !site.equals(callerSite)) {
-        boolean received = federation.isConnected(site) && receiveFrom(site, projectId, number, sources.reviewOwner());
+        boolean received =
+            federation.isConnected(site)
+                && receiveFrom(site, projectId, number, sources.reviewOwner());
         if (required && !received) {
           throw new RefusedException(createRefusal(site, number));
         }

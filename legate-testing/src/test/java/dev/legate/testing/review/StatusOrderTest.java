@@ -6,6 +6,7 @@ import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.legate.cli.client.RestClient;
+import dev.legate.cli.client.RestResponse;
 import dev.legate.testing.benchmark.federation.TrackedBranch;
 import dev.legate.testing.client.WebSession;
 import dev.legate.testing.cluster.TestCluster;
@@ -14,7 +15,6 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
-import dev.legate.cli.client.RestResponse;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -67,7 +67,11 @@ class StatusOrderTest {
 
     RestResponse response = fixture.tryMerge(fixture.primary, number, Map.of());
 
-    assertThat(fixture.replica.api(fixture.asha).isAvailable(fixture.project.apiPath("/commits/" + largeId)))
+    assertThat(
+            fixture
+                .replica
+                .api(fixture.asha)
+                .isAvailable(fixture.project.apiPath("/commits/" + largeId)))
         .as("the replica has the backlog")
         .isFalse();
     assertRefused(response, 405, "ci reports failure");
