@@ -68,6 +68,9 @@ sealed interface Action {
   /** The creation of the operation's project. Repeats share an idempotency key. */
   record CreateProject(long id) implements Action {}
 
+  /** The purge of a commit that no ref reaches. Only a run with short retention sends it. */
+  record PurgeObject(String id) implements Action {}
+
   record DeleteProject() implements Action {}
 
   /** The creation of {@code ref}, just before or after the deletion of its project. */

@@ -1,5 +1,6 @@
 package dev.legate.testing.history;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.legate.testing.client.FetchedPack;
 import dev.legate.testing.client.HttpStatusException;
 import dev.legate.testing.client.PackBuilder;
@@ -162,13 +163,14 @@ final class BranchClient {
   }
 
   /** Pushes, and then reads the first ref. */
-  void sendPush(
+  @CanIgnoreReturnValue
+  Operation<Push> sendPush(
       TestProject project, List<RefCommand> commands, PackBuilder pack, boolean discardsCommits) {
     // Reading every history of a large push would take minutes. All nodes must agree on its refs.
     Stream<RefCommand> recorded = Stream.of(commands.getFirst(), commands.getLast()).distinct();
     Push push = new Push(recorded.map(BranchClient::toChange).toList(), discardsCommits);
     ClientSession session = context.openSession(project);
-    session.execute(
+    Operation<Push> operation = session.execute(
         push,
         () -> {
           boolean isAtomic = commands.size() > 1;
@@ -177,6 +179,7 @@ final class BranchClient {
           return push;
         });
     readRef(project, commands.getFirst().ref());
+    return operation;
   }
 
   private ObjectId createCommit(PackBuilder pack, ObjectId parentId, byte[] content) {

@@ -74,6 +74,11 @@ public final class CheckHistory implements Callable<Integer> {
   @Option(names = "--nodes", description = "Nodes per site, at least 3.")
   private int nodeCount = 3;
 
+  @Option(
+      names = "--short-retention",
+      description = "Retain records for seconds, and add shared commits, renames and purges.")
+  private boolean hasShortRetention;
+
   @Option(names = "--set", paramLabel = "KEY=VALUE", description = "Node configuration override.")
   private Map<String, String> configOverrides = new LinkedHashMap<>();
 
@@ -101,7 +106,8 @@ public final class CheckHistory implements Callable<Integer> {
             Duration.ofMillis(thinkMillis),
             faultKinds,
             seed,
-            cutsFile);
+            cutsFile,
+            hasShortRetention);
     Report report = HistoryRun.execute(cluster, settings, outputDirectory);
     Files.writeString(outputDirectory.resolve("report.txt"), report.format());
     System.out.print(report.format());
@@ -116,7 +122,7 @@ public final class CheckHistory implements Callable<Integer> {
   }
 
   private TestCluster startCluster() {
-    TestCluster.Builder builder = HistoryRun.configureCluster();
+    TestCluster.Builder builder = hasShortRetention ? ShortRetention.configureCluster() : HistoryRun.configureCluster();
     configOverrides.forEach(builder::config);
     return builder
         .sites(sites)

@@ -9,6 +9,7 @@ import java.time.Duration;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.locks.Lock;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 
@@ -37,8 +38,23 @@ record ClientContext(
    * attempt was acknowledged.
    */
   boolean sendWithRepeats(Supplier<Operation<?>> sendAttempt) {
+    if (!workspace.hasShortRetention()) {
+      return sendAttempts(sendAttempt, Long.MAX_VALUE);
+    }
+    // A pause of the clients must not delay a repeat beyond the deadline.
+    Lock lock = workspace.requestLock().readLock();
+    lock.lock();
+    try {
+      return sendAttempts(
+          sendAttempt, recorder.getElapsedNanos() + ShortRetention.MAX_REPEAT_DELAY.toNanos());
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  private boolean sendAttempts(Supplier<Operation<?>> sendAttempt, long deadlineNanos) {
     boolean wasAcknowledged = false;
-    for (int index = 0; index < MAX_ATTEMPTS; index++) {
+    for (int index = 0; index < MAX_ATTEMPTS && recorder.getElapsedNanos() < deadlineNanos; index++) {
       Operation<?> attempt = sendAttempt.get();
       wasAcknowledged |= attempt.wasAcknowledged();
       if (attempt.outcome() == Outcome.REFUSED || (attempt.wasAcknowledged() && drawPercent(90))) {

@@ -55,7 +55,13 @@ final class FaultInjector {
 
   /** Injects the next fault, undoes it and waits for recovery. */
   void injectFault() {
-    Kind kind = drawKind();
+    schedule
+        .drawKind()
+        .map(this::replaceIfNoSpareNode)
+        .ifPresentOrElse(this::injectFault, () -> sleepBetween(1_000, 5_000));
+  }
+
+  private void injectFault(Kind kind) {
     List<TestNode> nodes = shuffle(operator.getMembers().nodes());
     TestNode node = nodes.getFirst();
     Runnable undo =
@@ -118,8 +124,7 @@ final class FaultInjector {
     }
   }
 
-  private Kind drawKind() {
-    Kind kind = schedule.drawKind();
+  private Kind replaceIfNoSpareNode(Kind kind) {
     boolean needsSpareNode = kind == Kind.ADD_AND_REMOVE_NODE || kind == Kind.REPLACE_NODE;
     return needsSpareNode && !operator.hasSpareNode() ? Kind.WIPE_NODE : kind;
   }

@@ -3,6 +3,7 @@ package dev.legate.testing.history;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.random.RandomGenerator;
 
@@ -18,7 +19,8 @@ final class FaultSchedule {
     this.random = random;
   }
 
-  synchronized Fault.Kind drawKind() {
+  /** Returns empty if no selected fault is possible now. */
+  synchronized Optional<Fault.Kind> drawKind() {
     if (remaining.isEmpty()) {
       remaining.addAll(kinds);
       Collections.shuffle(remaining, random);
@@ -27,11 +29,11 @@ final class FaultSchedule {
     if (kind == Fault.Kind.RESTORE_SITE) {
       // Two sites that are restored at once lose what each would have recovered from the other.
       if (isRestoring) {
-        return Fault.Kind.CRASH_SITE;
+        return Optional.of(Fault.Kind.CRASH_SITE).filter(kinds::contains);
       }
       isRestoring = true;
     }
-    return kind;
+    return Optional.of(kind);
   }
 
   synchronized void endRestore() {

@@ -41,6 +41,7 @@ final class HistoryRun {
    * @param thinkTime the mean pause between two steps of a client
    * @param seed fixes the choices of each client and injector, but not their interleaving
    * @param cutsFile the times of link cuts that someone else injects, read at the end of the run
+   * @param hasShortRetention whether the cluster was configured by {@link ShortRetention}
    */
   record Settings(
       Duration duration,
@@ -50,7 +51,8 @@ final class HistoryRun {
       Duration thinkTime,
       Set<Fault.Kind> faultKinds,
       long seed,
-      Optional<Path> cutsFile) {}
+      Optional<Path> cutsFile,
+      boolean hasShortRetention) {}
 
   private final Workspace workspace;
   private final Recorder recorder;
@@ -97,10 +99,11 @@ final class HistoryRun {
   /** Runs against {@code cluster}. Faults are injected only if it is a {@link TestCluster}. */
   static Report execute(ClusterClient cluster, Settings settings, Path outputDirectory)
       throws IOException {
-    Workspace workspace = Workspace.create(cluster, settings.projectCount(), outputDirectory);
+    Workspace workspace = Workspace.create(cluster, settings.projectCount(), settings.hasShortRetention(), outputDirectory);
     try (Recorder recorder = new Recorder(outputDirectory.resolve("history.jsonl"));
         WebhookListener webhooks = new WebhookListener(recorder)) {
-      if (cluster instanceof TestCluster) {
+      // An event is delivered only while its record is retained, and a fault can last longer.
+      if (cluster instanceof TestCluster && !settings.hasShortRetention()) {
         webhooks.createHooks(workspace);
       }
       HistoryRun run = new HistoryRun(workspace, recorder, webhooks, settings, outputDirectory);
@@ -214,7 +217,10 @@ final class HistoryRun {
             .map(operation -> List.of(operation.site(), operation.action().getClass()))
             .distinct()
             .count();
-    long actionCount = Action.class.getPermittedSubclasses().length;
+    long actionCount =
+        Stream.of(Action.class.getPermittedSubclasses())
+            .filter(type -> settings.hasShortRetention() || type != Action.PurgeObject.class)
+            .count();
     return servedCount == actionCount * workspace.cluster().sites().size();
   }
 
@@ -229,6 +235,13 @@ final class HistoryRun {
       cluster.awaitConvergence();
     } catch (CommandException | AssertionError e) {
       recorder.addViolation(Violation.of(Promise.RECOVERY, "The backlog did not drain", e));
+    }
+    if (settings.hasShortRetention()) {
+      try {
+        ShortRetention.awaitPruning(createContext(0));
+      } catch (CommandException | AssertionError e) {
+        recorder.addViolation(Violation.of(Promise.RECOVERY, "Pruning did not run", e));
+      }
     }
     verifyStreams();
     try {

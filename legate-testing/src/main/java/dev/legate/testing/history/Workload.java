@@ -43,6 +43,12 @@ final class Workload {
     addStep(4, new AutoMergeClient(context, reviews)::requestAndCancel);
     addStep(1, new ProjectClient(context, branches)::createAndPush);
     addStep(1, new DeletionClient(context, deletingUser)::deleteAndPush);
+    if (context.workspace().hasShortRetention()) {
+      RetentionClient retention = new RetentionClient(context);
+      addStep(12, retention::shareCommit);
+      addStep(5, retention::createAndRename);
+      addStep(3, retention::abandonAndPurge);
+    }
   }
 
   void runStep(boolean isHealed) {

@@ -29,6 +29,7 @@ import java.util.concurrent.locks.ReentrantReadWriteLock;
  *     acknowledged, and so may be lost with its site while the clients are paused
  * @param requestLock held for reading during each request, so that the write lock pauses all
  *     clients
+ * @param hasShortRetention whether the cluster was configured by {@link ShortRetention}
  */
 record Workspace(
     ClusterClient cluster,
@@ -41,13 +42,14 @@ record Workspace(
     Map<String, WebForms> webFormsBySite,
     Membership membership,
     ReadWriteLock requestLock,
-    RateLimiter largePushLimiter) {
+    RateLimiter largePushLimiter,
+    boolean hasShortRetention) {
   static final String PROTECTED_REF = "refs/heads/main";
   static final String REQUIRED_STATUS = "ci";
 
   private static final Duration LARGE_PUSH_INTERVAL = Duration.ofMinutes(2);
 
-  static Workspace create(ClusterClient cluster, int projectCount, Path directory)
+  static Workspace create(ClusterClient cluster, int projectCount, boolean hasShortRetention, Path directory)
       throws IOException {
     TestUser author = cluster.createUser("author");
     TestUser reviewer = cluster.createUser("reviewer");
@@ -95,7 +97,8 @@ record Workspace(
         webForms,
         new Membership(cluster),
         new ReentrantReadWriteLock(),
-        RateLimiter.create(1.0 / LARGE_PUSH_INTERVAL.toSeconds()));
+        RateLimiter.create(1.0 / LARGE_PUSH_INTERVAL.toSeconds()),
+        hasShortRetention);
   }
 
   boolean isInitialProject(TestProject project) {

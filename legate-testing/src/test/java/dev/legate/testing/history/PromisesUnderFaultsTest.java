@@ -31,7 +31,8 @@ class PromisesUnderFaultsTest {
               Duration.ofMillis(500),
               FAULT_KINDS,
               /* seed= */ 1,
-              Optional.empty());
+              Optional.empty(),
+              /* hasShortRetention= */ false);
 
       Report report = HistoryRun.execute(cluster, settings, directory);
 
