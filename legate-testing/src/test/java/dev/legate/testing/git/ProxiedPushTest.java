@@ -45,6 +45,15 @@ class ProxiedPushTest {
   }
 
   @Test
+  void reportsRepeatOfAppliedDeletionAsUnknown() throws IOException {
+    try (var proxy = new ResponseDroppingProxy(node.url(), () -> {})) {
+      assertThat(pushThrough(proxy, ":frankfurt/topic")).contains("(outcome unknown)");
+      assertThat(proxy.countPushes()).isEqualTo(2);
+    }
+    assertThat(git.listRemoteRefs("origin")).doesNotContainKey("refs/heads/frankfurt/topic");
+  }
+
+  @Test
   void reportsRepeatOfUnansweredForwardAsUnknown() throws IOException {
     cluster.awaitConvergence();
     cluster.cutLinkOneWay(cluster.primary(), cluster.replica());

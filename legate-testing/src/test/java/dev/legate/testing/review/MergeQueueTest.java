@@ -15,6 +15,8 @@ import java.util.Map;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class MergeQueueTest {
   private static final String QUEUE_PREFIX = "gh-readonly-queue/main/";
@@ -97,12 +99,14 @@ class MergeQueueTest {
     awaitEmptyQueue(winnerId);
   }
 
-  @Test
-  void entryLeavesTheQueueDuringCutAndReturnsWithTheLink() {
-    int number = enqueueReview(fixture.primary, "one", "merge");
+  @ParameterizedTest
+  @ValueSource(strings = {"frankfurt", "bangalore"})
+  void entryLeavesTheQueueDuringCutAndReturnsWithTheLink(String ownerName) {
+    TestSite owner = fixture.cluster.site(ownerName);
+    int number = enqueueReview(owner, "one", "merge");
     String firstId = awaitQueueCommit(number, "one");
     fixture.cluster.cutLinkAndAwaitDetection();
-    reportStatus(fixture.primary, firstId, "success");
+    reportStatus(owner, firstId, "success");
     fixture.git.run(
         "remote", "set-url", "origin", fixture.primary.remoteUrl(fixture.asha, fixture.project));
 
