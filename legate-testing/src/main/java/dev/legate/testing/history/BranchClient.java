@@ -170,14 +170,15 @@ final class BranchClient {
     Stream<RefCommand> recorded = Stream.of(commands.getFirst(), commands.getLast()).distinct();
     Push push = new Push(recorded.map(BranchClient::toChange).toList(), discardsCommits);
     ClientSession session = context.openSession(project);
-    Operation<Push> operation = session.execute(
-        push,
-        () -> {
-          boolean isAtomic = commands.size() > 1;
-          requireAcknowledged(
-              session.smartHttp(user).push(commands, isAtomic, pack.build(), List.of()));
-          return push;
-        });
+    Operation<Push> operation =
+        session.execute(
+            push,
+            () -> {
+              boolean isAtomic = commands.size() > 1;
+              requireAcknowledged(
+                  session.smartHttp(user).push(commands, isAtomic, pack.build(), List.of()));
+              return push;
+            });
     readRef(project, commands.getFirst().ref());
     return operation;
   }

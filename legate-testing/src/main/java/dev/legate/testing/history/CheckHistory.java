@@ -122,7 +122,8 @@ public final class CheckHistory implements Callable<Integer> {
   }
 
   private TestCluster startCluster() {
-    TestCluster.Builder builder = hasShortRetention ? ShortRetention.configureCluster() : HistoryRun.configureCluster();
+    TestCluster.Builder builder =
+        hasShortRetention ? ShortRetention.configureCluster() : HistoryRun.configureCluster();
     configOverrides.forEach(builder::config);
     return builder
         .sites(sites)

@@ -54,7 +54,9 @@ record ClientContext(
 
   private boolean sendAttempts(Supplier<Operation<?>> sendAttempt, long deadlineNanos) {
     boolean wasAcknowledged = false;
-    for (int index = 0; index < MAX_ATTEMPTS && recorder.getElapsedNanos() < deadlineNanos; index++) {
+    for (int index = 0;
+        index < MAX_ATTEMPTS && recorder.getElapsedNanos() < deadlineNanos;
+        index++) {
       Operation<?> attempt = sendAttempt.get();
       wasAcknowledged |= attempt.wasAcknowledged();
       if (attempt.outcome() == Outcome.REFUSED || (attempt.wasAcknowledged() && drawPercent(90))) {

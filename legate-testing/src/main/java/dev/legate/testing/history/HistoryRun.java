@@ -99,7 +99,9 @@ final class HistoryRun {
   /** Runs against {@code cluster}. Faults are injected only if it is a {@link TestCluster}. */
   static Report execute(ClusterClient cluster, Settings settings, Path outputDirectory)
       throws IOException {
-    Workspace workspace = Workspace.create(cluster, settings.projectCount(), settings.hasShortRetention(), outputDirectory);
+    Workspace workspace =
+        Workspace.create(
+            cluster, settings.projectCount(), settings.hasShortRetention(), outputDirectory);
     try (Recorder recorder = new Recorder(outputDirectory.resolve("history.jsonl"));
         WebhookListener webhooks = new WebhookListener(recorder)) {
       // An event is delivered only while its record is retained, and a fault can last longer.

@@ -80,7 +80,8 @@ final class RetentionClient {
   Optional<SyntheticCommit> abandonCommit(TestProject project) {
     String ref = drawBranch();
     return createBranch(project, ref)
-        .filter(commit -> sendPush(project, RefCommand.delete(ref, commit.id()), new PackBuilder()));
+        .filter(
+            commit -> sendPush(project, RefCommand.delete(ref, commit.id()), new PackBuilder()));
   }
 
   private Optional<SyntheticCommit> createBranch(TestProject project, String ref) {

@@ -49,7 +49,8 @@ record Workspace(
 
   private static final Duration LARGE_PUSH_INTERVAL = Duration.ofMinutes(2);
 
-  static Workspace create(ClusterClient cluster, int projectCount, boolean hasShortRetention, Path directory)
+  static Workspace create(
+      ClusterClient cluster, int projectCount, boolean hasShortRetention, Path directory)
       throws IOException {
     TestUser author = cluster.createUser("author");
     TestUser reviewer = cluster.createUser("reviewer");

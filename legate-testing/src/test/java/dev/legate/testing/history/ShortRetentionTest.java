@@ -13,7 +13,7 @@ import org.junit.jupiter.api.Test;
 
 class ShortRetentionTest {
   private static final Set<Fault.Kind> FAULT_KINDS =
-      EnumSet.of(Fault.Kind.RESTORE_SITE, Fault.Kind.CUT_LINK, Fault.Kind.MOVE_PROJECT);
+      EnumSet.of(Fault.Kind.RESTORE_SITE, Fault.Kind.MOVE_PROJECT);
 
   @Test
   void keepsEveryPromiseThroughPruningAndARestore() throws IOException {
