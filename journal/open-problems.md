@@ -49,8 +49,7 @@ models. Each `bug-*.md` file here gives one bug's state.
 ### Checks
 
 - [A node exited once during the fault test](bug-node-exited-during-fault-test.md). Undiagnosed.
-- On `d62be848`, the history checker ran for 10 minutes with `payloadRetention=20s` and `recordRetention=40s`: 71,933 operations,
-  245 faults of nodes, sites and the link, and no violation. Nothing confirmed that a prune ran, and the run was not repeated on format 4.
+- No long run has used [short retention](short-retention-checker.md).
 - Seen in three runs with a retention of 12 s, at a load average near 200: a recovery took 52 and 107 s, and one had not ended after 95 s,
   while the link was cut every 15 s or so. Each cut made the recovery task fail and retry. Undiagnosed.
 - With 120 readers of a 7 MiB file on a 160 MiB heap, a busy machine refused six after `git.queueTimeout`. `NodeLifecycleTest` therefore
@@ -58,7 +57,7 @@ models. Each `bug-*.md` file here gives one bug's state.
 - The cost of all fixes together, from `scripts/benchmark latency --cores 3 --servers legate --warm-up 1000 --pushes 150 --link-pushes 10`
   in alternating runs: a push's median was 43.0 and 41.2 ms, against 39.3 and 40.7 ms on `9f4fdfa5`. The first run of each exceeded the
   70 s timeout of the measurement.
-- Tests that a second reader found weaker: `ProxiedPushTest` has no repeated deletion with stock Git, and `SimulatedPush.isMistakenFor`
+- A test that a second reader found weaker: `SimulatedPush.isMistakenFor`
   accepts [a rerun that fails once](bug-reruns-never-succeed.md).
 - The cluster test of a refused atomic push has no cut.
 - One promise became weaker, which is not a fix: copies of a push shared one outcome, and now a copy whose effect is gone, or a
@@ -177,7 +176,7 @@ No target was measured on the final commit. Figures are one to three runs of rec
   or late LFS objects.
 - `OvertakingCheck` and `OverloadTest` became slightly weaker; in the latter, 15 of 16 clients stop reading a response after 1 MiB.
   It repeats an oversized request whose refusal its client lost. Nobody else has read that rewrite, or the changes to `SimulatedRecovery` and to the emulated link.
-- The history checker covers neither the merge queue nor purges.
+- The history checker does not cover the merge queue.
 - No test of their own: `LoadSensor`, `ChunkCopier`, the wait for a slow node, delayed acknowledgements, a lagging copy's withdrawal,
   the directory sync after a log truncation, HAProxy's overload settings, and the alert rules.
 - Deletion in steps and the shedding of shards from a full disk are tested in one JVM only. The Raft and import-list parsers are not fuzzed.
