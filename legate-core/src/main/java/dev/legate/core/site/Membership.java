@@ -49,6 +49,9 @@ public final class Membership {
     if (context.view().state().getSitesCount() > 0 || join.getExistingOnly()) {
       return;
     }
+    if (context.view().log().isInstallingSnapshot()) {
+      throw new RefusedException(Code.CONFLICT, "%s has only a part of the project".formatted(context.site()));
+    }
     if (!join.getSites(0).equals(context.site())) {
       throw RefusedException.forOtherOwner("project creation", join.getSites(0));
     }

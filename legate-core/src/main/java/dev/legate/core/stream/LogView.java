@@ -221,6 +221,18 @@ public final class LogView {
         && state.getFaultFormatVersion() < FormatVersion.CURRENT;
   }
 
+  public boolean isInstallingSnapshot() {
+    return state().getNextSnapshotChunk() > 0;
+  }
+
+  /** Refuses while a snapshot has replaced only some of the project's rows. */
+  public void requireComplete() {
+    if (isInstallingSnapshot()) {
+      throw new RefusedException(
+          Code.UNAVAILABLE, "this site has only a part of the project, whose snapshot from another site is unfinished");
+    }
+  }
+
   void requireRunning() {
     String fault = state().getStreamFault();
     if (!fault.isEmpty()) {

@@ -1,5 +1,6 @@
 package dev.legate.core.stream;
 
+import dev.legate.core.proto.Refusal.Code;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.legate.core.ShardView;
@@ -57,6 +58,16 @@ class ProjectSnapshotsTest extends TwoSiteFixture {
     assertThat(bangalore.view().log().state().getNextSnapshotChunk())
         .as("installed chunks")
         .isEqualTo(2);
+  }
+
+  @Test
+  void primaryDoesNotCreateAProjectOverItsUnfinishedSnapshot() {
+    bangalore.accept(bangalore.buildPush("bangalore/topic", 2));
+    frankfurt.accept(Command.newBuilder().setInstallSnapshot(ProjectSnapshots.readChunk(bangalore.view(), bangalore.view().log().getApplied(), null, 1)));
+    Command.Builder join = Command.newBuilder();
+    join.getJoinSitesBuilder().addSites(frankfurt.name);
+
+    assertThat(frankfurt.expectRefusal(join, Code.CONFLICT).getMessage()).contains("only a part of the project");
   }
 
   private static List<ProjectRecord> listRecords(TestSite site) {

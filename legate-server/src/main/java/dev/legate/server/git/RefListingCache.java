@@ -66,7 +66,7 @@ final class RefListingCache {
   RefListing get(ProjectView view, Supplier<ObjectReader> readers) throws IOException {
     long refGeneration = view.state().getRefGeneration();
     if (refGeneration == 0) {
-      // A site that is still receiving the project's snapshot has refs before it has their objects.
+      view.log().requireComplete();
       return RefListing.of(List.of());
     }
     LogState log = view.log().state();

@@ -77,8 +77,9 @@ final class QueryContext implements AutoCloseable {
   /** Runs {@code query} on a snapshot that lasts until the next mutation. */
   <T> T readProject(ProjectAccess access, ReviewStore.Query<T> query) {
     requireLocal(access);
-    try (ReviewSnapshot snapshot =
-        new ReviewSnapshot(handles.computeIfAbsent(access.projectId(), services.cluster()::read))) {
+    ProjectHandle project = handles.computeIfAbsent(access.projectId(), services.cluster()::read);
+    project.view().log().requireComplete();
+    try (ReviewSnapshot snapshot = new ReviewSnapshot(project)) {
       return query.run(snapshot);
     } catch (IOException e) {
       throw new UncheckedIOException(e);

@@ -1,5 +1,7 @@
 package dev.legate.server.http;
 
+import dev.legate.cluster.ProjectHandle;
+import dev.legate.cluster.SiteLog;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import com.google.common.base.Ascii;
@@ -41,6 +43,7 @@ final class Dispatcher {
   private final HttpConfig config;
   private final AccessControl accessControl;
   private final RefusedKeys refusedKeys;
+  private final SiteLog cluster;
   private final NodeProxy proxy;
   private final Admission admission;
   private final MeterRegistry meters;
@@ -51,12 +54,14 @@ final class Dispatcher {
       HttpConfig config,
       AccessControl accessControl,
       RefusedKeys refusedKeys,
+      SiteLog cluster,
       NodeProxy proxy,
       Admission admission,
       MeterRegistry meters) {
     this.config = config;
     this.accessControl = accessControl;
     this.refusedKeys = refusedKeys;
+    this.cluster = cluster;
     this.proxy = proxy;
     this.admission = admission;
     this.meters = meters;
@@ -111,6 +116,9 @@ final class Dispatcher {
         && proxy.forwardUnlessLocal(request, route)) {
       return;
     }
+    if (route.rule().kind() == AccessRule.Kind.PROJECT && route.client() != Route.Client.GIT && !route.isWrite()) {
+      requireCompleteProject(request.access().projectId());
+    }
     if (route.client() == Route.Client.GIT) {
       request.task().getWorkingSet().assumeStreaming();
     } else if (route.isWrite()) {
@@ -131,6 +139,15 @@ final class Dispatcher {
       EntityTags.tagResponse(request.http());
     }
     request.sendBufferedResponse();
+  }
+
+  /** Only a refusal costs a linearizable read. Git's listing checks its own view. */
+  private void requireCompleteProject(long projectId) {
+    if (cluster.readStale(projectId, view -> view.log().isInstallingSnapshot())) {
+      try (ProjectHandle project = cluster.read(projectId)) {
+        project.view().log().requireComplete();
+      }
+    }
   }
 
   private void handleWrite(Route route, RequestContext request) throws IOException {

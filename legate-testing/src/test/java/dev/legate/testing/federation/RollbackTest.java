@@ -1,5 +1,6 @@
 package dev.legate.testing.federation;
 
+import dev.legate.testsupport.ExpectedFailure;
 import static dev.legate.testing.federation.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.entry;
@@ -174,5 +175,31 @@ class RollbackTest {
             branch.project().apiPath("/issues/" + number + "/comments"),
             Map.of("body", branch.ref()));
     return number;
+  }
+
+  @Test
+  @ExpectedFailure(journal = "bug-rollback-reuses-numbers.md", message = "the catalog is stopped")
+  void catalogWithTwoHistoriesCanBeResumed() {
+    try (TestCluster cluster = TestCluster.builder().nodesPerSite(1).start()) {
+      TestSite primary = cluster.primary();
+      TestUser admin = cluster.admin();
+      TestProject project = cluster.createProject(admin);
+      cluster.killSite(primary);
+      cluster.saveDisk(primary.node(0));
+      cluster.startSite(primary);
+      primary.api(admin).post("/api/v3/admin/users", Map.of("login", "first"));
+      cluster.awaitConvergence();
+      cluster.cutLink();
+      cluster.rollBackDisk(primary.node(0));
+      cluster.startSite(primary);
+      primary.api(admin).post("/api/v3/admin/users", Map.of("login", "second"));
+      cluster.healLink();
+      waitUntil("the stopped catalog", () -> primary.api(admin).get("/api/legate/v1/status").findValuesAsText("project").contains("(catalog)"));
+      waitUntil("the link", () -> cluster.replica().api(admin).get("/api/legate/v1/status").findValue("connected").asBoolean());
+
+      var result = cluster.replica().runCli(admin, "site", "resume", project.fullName(), "--use-primary-history");
+
+      assertThat(result.exitCode()).as(result.stderr()).isZero();
+    }
   }
 }
