@@ -119,6 +119,7 @@ public final class SiteRecovery {
     List<LocalMutation.Builder> mutations = new ArrayList<>();
     for (DigestPair pair : pairs) {
       pair.findRollbackEvidence(site.name(), peer)
+          .filter(_ -> !isErased(pair.getProjectId()))
           .ifPresent(head -> {
             String key = ROLLBACK_PREFIX + peer + "/" + pair.getProjectId();
             ByteString stored = cluster.catalog().local().find(key).orElse(ByteString.EMPTY);
@@ -135,6 +136,12 @@ public final class SiteRecovery {
       mutations.add(marker.planReplacement(RestoreMarker.ANNOUNCED));
     }
     site.writeLocal(CATALOG_ID, mutations.toArray(LocalMutation.Builder[]::new));
+  }
+
+  /** An erasure during the handshake also removes acknowledged records. */
+  private boolean isErased(long projectId) {
+    cluster.syncCatalog();
+    return site.isPurged(projectId);
   }
 
   private RestoreMarker readMarker() {
