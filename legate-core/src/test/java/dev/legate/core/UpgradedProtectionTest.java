@@ -27,7 +27,9 @@ class UpgradedProtectionTest extends TwoSiteFixture {
 
     frankfurt.reconcileLeases(bangalore);
 
-    assertThat(List.of("release/v1", "release/v2")).map(bangalore::getOwner).containsOnly(frankfurt.name);
+    assertThat(List.of("release/v1", "release/v2"))
+        .map(bangalore::getOwner)
+        .containsOnly(frankfurt.name);
     bangalore.expectRefusal(bangalore.buildPush("release/v1", 3), Code.NOT_OWNER);
   }
 

@@ -50,7 +50,8 @@ public final class Membership {
       return;
     }
     if (context.view().log().isInstallingSnapshot()) {
-      throw new RefusedException(Code.CONFLICT, "%s has only a part of the project".formatted(context.site()));
+      throw new RefusedException(
+          Code.CONFLICT, "%s has only a part of the project".formatted(context.site()));
     }
     if (!join.getSites(0).equals(context.site())) {
       throw RefusedException.forOtherOwner("project creation", join.getSites(0));

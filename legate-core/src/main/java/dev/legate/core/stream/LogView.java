@@ -229,7 +229,8 @@ public final class LogView {
   public void requireComplete() {
     if (isInstallingSnapshot()) {
       throw new RefusedException(
-          Code.UNAVAILABLE, "this site has only a part of the project, whose snapshot from another site is unfinished");
+          Code.UNAVAILABLE,
+          "this site has only a part of the project, whose snapshot from another site is unfinished");
     }
   }
 

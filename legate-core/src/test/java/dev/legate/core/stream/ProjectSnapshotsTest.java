@@ -1,6 +1,5 @@
 package dev.legate.core.stream;
 
-import dev.legate.core.proto.Refusal.Code;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.legate.core.ShardView;
@@ -10,6 +9,7 @@ import dev.legate.core.proto.Command;
 import dev.legate.core.proto.CommandResult;
 import dev.legate.core.proto.ProjectRecord;
 import dev.legate.core.proto.ProjectSnapshotChunk;
+import dev.legate.core.proto.Refusal.Code;
 import dev.legate.testsupport.ExpectedFailure;
 import java.util.ArrayList;
 import java.util.List;
@@ -63,11 +63,16 @@ class ProjectSnapshotsTest extends TwoSiteFixture {
   @Test
   void primaryDoesNotCreateAProjectOverItsUnfinishedSnapshot() {
     bangalore.accept(bangalore.buildPush("bangalore/topic", 2));
-    frankfurt.accept(Command.newBuilder().setInstallSnapshot(ProjectSnapshots.readChunk(bangalore.view(), bangalore.view().log().getApplied(), null, 1)));
+    frankfurt.accept(
+        Command.newBuilder()
+            .setInstallSnapshot(
+                ProjectSnapshots.readChunk(
+                    bangalore.view(), bangalore.view().log().getApplied(), null, 1)));
     Command.Builder join = Command.newBuilder();
     join.getJoinSitesBuilder().addSites(frankfurt.name);
 
-    assertThat(frankfurt.expectRefusal(join, Code.CONFLICT).getMessage()).contains("only a part of the project");
+    assertThat(frankfurt.expectRefusal(join, Code.CONFLICT).getMessage())
+        .contains("only a part of the project");
   }
 
   private static List<ProjectRecord> listRecords(TestSite site) {

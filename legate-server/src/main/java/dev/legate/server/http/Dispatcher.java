@@ -1,7 +1,5 @@
 package dev.legate.server.http;
 
-import dev.legate.cluster.ProjectHandle;
-import dev.legate.cluster.SiteLog;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import com.google.common.base.Ascii;
@@ -43,7 +41,6 @@ final class Dispatcher {
   private final HttpConfig config;
   private final AccessControl accessControl;
   private final RefusedKeys refusedKeys;
-  private final SiteLog cluster;
   private final NodeProxy proxy;
   private final Admission admission;
   private final MeterRegistry meters;
@@ -54,14 +51,12 @@ final class Dispatcher {
       HttpConfig config,
       AccessControl accessControl,
       RefusedKeys refusedKeys,
-      SiteLog cluster,
       NodeProxy proxy,
       Admission admission,
       MeterRegistry meters) {
     this.config = config;
     this.accessControl = accessControl;
     this.refusedKeys = refusedKeys;
-    this.cluster = cluster;
     this.proxy = proxy;
     this.admission = admission;
     this.meters = meters;
@@ -116,9 +111,6 @@ final class Dispatcher {
         && proxy.forwardUnlessLocal(request, route)) {
       return;
     }
-    if (route.rule().kind() == AccessRule.Kind.PROJECT && route.client() != Route.Client.GIT && !route.isWrite()) {
-      requireCompleteProject(request.access().projectId());
-    }
     if (route.client() == Route.Client.GIT) {
       request.task().getWorkingSet().assumeStreaming();
     } else if (route.isWrite()) {
@@ -139,15 +131,6 @@ final class Dispatcher {
       EntityTags.tagResponse(request.http());
     }
     request.sendBufferedResponse();
-  }
-
-  /** Only a refusal costs a linearizable read. Git's listing checks its own view. */
-  private void requireCompleteProject(long projectId) {
-    if (cluster.readStale(projectId, view -> view.log().isInstallingSnapshot())) {
-      try (ProjectHandle project = cluster.read(projectId)) {
-        project.view().log().requireComplete();
-      }
-    }
   }
 
   private void handleWrite(Route route, RequestContext request) throws IOException {

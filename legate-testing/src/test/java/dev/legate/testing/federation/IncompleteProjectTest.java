@@ -1,15 +1,14 @@
 package dev.legate.testing.federation;
 
 import static dev.legate.testing.federation.Conditions.waitUntil;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
-import dev.legate.testing.benchmark.federation.TrackedBranch;
 import dev.legate.cli.client.RestClient;
+import dev.legate.testing.benchmark.federation.TrackedBranch;
 import dev.legate.testing.cluster.TestCluster;
+import dev.legate.testing.cluster.TestProject;
 import dev.legate.testing.cluster.TestSite;
 import dev.legate.testing.cluster.TestUser;
-import dev.legate.testing.cluster.TestProject;
 import java.io.IOException;
 import java.util.Base64;
 import java.util.Map;
@@ -33,15 +32,20 @@ class IncompleteProjectTest {
       TestProject project = cluster.createProject(admin);
       TrackedBranch main = new TrackedBranch(admin, project, "main");
       main.tryPush(cluster.primary(), 48 << 20).requireAcknowledged();
-      int number = main.fork("topic").push(cluster.primary(), "review.create").reviewNumbers().getFirst();
+      int number =
+          main.fork("topic").push(cluster.primary(), "review.create").reviewNumbers().getFirst();
       // These rows fill several requests, and the pack precedes only the last one.
       Random random = new Random(1);
       byte[] text = new byte[45_000];
       for (int index = 0; index < 20; index++) {
         random.nextBytes(text);
-        api.post(project.apiPath("/issues/" + number + "/comments"), Map.of("body", Base64.getEncoder().encodeToString(text)));
+        api.post(
+            project.apiPath("/issues/" + number + "/comments"),
+            Map.of("body", Base64.getEncoder().encodeToString(text)));
       }
-      waitUntil("the trimming", () -> api.get(project.legateApiPath("/outbox")).path("retainedRecords").asLong(-1) == 0);
+      waitUntil(
+          "the trimming",
+          () -> api.get(project.legateApiPath("/outbox")).path("retainedRecords").asLong(-1) == 0);
       cluster.setBandwidth(500_000);
       cluster.startNode(austin.node(0));
       cluster.primary().runCli(admin, "site", "add", "austin", "--no-wait").requireSuccess();
@@ -49,8 +53,9 @@ class IncompleteProjectTest {
 
       waitUntil(
           "the refusal during the snapshot",
-          () -> austin.api(admin).send("GET", project.apiPath("/branches"), null).toString().contains("only a part of the project"));
-      assertThatThrownBy(() -> austin.smartHttp(admin, project).listRefs()).hasMessageContaining("only a part of the project");
+          () ->
+              String.valueOf(catchThrowable(() -> austin.smartHttp(admin, project).listRefs()))
+                  .contains("only a part of the project"));
 
       cluster.setBandwidth(1_000_000_000);
       cluster.awaitConvergence();

@@ -1,6 +1,5 @@
 package dev.legate.testing.federation;
 
-import dev.legate.testsupport.ExpectedFailure;
 import static dev.legate.testing.federation.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.entry;
@@ -12,6 +11,7 @@ import dev.legate.testing.cluster.TestCluster;
 import dev.legate.testing.cluster.TestProject;
 import dev.legate.testing.cluster.TestSite;
 import dev.legate.testing.cluster.TestUser;
+import dev.legate.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.List;
@@ -194,10 +194,28 @@ class RollbackTest {
       cluster.startSite(primary);
       primary.api(admin).post("/api/v3/admin/users", Map.of("login", "second"));
       cluster.healLink();
-      waitUntil("the stopped catalog", () -> primary.api(admin).get("/api/legate/v1/status").findValuesAsText("project").contains("(catalog)"));
-      waitUntil("the link", () -> cluster.replica().api(admin).get("/api/legate/v1/status").findValue("connected").asBoolean());
+      waitUntil(
+          "the stopped catalog",
+          () ->
+              primary
+                  .api(admin)
+                  .get("/api/legate/v1/status")
+                  .findValuesAsText("project")
+                  .contains("(catalog)"));
+      waitUntil(
+          "the link",
+          () ->
+              cluster
+                  .replica()
+                  .api(admin)
+                  .get("/api/legate/v1/status")
+                  .findValue("connected")
+                  .asBoolean());
 
-      var result = cluster.replica().runCli(admin, "site", "resume", project.fullName(), "--use-primary-history");
+      var result =
+          cluster
+              .replica()
+              .runCli(admin, "site", "resume", project.fullName(), "--use-primary-history");
 
       assertThat(result.exitCode()).as(result.stderr()).isZero();
     }
