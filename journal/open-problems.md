@@ -7,6 +7,7 @@ models. Each `bug-*.md` file here gives one bug's state.
 
 ### With a test that is expected to fail
 
+- [A catalog with two histories stays stopped](bug-rollback-reuses-numbers.md)
 - [A stacked branch shows the files of its squashed parent](bug-squashed-parent-stays-in-child.md)
 - [A direct push with a deletion closes a review as unmerged](bug-review-open-after-direct-push.md)
 - [A purge can empty a merged review whose target was deleted](bug-pruning-changes-reviews.md)
@@ -20,6 +21,8 @@ models. Each `bug-*.md` file here gives one bug's state.
 
 ### Without a test
 
+- [REST and the pages during a snapshot](bug-incomplete-project-reads-empty.md), [inexact upgrades](bug-inexact-upgrade.md), and
+  [retiring a lost peer without a token from the backup](bug-recover-admin-after-restore.md).
 - The README's bugs under Merges and Restores.
 - [Blame's alignment of equal lines](bug-blame-misses-rename.md), [ignored fields](bug-ignored-fields.md), and
   [a viewed mark after a rename](bug-pages-state-untrue-things.md).
@@ -41,7 +44,7 @@ models. Each `bug-*.md` file here gives one bug's state.
   project's drop can leave an outdated manifest. An LFS file that no node has may block a shard's snapshots.
 - Read: a NUL byte in a commit's message is accepted, and may fail a fetch with `transfer.fsckObjects`.
 - Seen once: a purge stayed `pending`.
-- Read: retiring a peer during a recovery's snapshot may leave the project empty. A redirect of format 4 can lose its guard.
+- Read: a redirect of format 4 can lose its guard.
 - Seen once: a primary that was restored from before a third site joined was not ready after 90 s. A restore lost an organization's hook
   of format 3. A cut of one node's RPC port slowed the other nodes' pushes.
 - Read: a project's creation or `site retire` during a backup may be split too. Some review webhooks look users up when they render.
