@@ -48,6 +48,7 @@ import java.util.List;
 /** Assembles one node's share of the work between sites. Construct it before the cluster starts. */
 public final class FederationNode implements Federation, AutoCloseable {
   private final SiteCluster cluster;
+  private final Admission admission;
   private final Scheduler scheduler;
   private final Clock clock;
   private final CreditIssuer credits;
@@ -79,6 +80,7 @@ public final class FederationNode implements Federation, AutoCloseable {
       MeterRegistry meters,
       Clock clock) {
     this.cluster = cluster;
+    this.admission = admission;
     this.scheduler = nodeScheduler.openScope();
     this.clock = clock;
     site = new LocalSite(cluster, config, clock);
@@ -221,7 +223,12 @@ public final class FederationNode implements Federation, AutoCloseable {
   @Override
   public CommandResult execute(Command command) {
     if (isSiteLocal(command)) {
-      return cluster.submit(command.toBuilder().setTimeMillis(clock.millis()).build());
+      CommandResult result =
+          cluster.submit(command.toBuilder().setTimeMillis(clock.millis()).build());
+      if (!result.hasRefusal()) {
+        admission.getCurrentTask().recordEffect();
+      }
+      return result;
     }
     try {
       if (command.getObjects().getObjectsCount() + command.getObjects().getFilesCount() > 0) {
@@ -231,7 +238,7 @@ public final class FederationNode implements Federation, AutoCloseable {
       return e.toResult(site.name());
     }
     Stopwatch stopwatch = Stopwatch.createStarted();
-    CommandResult result = router.execute(command);
+    CommandResult result = recordEffect(router.execute(command));
     // The time of a forward or of a large pack says nothing about the load on this site.
     if (result.getSequence() > 0
         && result.getSite().equals(site.name())
@@ -270,11 +277,12 @@ public final class FederationNode implements Federation, AutoCloseable {
       SiteMethod<Q, CommandResult> method,
       Q request,
       String... subjects) {
-    return router.callSite(
-        callee,
-        projectId,
-        requestId,
-        attempt -> calls.call(callee, projectId, attempt, method, request, subjects));
+    return recordEffect(
+        router.callSite(
+            callee,
+            projectId,
+            requestId,
+            attempt -> calls.call(callee, projectId, attempt, method, request, subjects)));
   }
 
   @Override
@@ -333,6 +341,13 @@ public final class FederationNode implements Federation, AutoCloseable {
   }
 
   /** Returns whether {@code command} changes only data that never leaves this site. */
+  private CommandResult recordEffect(CommandResult result) {
+    if (result.getSequence() > 0) {
+      admission.getCurrentTask().recordEffect();
+    }
+    return result;
+  }
+
   private static boolean isSiteLocal(Command command) {
     return command.hasLocalWrite() || command.hasPurgeProject() || command.hasClearStreamFault();
   }

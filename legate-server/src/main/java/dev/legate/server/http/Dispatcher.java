@@ -4,6 +4,9 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import com.google.common.base.Ascii;
 import com.google.common.base.Throwables;
+import dev.legate.core.OutcomeUnknownException;
+import dev.legate.core.RefusedException;
+import dev.legate.core.proto.Refusal.Code;
 import dev.legate.server.auth.Principal;
 import dev.legate.storage.admission.Admission;
 import dev.legate.storage.admission.ClientStalledException;
@@ -138,6 +141,13 @@ final class Dispatcher {
       refusedKeys.requireNotRefused(route, request);
       route.handler().handle(request);
     } catch (RuntimeException e) {
+      // Most handlers read after their write, and a read that fails is a refusal.
+      if (request.task().hasEffect()
+          && e instanceof RefusedException refused
+          && (refused.getCode() == Code.UNAVAILABLE || refused.getCode() == Code.OVERLOADED)) {
+        throw new OutcomeUnknownException(
+            "the request has taken effect at least in part, but then failed: " + e.getMessage(), e);
+      }
       HttpError.findExpected(e).ifPresent(error -> refusedKeys.storeRefusal(route, request, error));
       throw e;
     }

@@ -5,14 +5,19 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
 /** A {@link Task} that {@link Admission} limits. */
 record AdmittedTask(
-    CpuMeter cpu, MemoryAccount memory, WorkingSet workingSet, List<Runnable> closeActions)
+    CpuMeter cpu,
+    MemoryAccount memory,
+    WorkingSet workingSet,
+    List<Runnable> closeActions,
+    AtomicBoolean effect)
     implements Task {
   AdmittedTask(CpuMeter cpu, MemoryAccount memory, WorkingSet workingSet, Runnable onClose) {
-    this(cpu, memory, workingSet, new ArrayList<>(List.of(onClose)));
+    this(cpu, memory, workingSet, new ArrayList<>(List.of(onClose)), new AtomicBoolean());
   }
 
   @Override
@@ -44,6 +49,16 @@ record AdmittedTask(
   @Override
   public OutputStream watchOutput(OutputStream client) {
     return memory.client.watchOutput(client);
+  }
+
+  @Override
+  public void recordEffect() {
+    effect.set(true);
+  }
+
+  @Override
+  public boolean hasEffect() {
+    return effect.get();
   }
 
   @Override

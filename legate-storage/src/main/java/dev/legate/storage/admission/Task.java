@@ -55,6 +55,13 @@ public interface Task extends AutoCloseable {
    */
   default void beginWrite() {}
 
+  /** Records that a command of this task has been committed. */
+  default void recordEffect() {}
+
+  default boolean hasEffect() {
+    return false;
+  }
+
   /** Runs {@code action} when this task ends, or at once if it is {@link #UNLIMITED}. */
   default void runOnClose(Runnable action) {
     action.run();

@@ -11,6 +11,7 @@ import dev.legate.testing.cluster.TestProject;
 import dev.legate.testing.cluster.TestUser;
 import java.time.Duration;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 class StaleCatalogTest {
@@ -58,6 +59,37 @@ class StaleCatalogTest {
                   null,
                   Map.of("Git-Protocol", "version=2"));
       assertThat(response.status()).isNotEqualTo(200);
+    }
+  }
+
+  @Test
+  void refusesNoWriteThatCommittedBeforeTheSiteLostItsMajority() {
+    try (TestCluster cluster =
+        TestCluster.builder()
+            .sites("frankfurt")
+            .partitionable()
+            .config("cluster.maxCatalogStaleness", "15s")
+            .start()) {
+      TestProject project = cluster.createProject(cluster.admin());
+      RestClient api = cluster.primary().node(0).api(cluster.admin());
+      cluster.isolateNode(cluster.primary().node(2));
+      await()
+          .atMost(TestCluster.TIMEOUT)
+          .until(() ->
+              api.send("PATCH", project.apiPath(""), Map.of("description", "text")).status()
+                  == 200);
+
+      // The rename commits, waits for the isolated node's copy to expire, and then reads its
+      // result.
+      CompletableFuture<RestResponse> rename =
+          CompletableFuture.supplyAsync(
+              () -> api.send("PATCH", project.apiPath(""), Map.of("name", "renamed")));
+      await()
+          .atMost(TestCluster.TIMEOUT)
+          .until(() -> api.isAvailable(new TestProject(project.owner(), "renamed").apiPath("")));
+      cluster.process(cluster.primary().node(1)).pause();
+
+      assertThat(rename.join().status()).isIn(200, 504);
     }
   }
 }

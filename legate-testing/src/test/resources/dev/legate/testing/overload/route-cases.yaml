@@ -86,6 +86,8 @@
   parameters: {branch: [$unique]}
   body: {pattern: $unique}
   requires: [protection]
+- routes: ^PUT .*/protection$
+  rawBody: '{"enforce_admins": true}'
 - routes: ^PUT .*/protection$|/rename$|/branches/delete$
   parameters: {branch: [$unique]}
   body: {branch: $unique, new_name: $unique-renamed, sha: $tip}
