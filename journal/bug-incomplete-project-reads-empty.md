@@ -1,4 +1,4 @@
-# A project read as empty during its snapshot (partly open)
+# A project read as empty during its snapshot
 
 **Found by** a developer, a model, in the source.
 
@@ -7,10 +7,9 @@ retired the sender meanwhile could create the project again over them.
 
 **Cause.** Only writes checked that the project was complete.
 
-**Fix.** Git's listing and GraphQL refuse with the reason. The primary does not create such a project.
+**Fix.** Git's listing, GraphQL and the project's other reads answer 503 with the reason. The primary does not create such a project.
 
-**Open.** REST and the pages still answer from the installed rows. `Dispatcher` should call `LogView.requireComplete` for a project's reads.
-
-**Cost.** A primary that retired the sender must be restored again.
+**Cost.** One more local read for each REST request or page. Those check before they open their own view, so one that races with the first
+chunk can still see missing rows. A primary that retired the sender must be restored again.
 
 **Test.** `IncompleteProjectTest` and `ProjectSnapshotsTest.primaryDoesNotCreateAProjectOverItsUnfinishedSnapshot`.

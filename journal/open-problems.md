@@ -21,7 +21,7 @@ models. Each `bug-*.md` file here gives one bug's state.
 
 ### Without a test
 
-- [REST and the pages during a snapshot](bug-incomplete-project-reads-empty.md), [inexact upgrades](bug-inexact-upgrade.md), and
+- [inexact upgrades](bug-inexact-upgrade.md), and
   [retiring a lost peer without a token from the backup](bug-recover-admin-after-restore.md).
 - The README's bugs under Merges and Restores.
 - [Blame's alignment of equal lines](bug-blame-misses-rename.md), [ignored fields](bug-ignored-fields.md), and

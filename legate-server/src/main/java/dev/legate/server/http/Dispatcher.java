@@ -4,6 +4,8 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import com.google.common.base.Ascii;
 import com.google.common.base.Throwables;
+import dev.legate.cluster.ProjectHandle;
+import dev.legate.cluster.SiteLog;
 import dev.legate.core.OutcomeUnknownException;
 import dev.legate.core.RefusedException;
 import dev.legate.core.proto.Refusal.Code;
@@ -44,6 +46,7 @@ final class Dispatcher {
   private final HttpConfig config;
   private final AccessControl accessControl;
   private final RefusedKeys refusedKeys;
+  private final SiteLog cluster;
   private final NodeProxy proxy;
   private final Admission admission;
   private final MeterRegistry meters;
@@ -54,12 +57,14 @@ final class Dispatcher {
       HttpConfig config,
       AccessControl accessControl,
       RefusedKeys refusedKeys,
+      SiteLog cluster,
       NodeProxy proxy,
       Admission admission,
       MeterRegistry meters) {
     this.config = config;
     this.accessControl = accessControl;
     this.refusedKeys = refusedKeys;
+    this.cluster = cluster;
     this.proxy = proxy;
     this.admission = admission;
     this.meters = meters;
@@ -114,6 +119,11 @@ final class Dispatcher {
         && proxy.forwardUnlessLocal(request, route)) {
       return;
     }
+    if (route.rule().kind() == AccessRule.Kind.PROJECT
+        && route.client() != Route.Client.GIT
+        && !route.isWrite()) {
+      requireCompleteProject(request.access().projectId());
+    }
     if (route.client() == Route.Client.GIT) {
       request.task().getWorkingSet().assumeStreaming();
     } else if (route.isWrite()) {
@@ -134,6 +144,15 @@ final class Dispatcher {
       EntityTags.tagResponse(request.http());
     }
     request.sendBufferedResponse();
+  }
+
+  /** Only a refusal costs a linearizable read. Git's listing checks its own view. */
+  private void requireCompleteProject(long projectId) {
+    if (cluster.readStale(projectId, view -> view.log().isInstallingSnapshot())) {
+      try (ProjectHandle project = cluster.read(projectId)) {
+        project.view().log().requireComplete();
+      }
+    }
   }
 
   private void handleWrite(Route route, RequestContext request) throws IOException {

@@ -83,6 +83,7 @@ public final class HttpServer implements AutoCloseable {
             config,
             accessControl,
             refusedKeys,
+            cluster,
             new NodeProxy(cluster, config.idleTimeout(), meters),
             admission,
             meters);

@@ -1,7 +1,7 @@
 package dev.legate.testing.federation;
 
 import static dev.legate.testing.federation.Conditions.waitUntil;
-import static org.assertj.core.api.Assertions.catchThrowable;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.legate.cli.client.RestClient;
 import dev.legate.testing.benchmark.federation.TrackedBranch;
@@ -54,8 +54,13 @@ class IncompleteProjectTest {
       waitUntil(
           "the refusal during the snapshot",
           () ->
-              String.valueOf(catchThrowable(() -> austin.smartHttp(admin, project).listRefs()))
+              austin
+                  .api(admin)
+                  .send("GET", project.apiPath("/branches"), null)
+                  .toString()
                   .contains("only a part of the project"));
+      assertThatThrownBy(() -> austin.smartHttp(admin, project).listRefs())
+          .hasMessageContaining("only a part of the project");
 
       cluster.setBandwidth(1_000_000_000);
       cluster.awaitConvergence();

@@ -14,6 +14,7 @@ import dev.legate.server.web.page.Form;
 import dev.legate.server.web.page.PageRenderer;
 import dev.legate.server.web.page.Slice;
 import dev.legate.server.web.page.Urls;
+import dev.legate.storage.admission.WorkingSet;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -70,7 +71,7 @@ public final class DiffPresenter {
         source,
         isSplit(request),
         new Slice<>(views, pageNumber, pageNumber < filesByPage.size(), source.pageUrl()),
-        buildTree(source, filesByPage, pageNumber));
+        buildTree(request.task().getWorkingSet(), source, filesByPage, pageNumber));
   }
 
   /**
@@ -176,7 +177,15 @@ public final class DiffPresenter {
   }
 
   private static FileTree buildTree(
-      DiffSource source, List<List<FileDiff>> filesByPage, int currentPageNumber) {
+      WorkingSet workingSet,
+      DiffSource source,
+      List<List<FileDiff>> filesByPage,
+      int currentPageNumber) {
+    // The diff may come from a cache, in which case nothing has been reserved for its files.
+    workingSet.reserveResult(
+        source.diff().files().stream()
+            .mapToLong(file -> FileTree.estimateHeapBytes(file, source.pageUrl()))
+            .sum());
     FileTree tree = new FileTree();
     for (int number = 1; number <= filesByPage.size(); number++) {
       String url =

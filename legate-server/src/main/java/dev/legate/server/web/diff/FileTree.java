@@ -13,12 +13,18 @@ public final class FileTree {
   /** The template is recursive, so deeper directories become part of the file's name. */
   private static final Splitter PATH_SPLITTER = Splitter.on('/').limit(32);
 
+  private static final int HEAP_BYTES_PER_ENTRY = 256;
+
   private final SequencedMap<String, FileTree> directories = new LinkedHashMap<>();
   private final List<Entry> files = new ArrayList<>();
   private boolean open;
 
   /** A link to a file, which may be on another page of the diff. */
   public record Entry(String name, FileDiff diff, String url) {}
+
+  static long estimateHeapBytes(FileDiff file, String pageUrl) {
+    return HEAP_BYTES_PER_ENTRY + (long) file.path().length() + pageUrl.length();
+  }
 
   /** Adds {@code file}. An empty {@code pageUrl} means the current page, and opens its parents. */
   void addFile(FileDiff file, String pageUrl) {
