@@ -32,6 +32,11 @@ final class PacketLines {
     output.flush();
   }
 
+  static void sendFatalError(OutputStream output, String message) throws IOException {
+    newWriter(output)
+        .writeString((char) SideBandOutputStream.CH_ERROR + "error: " + sanitize(message) + "\n");
+  }
+
   /** Makes {@code text} one line that cannot control the user's terminal. */
   static String sanitize(String text) {
     return CharMatcher.javaIsoControl()

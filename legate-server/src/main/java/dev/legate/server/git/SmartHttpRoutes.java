@@ -1,5 +1,7 @@
 package dev.legate.server.git;
 
+import dev.legate.core.RefusedException;
+import dev.legate.core.proto.Refusal.Code;
 import dev.legate.server.auth.Permission;
 import dev.legate.server.http.AccessRule;
 import dev.legate.server.http.HttpError;
@@ -84,6 +86,15 @@ final class SmartHttpRoutes {
           openResponse(request, RECEIVE_PACK + "-result"));
       // Jetty closes the connection unless the last chunk, which follows the pack, has been read.
       var _ = input.read();
+    } catch (RefusedException e) {
+      if (e.getCode() != Code.INVALID
+          || getClient(request) == PushClient.UNIDENTIFIED
+          || request.http().res().isCommitted()) {
+        throw e;
+      }
+      // Git prints only the status of a failed POST, but always requests the side band.
+      PacketLines.sendFatalError(
+          openResponse(request, RECEIVE_PACK + "-result"), e.getRefusal().getMessage());
     }
   }
 

@@ -2,14 +2,18 @@ package dev.legate.testing.git;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.legate.testing.client.ProcessResult;
 import dev.legate.testing.client.StockGit;
 import dev.legate.testing.cluster.TestCluster;
 import dev.legate.testing.cluster.TestNode;
 import dev.legate.testing.cluster.TestProject;
 import dev.legate.testing.cluster.TestUser;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.Random;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -33,6 +37,21 @@ class PushTest {
     git = StockGit.init(directory.resolve("work"), replicaUrl);
     rootId = git.commitFile("README.md", "Hello", "Add a README");
     assertThat(git.run("push", "origin", "main").stderr()).contains("forwarded to frankfurt");
+  }
+
+  @Test
+  void printsWhyTheHeadOfAPushIsRefused() throws IOException {
+    Files.write(
+        git.directory().resolve(".git/packed-refs"),
+        IntStream.range(1000, 1500).mapToObj(index -> rootId + " refs/tags/" + index).toList());
+
+    ProcessResult result =
+        git.tryRun("push", "origin", "refs/tags/*:refs/tags/%s*".formatted("x/".repeat(20_000)));
+
+    assertThat(result.exitCode()).isNotZero();
+    assertThat(result.stderr())
+        .contains("are limited to 16 MiB")
+        .doesNotContain("unexpected disconnect");
   }
 
   @Test
