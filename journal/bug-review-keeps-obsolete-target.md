@@ -9,4 +9,5 @@
   that at the review's owner until it holds. Until then the review cannot merge into the merged branch, or into one whose merge is pending.
   A kept branch passes on its reviews only if it is a topic branch: moving the reviews of `develop` to `main` would be worse than the bug.
 - **Test:** `ReviewTargetTest` and `BranchPageTest.warnsBeforeDeletingTheTargetOfAnOpenReview`.
+  The tester's script merges to a protected branch in a cut, which is now refused, so the test uses an unprotected target.
 - **Cost:** A shard's leader makes one index lookup for each changed branch, and a new leader scans its projects' targets. An unprotected long-lived branch looks like a topic branch until it has been the source or the target of a merge.

@@ -21,9 +21,11 @@ models. Each `bug-*.md` file here gives one bug's state.
 
 ### Without a test
 
-- [inexact upgrades](bug-inexact-upgrade.md), and
-  [retiring a lost peer without a token from the backup](bug-recover-admin-after-restore.md).
-- The README's bugs under Merges and Restores.
+- [Inexact upgrades](bug-inexact-upgrade.md), and [retiring a lost peer without a token from the backup](bug-recover-admin-after-restore.md).
+- A concurrent change stops a stack merge partway. A site that is rolled back during a cut reuses numbers.
+- A review whose indexing fails stays outdated in search until its next change. Text after a review's first MiB is not searched.
+- [A keyed request of several commands](bug-unchanged-write-applies-later.md), of which only some changed nothing, can apply those later.
+- A site that was added but never started blocks merges to protected branches until it is retired.
 - [Blame's alignment of equal lines](bug-blame-misses-rename.md), [ignored fields](bug-ignored-fields.md), and
   [a viewed mark after a rename](bug-pages-state-untrue-things.md).
 - Partly fixed: [a wrong clock](bug-wrong-clock-deletes-history.md) and [a file on one disk](bug-move-leaves-one-file-copy.md).
@@ -42,6 +44,11 @@ models. Each `bug-*.md` file here gives one bug's state.
   named `refs/notes/x`.
 - Read: canceling merge when ready at a cut replica can succeed while the primary's own request stays active. A repair that races a
   project's drop can leave an outdated manifest. An LFS file that no node has may block a shard's snapshots.
+- Seen once: with linear history, a stack that is merged by rebase stops at a merge commit. An approval ends after two automatic
+  retargets. A clean rebase is refused when the target already has part of a colleague's edit.
+- Seen once: after both sites publish `v1` in a cut, `releases/tags/v1` and `releases/latest` return different releases.
+- Read: a rename expires old copies of the catalog only at the site that took it. Merges that wait can fill `AutoMergeWorker`.
+- The handshake at a site's start took 6.4 s for 3,000 projects, and its pages are sequential. Requests get 503 after 20 s.
 - Read: a NUL byte in a commit's message is accepted, and may fail a fetch with `transfer.fsckObjects`.
 - Seen once: a purge stayed `pending`.
 - Read: a redirect of format 4 can lose its guard.
@@ -58,11 +65,19 @@ models. Each `bug-*.md` file here gives one bug's state.
 - With 120 readers of a 7 MiB file on a 160 MiB heap, a busy machine refused six after `git.queueTimeout`. `NodeLifecycleTest` therefore
   requires success only of 24, and of 120 that none is refused earlier.
 - The cost of all fixes together, from `scripts/benchmark latency --cores 3 --servers legate --warm-up 1000 --pushes 150 --link-pushes 10`
-  in alternating runs: a push's median was 43.0 and 41.2 ms, against 39.3 and 40.7 ms on `9f4fdfa5`. The first run of each exceeded the
-  70 s timeout of the measurement.
+  in three alternating runs: a push's median was 37.4, 40.7 and 42.6 ms on `ebfcabeb`, against 40.6, 44.0 and 43.5 ms on `9f4fdfa5`.
+  With the link, of ten pushes each, it was 65, 78 and 82 ms against 57, 73 and 73.
+- The history checker ran for 14 minutes with all kinds of fault, at a load average of up to 190: 72,493 operations, 194 faults and four
+  violations, all of [one bug](bug-refusal-after-commit.md). It has not been repeated since the fix. No one-hour run was made, and none
+  with three sites or five nodes.
+- Testers' own checkers found no violation in 69,121 pushes under 103 faults inside a site, or in 15,774 ref updates under 58 faults
+  and cuts with pruning confirmed on every node. Both ran on `827079dc`.
+- Many tests of the fixes for restores, clients and merge rules were written with their fixes, and never seen to fail.
 - A test that a second reader found weaker: `SimulatedPush.isMistakenFor`
   accepts [a rerun that fails once](bug-reruns-never-succeed.md).
 - The cluster test of a refused atomic push has no cut.
+- Other statements became narrower: the bound on a request excludes its wait for memory, a rollback is detected only through a peer that
+  has a lost write, `status_missed` omits merges that arrive in a snapshot, and a delegation precedes a pin during a cut.
 - One promise became weaker, which is not a fix: copies of a push shared one outcome, and now a copy whose effect is gone, or a
   repeated deletion, is unknown.
 

@@ -93,6 +93,17 @@ class RollbackTest {
       TrackedBranch rescued = site.equals(replica) ? second : first;
       ObjectId rescuedId = replica.smartHttp(admin, project).listRefs().get(rescued.ref());
 
+      waitUntil(
+          "the stopped project",
+          () ->
+              site.api(admin)
+                  .get("/api/legate/v1/status")
+                  .findValuesAsText("project")
+                  .contains(project.fullName()));
+      assertThat(main.fork(siteName + "/refused").tryPush(site, 1).rejections().toString())
+          .contains("rolled back");
+      assertThat(site.runCli(admin, "site", "verify").exitCode()).isEqualTo(1);
+
       for (int attempt = 0; attempt < 2; attempt++) {
         replica
             .runCli(admin, "site", "resume", project.fullName(), "--use-primary-history")
