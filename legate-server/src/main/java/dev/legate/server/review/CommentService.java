@@ -18,6 +18,7 @@ import dev.legate.core.proto.Verdict;
 import dev.legate.core.review.ReviewLimits;
 import dev.legate.server.auth.Permission;
 import dev.legate.server.auth.ProjectAccess;
+import dev.legate.server.auth.TokenScope;
 import java.io.IOException;
 import java.time.Clock;
 import java.util.List;
@@ -67,6 +68,7 @@ public final class CommentService {
     if (votes
         && !access.has(Permission.WRITE)
         && users.hasPermission(access.project(), access.principal().id(), Permission.WRITE)) {
+      access.principal().requireScope(TokenScope.REPO);
       throw new RefusedException(
           Code.FORBIDDEN,
           "a vote with your account's write permission needs the scopes repo and site_admin");
