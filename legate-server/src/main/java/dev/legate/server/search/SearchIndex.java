@@ -158,7 +158,8 @@ final class SearchIndex implements AutoCloseable {
     }
   }
 
-  private void indexEntry(int shardId, ReviewView view, int number) throws IOException {
+  /** Indexes the review {@code number}, or all reviews of the project if it is 0. */
+  void indexEntry(int shardId, ReviewView view, int number) throws IOException {
     long projectId = view.project().projectId();
     if (number == 0) {
       writer.deleteDocuments(ReviewDocuments.createProjectTerm(shardId, projectId));

@@ -1,5 +1,17 @@
 package dev.legate.server.search;
 
+import dev.legate.testsupport.ExpectedFailure;
+import org.apache.lucene.search.Query;
+import org.apache.lucene.index.Term;
+import dev.legate.core.proto.Review;
+import dev.legate.core.ProjectView;
+import dev.legate.core.review.ReviewView;
+import dev.legate.core.kv.Key;
+import dev.legate.core.kv.Table;
+import dev.legate.core.proto.ProjectState;
+import dev.legate.core.kv.MemoryStore;
+import dev.legate.core.kv.WriteBuffer;
+import dev.legate.core.kv.MutableTables;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -24,6 +36,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class SearchIndexTest {
+  private static final int REVIEW_TABLE_ID = 0x20;
+
   @TempDir Path directory;
 
   @Test
@@ -41,6 +55,43 @@ class SearchIndexTest {
     Files.writeString(file, content.replaceFirst("kafka", "kagka"), ISO_8859_1);
 
     assertThatThrownBy(this::openIndex).isInstanceOf(CorruptIndexException.class);
+  }
+
+  @Test
+  @ExpectedFailure(journal = "bug-search-outdated-after-failure.md", message = "undecided")
+  void reportsFailedReviewAsUndecidedUntilItIsIndexed() throws IOException {
+    MutableTables tables = new MutableTables(new WriteBuffer(new MemoryStore()), 7);
+    ProjectState.Builder state = ProjectState.newBuilder();
+    state.addSitesBuilder();
+    tables.put(
+        Table.ofMessages(Table.FIRST_LOCAL_ID - 1, ProjectState.parser()), Key.EMPTY, state.build());
+    ReviewView view = new ReviewView(new ProjectView(tables.reader(), "frankfurt", 7));
+    Table<Review> reviews = Table.ofMessages(REVIEW_TABLE_ID, Review.parser());
+    Review review = Review.newBuilder().setNumber(1).addLabels("urgent").build();
+
+    try (SearchIndex index = openIndex()) {
+      for (boolean indexable : new boolean[] {true, false, true}) {
+        String topic = "a".repeat(indexable ? 1 : IndexWriter.MAX_TERM_LENGTH + 1);
+        tables.put(reviews, Key.of(1), review.toBuilder().setTopic(topic).build());
+        index.indexEntry(1, view, 1);
+
+        SearchQuery query = SearchQuery.parse("label:urgent", "asha");
+        Term scope = ReviewDocuments.createShardTerm(1);
+        Query undecided =
+            ReviewDocuments.createUndecidedQuery(query, scope).orElse(new org.apache.lucene.search.MatchNoDocsQuery());
+        assertThat(countMatches(index, undecided)).as("undecided").isEqualTo(indexable ? 0 : 1);
+        assertThat(countMatches(index, ReviewDocuments.createQuery(query, scope)))
+            .isEqualTo(indexable ? 1 : 0);
+        SearchQuery negation = SearchQuery.parse("-label:urgent", "asha");
+        assertThat(countMatches(index, ReviewDocuments.createQuery(negation, scope))).isZero();
+      }
+    }
+  }
+
+  private static int countMatches(SearchIndex index, Query query) throws IOException {
+    MatchCollector collector = new MatchCollector(SearchQuery.Order.UPDATED_DESC, 1, _ -> true);
+    index.search(query, collector);
+    return collector.getMatches().getTotalCount();
   }
 
   private SearchIndex openIndex() throws IOException {

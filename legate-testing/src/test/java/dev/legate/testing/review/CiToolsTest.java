@@ -1,5 +1,6 @@
 package dev.legate.testing.review;
 
+import dev.legate.testsupport.ExpectedFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
@@ -118,6 +119,25 @@ class CiToolsTest {
     assertThat(asha.get(path).findValuesAsText("body"))
         .containsExactly(
             fixture.primary.api(fixture.asha).get(path + "/tags/v1").path("body").asText());
+  }
+
+  @Test
+  @ExpectedFailure(journal = "bug-latest-release-differs.md", message = "the latest release")
+  void latestReleaseIsThatOfItsTagAfterBothSitesPublishInCut() {
+    String path = fixture.project.apiPath("/releases");
+    fixture.push(fixture.primary, "HEAD:refs/tags/v1");
+    fixture.cluster.awaitConvergence();
+
+    fixture.cluster.cutLink();
+    for (TestSite site : fixture.cluster.sites()) {
+      site.api(fixture.asha).post(path, Map.of("tag_name", "v1", "body", site.name()));
+    }
+    fixture.cluster.healLink();
+    fixture.cluster.awaitConvergence();
+
+    assertThat(asha.get(path + "/latest").path("body").asText())
+        .as("the latest release")
+        .isEqualTo(asha.get(path + "/tags/v1").path("body").asText());
   }
 
   @Test
