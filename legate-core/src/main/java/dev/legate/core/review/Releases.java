@@ -62,10 +62,17 @@ public final class Releases {
     return !release.getDeleted() && (isWriter || !release.getDraft());
   }
 
-  /** Returns the newest release that is neither a draft nor a prerelease. */
   public Optional<Release> findLatest() {
-    return listReleases(release -> !release.getDraft() && !release.getPrerelease(), 0, 1).stream()
-        .findFirst();
+    return listReleases(this::canBeLatest, 0, 1).stream().findFirst();
+  }
+
+  /**
+   * Returns whether {@code release} stands for its tag, and is neither a draft nor a prerelease.
+   */
+  public boolean canBeLatest(Release release) {
+    return !release.getDraft()
+        && !release.getPrerelease()
+        && findByTag(release.getTagName()).filter(release::equals).isPresent();
   }
 
   /** Returns up to {@code limit} releases that match {@code filter}, newest first. */

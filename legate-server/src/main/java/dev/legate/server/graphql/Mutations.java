@@ -14,6 +14,7 @@ import dev.legate.core.proto.Verdict;
 import dev.legate.core.ref.RefNames;
 import dev.legate.core.review.Reviews;
 import dev.legate.server.auth.ProjectAccess;
+import dev.legate.server.http.RefLabels;
 import dev.legate.server.merge.MergeMessages;
 import dev.legate.server.merge.MergeService;
 import dev.legate.server.review.ReviewUsers;
@@ -21,6 +22,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** The fields of the type {@code Mutation}. The services check the permissions. */
@@ -76,6 +78,18 @@ record Mutations(QueryContext context) {
     ProjectAccess access =
         context.resolveProject(NodeId.parse(input.getString("repositoryId")), "Repository");
     String head = input.getString("headRefName");
+    Predicate<String> isFormerOwner =
+        owner ->
+            context
+                .services()
+                .catalog()
+                .view()
+                .findProjectByAnyName(owner, access.project().getName())
+                .filter(project -> project.getId() == access.projectId())
+                .isPresent();
+    String branch =
+        RefLabels.findOwnRef(access, head, isFormerOwner)
+            .orElseThrow(() -> RefLabels.describeOtherProject(head));
     Review review =
         context.runMutation(
             access,
@@ -84,11 +98,7 @@ record Mutations(QueryContext context) {
                     .services()
                     .reviews()
                     .reviews()
-                    .createReview(
-                        access,
-                        head.substring(head.indexOf(':') + 1),
-                        readEdit(input).build(),
-                        requestId));
+                    .createReview(access, branch, readEdit(input).build(), requestId));
     return createPayload(access, review.getNumber(), input);
   }
 

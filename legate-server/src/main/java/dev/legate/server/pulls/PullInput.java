@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 /** The body of a request that creates or edits a review, with GitHub's field names. */
 record PullInput(
     @Nullable String head,
+    @Nullable String headRepo,
     @Nullable String base,
     @Nullable String title,
     @Nullable String body,

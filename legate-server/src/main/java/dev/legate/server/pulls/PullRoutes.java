@@ -12,11 +12,13 @@ import dev.legate.core.proto.Review;
 import dev.legate.core.proto.ReviewEdit;
 import dev.legate.core.proto.ReviewUser;
 import dev.legate.core.proto.Revision;
+import dev.legate.core.ref.RefNames;
 import dev.legate.core.review.MergeRules;
 import dev.legate.server.browse.CommitInfo;
 import dev.legate.server.catalog.GitHubJson;
 import dev.legate.server.http.HttpError;
 import dev.legate.server.http.Json;
+import dev.legate.server.http.RefLabels;
 import dev.legate.server.http.RequestContext;
 import dev.legate.server.http.Routes;
 import dev.legate.server.merge.MergeService;
@@ -134,8 +136,12 @@ public final class PullRoutes {
 
   private void createPull(RequestContext request) {
     PullInput input = request.readBody(PullInput.class);
+    if (input.headRepo() != null && !RefLabels.isOwnProject(request, input.headRepo())) {
+      throw RefLabels.describeOtherProject("head_repo");
+    }
     String branch =
-        ReviewListing.removeOwnerPrefix(PullRequests.requireField("head", input.head()));
+        RefNames.shortenBranch(
+            RefLabels.requireOwnRef(request, PullRequests.requireField("head", input.head())));
     ReviewEdit properties =
         input.toEdit().toBuilder().addAllAddedReviewers(readAddedReviewers(request)).build();
     respondWithPull(

@@ -9,10 +9,12 @@ import dev.legate.core.review.ReviewView;
 import dev.legate.core.review.StateFilter;
 import dev.legate.server.http.PageRequest;
 import dev.legate.server.http.Parameters;
+import dev.legate.server.http.RefLabels;
 import dev.legate.server.http.RequestContext;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -55,11 +57,6 @@ record ReviewListing(List<Review> reviews, boolean hasNextPage) {
     request.respondSlice(reviews.stream().map(renderer).toList(), hasNextPage);
   }
 
-  /** Removes the {@code OWNER:} that GitHub clients put before a branch. Git forbids the colon. */
-  static String removeOwnerPrefix(String head) {
-    return RefNames.shortenBranch(head.substring(head.indexOf(':') + 1));
-  }
-
   private static Predicate<Review> createFilter(RequestContext request, ReviewView view) {
     Parameters.rejectParameters(request, "mentioned", "issue_field_values");
     List<Predicate<Review>> filters = new ArrayList<>();
@@ -73,8 +70,9 @@ record ReviewListing(List<Review> reviews, boolean hasNextPage) {
                 view.getActivity(review.getNumber()).getUpdatedAtMillis() >= sinceMillis));
     request
         .queryParam("head")
-        .map(ReviewListing::removeOwnerPrefix)
-        .ifPresent(branch -> filters.add(review -> review.getSourceBranch().equals(branch)));
+        .map(head -> RefLabels.findOwnRef(request, head).map(RefNames::shortenBranch))
+        .ifPresent(
+            branch -> filters.add(review -> branch.equals(Optional.of(review.getSourceBranch()))));
     request
         .queryParam("base")
         .ifPresent(branch -> filters.add(review -> review.getTargetBranch().equals(branch)));

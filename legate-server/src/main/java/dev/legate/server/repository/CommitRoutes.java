@@ -18,6 +18,7 @@ import dev.legate.server.http.HttpError;
 import dev.legate.server.http.Json;
 import dev.legate.server.http.PageRequest;
 import dev.legate.server.http.Parameters;
+import dev.legate.server.http.RefLabels;
 import dev.legate.server.http.RequestContext;
 import dev.legate.server.http.Routes;
 import java.io.IOException;
@@ -85,11 +86,10 @@ final class CommitRoutes {
 
   private void compareCommits(RepositoryRequest request) throws IOException {
     String range = request.context().pathParam("range");
-    // Either side may have the form OWNER:BRANCH, and a ref name cannot contain a colon.
     List<String> revisions =
         Splitter.on("...")
             .splitToStream(range)
-            .map(side -> side.substring(side.lastIndexOf(':') + 1))
+            .map(side -> RefLabels.requireOwnRef(request.context(), side))
             .toList();
     if (revisions.size() != 2) {
       throw HttpError.notFound("The range must have the form BASE...HEAD: " + range);

@@ -158,17 +158,14 @@ final class ReleaseRoutes {
     if (makeLatest == null || makeLatest.equals("legacy") || release.getPrerelease()) {
       return;
     }
+    Releases releases = new Releases(request.view());
     boolean latest =
         release.getId() == 0
-            || new Releases(request.view())
-                    .listReleases(
-                        other ->
-                            other.getId() == release.getId()
-                                || !(other.getDraft() || other.getPrerelease()),
-                        0,
-                        1)
-                    .stream()
-                    .allMatch(newest -> newest.getId() == release.getId());
+            || releases
+                .listReleases(
+                    other -> other.getId() == release.getId() || releases.canBeLatest(other), 0, 1)
+                .stream()
+                .allMatch(newest -> newest.getId() == release.getId());
     if (!makeLatest.equals(Boolean.toString(latest))) {
       throw HttpError.invalid(
           "make_latest=%s is not supported here: the latest release is the last one created"

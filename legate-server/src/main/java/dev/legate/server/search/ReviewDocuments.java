@@ -32,7 +32,7 @@ import org.apache.lucene.util.QueryBuilder;
 /** The schema of the index: how reviews become documents, and search terms Lucene queries. */
 final class ReviewDocuments {
   /** Raise it with any change to this class, so that nodes rebuild their index. */
-  static final String SCHEMA_VERSION = "6";
+  static final String SCHEMA_VERSION = "7";
 
   static final Analyzer ANALYZER = new TextAnalyzer();
   static final String PROJECT_ID_VALUES = "projectIdValue";
@@ -42,6 +42,7 @@ final class ReviewDocuments {
 
   private static final int MAX_TEXT_LENGTH = 1 << 20;
   private static final Term PARTIAL_TEXT = new Term("partialText", "true");
+  private static final Term FAILED = new Term("failed", "true");
   private static final int MAX_REVISION_COUNT = 5000;
   private static final Pattern COMMIT_PREFIX = Pattern.compile("[0-9a-f]{7,40}");
 
@@ -91,24 +92,16 @@ final class ReviewDocuments {
     text.append(TextAnalyzer.splitCamelCaseWords(text.toString()));
     String words = WORD_JOINERS.replaceFrom(SearchQuery.normalize(text.toString()), ' ');
 
-    Document document = new Document();
-    for (Term term :
-        List.of(
-            createKeyTerm(shardId, projectId, number),
-            createProjectTerm(shardId, projectId),
-            createShardTerm(shardId))) {
-      document.add(new StringField(term.field(), term.text(), Field.Store.NO));
-    }
+    Document document =
+        createBaseDocument(
+            shardId,
+            projectId,
+            number,
+            review.getCreated().getLogicalTime(),
+            view.getActivity(number).getUpdatedAtMillis());
     if (partial.get()) {
-      document.add(new StringField(PARTIAL_TEXT.field(), PARTIAL_TEXT.text(), Field.Store.NO));
+      addTerm(document, PARTIAL_TEXT);
     }
-    document.add(new NumericDocValuesField(PROJECT_ID_VALUES, projectId));
-    document.add(new NumericDocValuesField(NUMBER_VALUES, number));
-    document.add(
-        new NumericDocValuesField(CREATION_TIME_VALUES, review.getCreated().getLogicalTime()));
-    document.add(
-        new NumericDocValuesField(
-            UPDATE_TIME_VALUES, view.getActivity(number).getUpdatedAtMillis()));
     document.add(new TextField(SearchField.TEXT.name(), words, Field.Store.NO));
     for (SearchField field : SearchField.values()) {
       streamKeywords(field, view, review, commenters)
@@ -117,6 +110,13 @@ final class ReviewDocuments {
               document.add(
                   new StringField(field.name(), SearchQuery.normalize(value), Field.Store.NO)));
     }
+    return document;
+  }
+
+  /** Returns the document of a review whose indexing failed. Every query is undecided on it. */
+  static Document createFailureMarker(int shardId, long projectId, int number) {
+    Document document = createBaseDocument(shardId, projectId, number, 0, 0);
+    addTerm(document, FAILED);
     return document;
   }
 
@@ -130,13 +130,38 @@ final class ReviewDocuments {
                 clause -> all.add(clause, condition.negated() ? Occur.MUST_NOT : Occur.FILTER));
       }
     }
-    return all.build();
+    return all.add(new TermQuery(FAILED), Occur.MUST_NOT).build();
   }
 
-  /**
-   * Returns the query for the reviews whose omitted text could change the result of {@code query}.
-   */
-  static Optional<Query> createUndecidedQuery(SearchQuery query, Term scope) {
+  /** Returns the query for the reviews whose unindexed parts could change the result. */
+  static Query createUndecidedQuery(SearchQuery query, Term scope) {
+    BooleanQuery.Builder undecided =
+        new BooleanQuery.Builder()
+            .add(new TermQuery(scope), Occur.FILTER)
+            .add(new TermQuery(FAILED), Occur.SHOULD)
+            .setMinimumNumberShouldMatch(1);
+    createOmittedTextQuery(query, scope).ifPresent(clause -> undecided.add(clause, Occur.SHOULD));
+    return undecided.build();
+  }
+
+  private static Document createBaseDocument(
+      int shardId, long projectId, int number, long creationTime, long updateTime) {
+    Document document = new Document();
+    addTerm(document, createKeyTerm(shardId, projectId, number));
+    addTerm(document, createProjectTerm(shardId, projectId));
+    addTerm(document, createShardTerm(shardId));
+    document.add(new NumericDocValuesField(PROJECT_ID_VALUES, projectId));
+    document.add(new NumericDocValuesField(NUMBER_VALUES, number));
+    document.add(new NumericDocValuesField(CREATION_TIME_VALUES, creationTime));
+    document.add(new NumericDocValuesField(UPDATE_TIME_VALUES, updateTime));
+    return document;
+  }
+
+  private static void addTerm(Document document, Term term) {
+    document.add(new StringField(term.field(), term.text(), Field.Store.NO));
+  }
+
+  private static Optional<Query> createOmittedTextQuery(SearchQuery query, Term scope) {
     List<Condition> others =
         query.conditions().stream()
             .filter(condition -> condition.field() != SearchField.TEXT)

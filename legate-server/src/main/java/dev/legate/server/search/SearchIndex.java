@@ -179,6 +179,10 @@ final class SearchIndex implements AutoCloseable {
       if (result == FailureIsolator.Result.POSTPONED) {
         throw new RefusedException(Code.UNAVAILABLE, "the search index is catching up");
       }
+      if (result == FailureIsolator.Result.FAILED) {
+        writer.updateDocument(
+            key, ReviewDocuments.createFailureMarker(shardId, projectId, changedNumber));
+      }
     }
   }
 

@@ -15,7 +15,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.LongPredicate;
 import org.apache.lucene.index.Term;
-import org.apache.lucene.search.Query;
 
 /** Answers queries on a shard that this node holds. */
 final class ShardSearcher {
@@ -60,10 +59,7 @@ final class ShardSearcher {
               new MatchCollector(query.order(), request.getLimit(), projectFilter);
           index.search(ReviewDocuments.createQuery(query, scope), collector);
           MatchCollector undecided = new MatchCollector(query.order(), 1, projectFilter);
-          Optional<Query> undecidedQuery = ReviewDocuments.createUndecidedQuery(query, scope);
-          if (undecidedQuery.isPresent()) {
-            index.search(undecidedQuery.get(), undecided);
-          }
+          index.search(ReviewDocuments.createUndecidedQuery(query, scope), undecided);
           response.addMatches(
               collector.getMatches().toBuilder()
                   .setIncomplete(undecided.getMatches().getTotalCount() > 0));

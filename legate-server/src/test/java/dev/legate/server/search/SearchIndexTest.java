@@ -1,22 +1,19 @@
 package dev.legate.server.search;
 
-import dev.legate.testsupport.ExpectedFailure;
-import org.apache.lucene.search.Query;
-import org.apache.lucene.index.Term;
-import dev.legate.core.proto.Review;
-import dev.legate.core.ProjectView;
-import dev.legate.core.review.ReviewView;
-import dev.legate.core.kv.Key;
-import dev.legate.core.kv.Table;
-import dev.legate.core.proto.ProjectState;
-import dev.legate.core.kv.MemoryStore;
-import dev.legate.core.kv.WriteBuffer;
-import dev.legate.core.kv.MutableTables;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.legate.cluster.concurrent.FailureIsolator;
+import dev.legate.core.ProjectView;
+import dev.legate.core.kv.Key;
+import dev.legate.core.kv.MemoryStore;
+import dev.legate.core.kv.MutableTables;
+import dev.legate.core.kv.Table;
+import dev.legate.core.kv.WriteBuffer;
+import dev.legate.core.proto.ProjectState;
+import dev.legate.core.proto.Review;
+import dev.legate.core.review.ReviewView;
 import dev.legate.storage.admission.Admission;
 import dev.legate.storage.admission.AdmissionConfig;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -31,6 +28,8 @@ import org.apache.lucene.document.StringField;
 import org.apache.lucene.index.CorruptIndexException;
 import org.apache.lucene.index.IndexWriter;
 import org.apache.lucene.index.IndexWriterConfig;
+import org.apache.lucene.index.Term;
+import org.apache.lucene.search.Query;
 import org.apache.lucene.store.FSDirectory;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -58,13 +57,14 @@ class SearchIndexTest {
   }
 
   @Test
-  @ExpectedFailure(journal = "bug-search-outdated-after-failure.md", message = "undecided")
   void reportsFailedReviewAsUndecidedUntilItIsIndexed() throws IOException {
     MutableTables tables = new MutableTables(new WriteBuffer(new MemoryStore()), 7);
     ProjectState.Builder state = ProjectState.newBuilder();
     state.addSitesBuilder();
     tables.put(
-        Table.ofMessages(Table.FIRST_LOCAL_ID - 1, ProjectState.parser()), Key.EMPTY, state.build());
+        Table.ofMessages(Table.FIRST_LOCAL_ID - 1, ProjectState.parser()),
+        Key.EMPTY,
+        state.build());
     ReviewView view = new ReviewView(new ProjectView(tables.reader(), "frankfurt", 7));
     Table<Review> reviews = Table.ofMessages(REVIEW_TABLE_ID, Review.parser());
     Review review = Review.newBuilder().setNumber(1).addLabels("urgent").build();
@@ -77,8 +77,7 @@ class SearchIndexTest {
 
         SearchQuery query = SearchQuery.parse("label:urgent", "asha");
         Term scope = ReviewDocuments.createShardTerm(1);
-        Query undecided =
-            ReviewDocuments.createUndecidedQuery(query, scope).orElse(new org.apache.lucene.search.MatchNoDocsQuery());
+        Query undecided = ReviewDocuments.createUndecidedQuery(query, scope);
         assertThat(countMatches(index, undecided)).as("undecided").isEqualTo(indexable ? 0 : 1);
         assertThat(countMatches(index, ReviewDocuments.createQuery(query, scope)))
             .isEqualTo(indexable ? 1 : 0);

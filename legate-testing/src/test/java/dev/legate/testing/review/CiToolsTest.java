@@ -1,6 +1,5 @@
 package dev.legate.testing.review;
 
-import dev.legate.testsupport.ExpectedFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
@@ -122,7 +121,6 @@ class CiToolsTest {
   }
 
   @Test
-  @ExpectedFailure(journal = "bug-latest-release-differs.md", message = "the latest release")
   void latestReleaseIsThatOfItsTagAfterBothSitesPublishInCut() {
     String path = fixture.project.apiPath("/releases");
     fixture.push(fixture.primary, "HEAD:refs/tags/v1");

@@ -320,32 +320,44 @@ class ClientAnswersTest {
   }
 
   @Test
-  @ExpectedFailure(journal = "bug-ignored-fields.md", message = "another owner")
   void neverTakesBranchOfAnotherOwnerForItsOwn() {
     fixture.git.commitFile("feature.txt", "text", "Add a feature");
     fixture.push(fixture.primary, "HEAD:refs/heads/feature");
     String path = project.apiPath("/pulls");
     String otherHead = fixture.ben.login() + ":feature";
 
-    assertThat(api.send("POST", path, Map.of("title", "T", "base", "main", "head", otherHead)).status())
-        .as("the status for another owner").isEqualTo(422);
+    assertThat(
+            api.send("POST", path, Map.of("title", "T", "base", "main", "head", otherHead))
+                .status())
+        .as("the status for another owner")
+        .isEqualTo(422);
     ReviewFixture.assertRefused(
-        api.send("POST", path, Map.of("title", "T", "base", "main", "head", "feature", "head_repo", "other")),
-        422, "head_repo");
-    String mutation = """
+        api.send(
+            "POST",
+            path,
+            Map.of("title", "T", "base", "main", "head", "feature", "head_repo", "other")),
+        422,
+        "head_repo");
+    String mutation =
+        """
         mutation { createPullRequest(input: {repositoryId: "%s", baseRefName: "main",
           headRefName: "%s", title: "T"}) { pullRequest { number } } }
         """;
     String nodeId = api.get(project.apiPath("")).path("node_id").asText();
-    assertThat(api.post("/api/graphql", Map.of("query", mutation.formatted(nodeId, otherHead))).toString())
+    assertThat(
+            api.post("/api/graphql", Map.of("query", mutation.formatted(nodeId, otherHead)))
+                .toString())
         .contains("another project");
 
     String ownHead = project.owner() + ":feature";
     api.post("/api/graphql", Map.of("query", mutation.formatted(nodeId, ownHead)));
     assertThat(api.get(path + "?head=" + ownHead)).hasSize(1);
     assertThat(api.get(path + "?head=" + otherHead)).isEmpty();
-    assertThat(api.get(project.apiPath("/compare/main..." + ownHead)).path("ahead_by").asInt()).isOne();
+    assertThat(api.get(project.apiPath("/compare/main..." + ownHead)).path("ahead_by").asInt())
+        .isOne();
     ReviewFixture.assertRefused(
-        api.send("GET", project.apiPath("/compare/main..." + otherHead), null), 422, "another project");
+        api.send("GET", project.apiPath("/compare/main..." + otherHead), null),
+        422,
+        "another project");
   }
 }
