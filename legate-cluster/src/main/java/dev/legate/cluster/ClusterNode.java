@@ -18,6 +18,7 @@ import dev.legate.cluster.shard.PeerRepairSource;
 import dev.legate.cluster.shard.PlacementReconciler;
 import dev.legate.cluster.shard.PlacementRepair;
 import dev.legate.cluster.shard.ProjectRouter;
+import dev.legate.cluster.shard.PurgedObjectEraser;
 import dev.legate.cluster.shard.RunningRequests;
 import dev.legate.cluster.shard.Shard;
 import dev.legate.cluster.shard.ShardRegistry;
@@ -42,6 +43,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
+import org.eclipse.jgit.lib.ObjectId;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -60,6 +62,7 @@ public final class ClusterNode implements SiteCluster, AutoCloseable {
   private final PlacementReconciler placementReconciler;
   private final NodeAdministration administration;
   private final DataLossMarker dataLossMarker;
+  private final PurgedObjectEraser eraser;
   private final ClusterTasks tasks;
   private final NodeReadiness readiness;
   private volatile BooleanSupplier serverStarted = () -> true;
@@ -107,6 +110,9 @@ public final class ClusterNode implements SiteCluster, AutoCloseable {
     repair.register(rpcServer);
     tasks.addPlacementTasks(runningRequests, moves, repair);
     tasks.addRetentionTasks();
+    eraser = new PurgedObjectEraser(context, shards);
+    eraser.register(rpcServer);
+    tasks.addTask("purge-erasure", Duration.ofSeconds(1), eraser::advanceErasures);
   }
 
   /** Creates the node. Register RPC methods and listeners, then call {@link #start}. */
@@ -307,6 +313,12 @@ public final class ClusterNode implements SiteCluster, AutoCloseable {
   @Override
   public Instant getMajorityTime() {
     return context.consensus().health().getMajorityTime();
+  }
+
+  @Override
+  public boolean eraseObject(long projectId, ObjectId id) {
+    return eraser.eraseOnAllNodes(
+        projectId, id, read(projectId, view -> view.log().state().getPurgedPosition()));
   }
 
   @Override

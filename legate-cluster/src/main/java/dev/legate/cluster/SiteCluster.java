@@ -3,6 +3,7 @@ package dev.legate.cluster;
 import dev.legate.cluster.admin.DataLossMarker;
 import dev.legate.core.stream.RecordParts;
 import java.time.Instant;
+import org.eclipse.jgit.lib.ObjectId;
 
 /**
  * One site, seen as a durable, linearizable state machine for each project.
@@ -28,6 +29,12 @@ public interface SiteCluster extends SiteLog, SitePlacement, SiteRpc {
   boolean isDiskBehind();
 
   DataLossMarker dataLossMarker();
+
+  /**
+   * Returns whether the bytes of a purged object have left the disks of all nodes. Each call
+   * advances their removal, which runs in the background. Needs {@link #isLocal}.
+   */
+  boolean eraseObject(long projectId, ObjectId id);
 
   /** Returns a time that one wrong clock cannot advance, for deciding what has expired. */
   Instant getMajorityTime();

@@ -3,7 +3,6 @@ package dev.legate.storage;
 import dev.legate.core.ShardView;
 import dev.legate.core.proto.OutboxState;
 import dev.legate.storage.db.Database;
-import java.time.Duration;
 import java.util.Collection;
 
 /**
@@ -11,8 +10,6 @@ import java.util.Collection;
  * payloads only when later writes of a similar size reach their files, which can take weeks.
  */
 final class BacklogCompactor {
-  static final Duration CHECK_INTERVAL = Duration.ofSeconds(10);
-
   /** A backlog counts as delivered once it has shrunk by this factor. */
   private static final int DELIVERED_FACTOR = 64;
 

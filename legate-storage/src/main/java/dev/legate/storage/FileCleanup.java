@@ -72,10 +72,15 @@ final class FileCleanup {
    * shard's {@link OrphanFiles}, which deletes them.
    */
   static void deleteOrphans(ProjectObjects project, Instant cutoff) throws IOException {
+    deleteOrphans(project, Disk.listDirectory(project.getSource().directory()), cutoff);
+  }
+
+  static void deleteOrphans(ProjectObjects project, List<Path> candidates, Instant cutoff)
+      throws IOException {
     FileCleanup cleanup =
         selectUnused(
             project,
-            Disk.listDirectory(project.getSource().directory()),
+            candidates,
             cutoff,
             snapshot -> snapshot.listReferencedFiles(project.getProjectId()));
     if (cleanup.excludeReferenced()) {

@@ -8,6 +8,7 @@ import dev.legate.storage.admission.Admission;
 import dev.legate.storage.admission.Task;
 import dev.legate.storage.db.Database;
 import dev.legate.storage.db.DatabaseBatch;
+import dev.legate.storage.db.DeletedValueEraser;
 import dev.legate.storage.db.Keyspace;
 import dev.legate.storage.io.Disk;
 import dev.legate.storage.pack.ObjectCaches;
@@ -36,6 +37,7 @@ public final class NodeStore implements AutoCloseable {
   private final Maintenance maintenance;
   private final PeriodicTask compaction;
   private final PeriodicTask unmapping;
+  private final ObjectEraser eraser;
 
   private NodeStore(Path directory, NodeResources resources) throws IOException {
     this.directory = directory;
@@ -43,13 +45,23 @@ public final class NodeStore implements AutoCloseable {
     this.pacer = new DiskPacer(resources, directory.resolve(DATABASE_DIRECTORY, "sync-probe"));
     this.maintenance =
         new Maintenance(resources, pacer, shards.values(), directory.resolve("last-scrub"));
+    var backlogCompactor = new BacklogCompactor(resources, shards.values());
+    var valueEraser =
+        new DeletedValueEraser(resources.database(), directory.resolve(DATABASE_DIRECTORY));
     this.compaction =
         resources
             .scheduler()
-            .repeat(
+            .createWorker(
                 "backlog-compaction",
-                BacklogCompactor.CHECK_INTERVAL,
-                new BacklogCompactor(resources, shards.values())::compactIfDelivered);
+                Duration.ofSeconds(1),
+                () -> {
+                  valueEraser.advanceErasure();
+                  backlogCompactor.compactIfDelivered();
+                  return false;
+                });
+    compaction.start();
+    this.eraser =
+        new ObjectEraser(resources.database(), shards.values(), valueEraser, compaction::signal);
     this.unmapping =
         resources
             .scheduler()
@@ -103,6 +115,10 @@ public final class NodeStore implements AutoCloseable {
                 directory.resolve("shards", Integer.toString(shardId)),
                 resources,
                 maintenance));
+  }
+
+  public ObjectEraser getEraser() {
+    return eraser;
   }
 
   public Task getCurrentTask() {

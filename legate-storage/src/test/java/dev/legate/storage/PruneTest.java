@@ -21,7 +21,6 @@ import dev.legate.core.proto.StreamHead;
 import dev.legate.core.proto.VersionVector;
 import dev.legate.storage.pack.RawIds;
 import dev.legate.storage.proto.PackInfo;
-import dev.legate.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Path;
@@ -96,7 +95,6 @@ class PruneTest extends StoreFixture {
   }
 
   @Test
-  @ExpectedFailure(journal = "bug-purged-bytes-stay-on-disk.md", message = "not to exist")
   void purgeDeletesThePushedPack() throws IOException {
     ObjectId tip = commitLargeFile(1);
     Path pushed = node.objects.files().getPath(node.push(history, "leak", tip).getFiles(0));
@@ -106,7 +104,10 @@ class PruneTest extends StoreFixture {
     node.prune(node.objects.planPurge(Set.of(tip)).orElseThrow());
     await()
         .atMost(Duration.ofMinutes(1))
-        .until(() -> node.shard.getResources().meters().pendingProjects().get() == 0);
+        .until(() -> {
+          node.shard.getOrphanFiles().runRound(() -> true);
+          return node.store.getEraser().eraseCopies(node.objects.getProjectId(), tip);
+        });
 
     assertThat(pushed).doesNotExist();
   }

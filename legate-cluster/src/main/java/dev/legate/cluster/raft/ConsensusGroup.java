@@ -38,6 +38,9 @@ public interface ConsensusGroup extends AutoCloseable {
   /** Drops entries up to {@code index}, whose effects must be durable elsewhere on this node. */
   void purgeLog(long index) throws IOException;
 
+  /** Like {@link #purgeLog}, without waiting for the last segment to fill. */
+  void eraseLog(long index) throws IOException;
+
   /** Returns what this member is waiting for before it votes, or empty once it has recovered. */
   Optional<String> describeRecovery();
 

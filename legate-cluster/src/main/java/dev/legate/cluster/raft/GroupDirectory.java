@@ -159,6 +159,19 @@ public final class GroupDirectory {
     }
   }
 
+  /** Returns the log's segments, and the small files beside them. */
+  public List<Path> listLogFiles() throws IOException {
+    return exists() ? Disk.listDirectory(resolveLogDirectory(root, readLineage())) : List.of();
+  }
+
+  /** Returns the segments that a repair has set aside. */
+  public List<Path> listDiscardedFiles() throws IOException {
+    return exists()
+        ? Disk.listDirectory(
+            resolveLineageDirectory(root, readLineage()).resolve(LogSegments.DISCARDED_DIRECTORY))
+        : List.of();
+  }
+
   /** Repairs what a crash left behind, and returns the log. */
   LogSegments prepareLog(LogPosition applied) throws IOException {
     LogSegments segments =

@@ -22,6 +22,8 @@ import org.slf4j.LoggerFactory;
  * incomplete.
  */
 final class LogSegments {
+  static final String DISCARDED_DIRECTORY = "discarded";
+
   private static final Logger logger = LoggerFactory.getLogger(LogSegments.class);
 
   /** Records, before it happens, that entries which may have been acknowledged are dropped. */
@@ -179,7 +181,7 @@ final class LogSegments {
   }
 
   private Path resolveDiscardedPath(Segment segment) throws IOException {
-    return Files.createDirectories(directory.resolveSibling("discarded"))
+    return Files.createDirectories(directory.resolveSibling(DISCARDED_DIRECTORY))
         .resolve(segment.path().getFileName());
   }
 

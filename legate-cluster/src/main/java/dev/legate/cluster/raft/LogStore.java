@@ -136,8 +136,23 @@ final class LogStore implements Closeable {
 
   /** Deletes the full segments that end by {@code maxIndex}, and returns their last index. */
   OptionalLong purgeThrough(long maxIndex) throws IOException {
+    return deleteSegments(maxIndex, /* minSegmentCount= */ 1);
+  }
+
+  /** Like {@link #purgeThrough}, but seals the last segment, so that it can be deleted too. */
+  OptionalLong eraseThrough(long maxIndex) throws IOException {
+    IndexedSegment last = findLast().orElse(null);
+    if (last != null && last.segment.startIndex() <= maxIndex) {
+      sealSegment(last);
+    }
+    OptionalLong purgedIndex = deleteSegments(maxIndex, /* minSegmentCount= */ 0);
+    DurableFiles.syncDirectory(directory);
+    return purgedIndex;
+  }
+
+  private OptionalLong deleteSegments(long maxIndex, int minSegmentCount) throws IOException {
     OptionalLong purgedIndex = OptionalLong.empty();
-    while (segmentsByStartIndex.size() > 1) {
+    while (segmentsByStartIndex.size() > minSegmentCount) {
       IndexedSegment first = segmentsByStartIndex.firstEntry().getValue();
       if (first.getNextIndex() > maxIndex + 1) {
         break;
@@ -173,17 +188,22 @@ final class LogStore implements Closeable {
           last.getNextIndex());
       if (last.segment.isOpen() && hasRoom(last, entry)) {
         return last;
-      } else if (last.segment.isOpen()) {
-        openFile(last).setLength(last.getSize());
-        close();
-        renameSegment(last, last.segment.withEndIndex(last.getNextIndex() - 1));
       }
+      sealSegment(last);
     }
     IndexedSegment created = new IndexedSegment(Segment.ofOpen(directory, entry.getIndex()));
     openFile(created).write(SegmentFormat.HEADER.toByteArray());
     DurableFiles.syncDirectory(directory);
     segmentsByStartIndex.put(entry.getIndex(), created);
     return created;
+  }
+
+  private void sealSegment(IndexedSegment last) throws IOException {
+    if (last.segment.isOpen()) {
+      openFile(last).setLength(last.getSize());
+      close();
+      renameSegment(last, last.segment.withEndIndex(last.getNextIndex() - 1));
+    }
   }
 
   /** Each step leaves a prefix of the log on the disk. */

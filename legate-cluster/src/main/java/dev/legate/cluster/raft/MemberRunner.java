@@ -146,6 +146,11 @@ final class MemberRunner implements AutoCloseable {
         .ifPresent(index -> runStep(_ -> member.log().markPurged(index)));
   }
 
+  void eraseThrough(long maxIndex) throws IOException {
+    accessDisk(() -> store.eraseThrough(maxIndex))
+        .ifPresent(index -> runStep(_ -> member.log().markPurged(index)));
+  }
+
   Optional<Throwable> findFailure() {
     return Optional.ofNullable(failure.get());
   }

@@ -273,6 +273,11 @@ final class RaftGroup implements ConsensusGroup, MemberRunner.Listener {
   }
 
   @Override
+  public void eraseLog(long index) throws IOException {
+    runner.eraseThrough(index);
+  }
+
+  @Override
   public Optional<String> describeRecovery() {
     return guard.isRecovered() ? Optional.empty() : Optional.of(guard.getWaitReason());
   }

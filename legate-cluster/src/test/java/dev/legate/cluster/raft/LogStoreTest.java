@@ -53,6 +53,24 @@ class LogStoreTest {
   }
 
   @Test
+  void erasesItsLastSegmentAndContinuesAfterIt() throws IOException {
+    RaftEntry last = createEntry(1, 3, 10);
+    try (LogStore store = openStore(_ -> {})) {
+      store.writeEntries(List.of(createEntry(1, 0, 10), createEntry(1, 1, 10)));
+      assertThat(store.eraseThrough(0)).isEmpty();
+      store.writeEntries(List.of(createEntry(1, 2, 10)));
+      assertThat(store.eraseThrough(1)).hasValue(1);
+      assertThat(store.eraseThrough(2)).hasValue(2);
+      assertThat(directory).isEmptyDirectory();
+      store.writeEntries(List.of(last));
+    }
+
+    List<RaftEntry> restored = new ArrayList<>();
+    openStore(restored::add).close();
+    assertThat(restored).containsExactly(last);
+  }
+
+  @Test
   void everyFlippedBitIsDetected() throws IOException {
     List<RaftEntry> entries = List.of(createEntry(1, 0, 10), createEntry(1, 1, 200));
     byte[] file =

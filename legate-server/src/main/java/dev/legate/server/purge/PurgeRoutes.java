@@ -51,7 +51,7 @@ public final class PurgeRoutes {
     this.catalog = catalog;
     this.purges = purges;
     federation.register(
-        HAS_OBJECT, (_, projectId, id) -> BoolValue.of(hasObject(projectId, id.getValue())));
+        HAS_OBJECT, (_, projectId, id) -> BoolValue.of(hasBytes(projectId, id.getValue())));
   }
 
   public void register(Routes routes) {
@@ -153,6 +153,11 @@ public final class PurgeRoutes {
     } catch (RefusedException | OutcomeUnknownException e) {
       return "unreachable";
     }
+  }
+
+  private boolean hasBytes(long projectId, String objectId) {
+    return hasObject(projectId, objectId)
+        || !cluster.eraseObject(projectId, ObjectId.fromString(objectId));
   }
 
   private boolean hasObject(long projectId, String objectId) {

@@ -50,6 +50,8 @@ public final class PurgeWorker implements AutoCloseable {
 
   private record Attempt(Set<ObjectId> ids, LogState log, Deadline pause) {}
 
+  private record Erasure(Set<ObjectId> ids, long purgedPosition) {}
+
   private final SiteCluster cluster;
   private final Federation federation;
   private final PurgeList purges;
@@ -57,6 +59,7 @@ public final class PurgeWorker implements AutoCloseable {
   private final FailureIsolator isolator;
   private final PeriodicTask poller;
   private final Map<Long, Attempt> lastAttemptByProject = new HashMap<>();
+  private final Map<Long, Erasure> lastErasureByProject = new HashMap<>();
 
   public PurgeWorker(
       SiteCluster cluster,
@@ -90,7 +93,12 @@ public final class PurgeWorker implements AutoCloseable {
     Multimaps.asMap(purges.getIdsByProject())
         .forEach((projectId, ids) -> {
           if (cluster.isLeader(cluster.locate(projectId).shardId())) {
-            isolator.runTask("project " + projectId, () -> purgeProject(projectId, ids));
+            isolator.runTask(
+                "project " + projectId,
+                () -> {
+                  purgeProject(projectId, ids);
+                  eraseObjects(projectId, ids);
+                });
           }
         });
   }
@@ -120,6 +128,20 @@ public final class PurgeWorker implements AutoCloseable {
           projectId,
           new Attempt(
               ids, handledLog, Deadline.after(stopwatch.elapsed().multipliedBy(PAUSE_FACTOR))));
+    }
+  }
+
+  private void eraseObjects(long projectId, Set<ObjectId> ids) throws IOException {
+    long purgedPosition =
+        cluster.readStale(projectId, view -> view.log().state().getPurgedPosition());
+    Erasure erasure = new Erasure(ids, purgedPosition);
+    if (erasure.equals(lastErasureByProject.get(projectId))) {
+      return;
+    }
+    List<ObjectId> prunedIds =
+        cluster.getObjects(projectId).findMissing(ids.stream().map(RawIds::encode).toList());
+    if (prunedIds.stream().filter(id -> cluster.eraseObject(projectId, id)).count() == ids.size()) {
+      lastErasureByProject.put(projectId, erasure);
     }
   }
 

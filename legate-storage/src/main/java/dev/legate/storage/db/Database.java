@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.CompactRangeOptions;
 import org.rocksdb.CompactRangeOptions.BottommostLevelCompaction;
+import org.rocksdb.FlushOptions;
 import org.rocksdb.MutableColumnFamilyOptions;
 import org.rocksdb.NativeLibraryLoader;
 import org.rocksdb.ReadOptions;
@@ -176,11 +177,15 @@ public final class Database implements AutoCloseable {
 
   /** Rewrites the whole database without its deleted values. {@link #close} cancels it. */
   public void compactAll() {
+    compactAll(BottommostLevelCompaction.kForceOptimized);
+  }
+
+  void compactAll(BottommostLevelCompaction bottommostLevel) {
     compacting = true;
     try (CompactRangeOptions range =
         new CompactRangeOptions()
             .setExclusiveManualCompaction(false)
-            .setBottommostLevelCompaction(BottommostLevelCompaction.kForceOptimized)) {
+            .setBottommostLevelCompaction(bottommostLevel)) {
       for (ColumnFamilyHandle family : families) {
         run(() -> {
           // One live value would otherwise keep its whole blob file.
@@ -275,6 +280,12 @@ public final class Database implements AutoCloseable {
   /** Calls on the result belong inside {@link #call} or {@link #run}. */
   RocksDB rocks() {
     return rocks;
+  }
+
+  void flushMemtables() {
+    try (FlushOptions flush = new FlushOptions().setWaitForFlush(true)) {
+      run(() -> rocks.flush(flush, families));
+    }
   }
 
   ReadCache readCache() {

@@ -5,17 +5,26 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import com.google.common.io.MoreFiles;
+import com.google.common.primitives.Bytes;
 import dev.legate.cli.client.RestResponse;
 import dev.legate.testing.client.StockGit;
 import dev.legate.testing.client.WebSession;
 import dev.legate.testing.cluster.TestCluster;
 import dev.legate.testing.cluster.TestNode;
 import dev.legate.testing.cluster.TestSite;
+import java.io.IOException;
 import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Base64;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -97,6 +106,38 @@ class SecretPurgeTest {
   }
 
   @Test
+  void noFileOfAnyNodeHasTheSecretOnceItIsReportedAsRemoved() throws IOException {
+    // Deflate stores random bytes unchanged. The sizes select a table file and a blob file.
+    Map<String, byte[]> contentsById = new HashMap<>();
+    for (int size : List.of(200, 40_000)) {
+      byte[] content = new byte[size];
+      new Random(size + 1).nextBytes(content);
+      fixture.git.commitFile("key", content, "Leak");
+      fixture.push(fixture.primary, "HEAD:refs/heads/frankfurt/leak");
+      contentsById.put(fixture.git.resolveRevision("HEAD:key"), content);
+      assertThat(listFilesWith(content)).isNotEmpty();
+    }
+    fixture.push(fixture.primary, ":refs/heads/frankfurt/leak");
+    fixture.cluster.awaitConvergence();
+
+    contentsById.keySet().forEach(id -> tryPurge(fixture.primary, id).requireSuccess());
+    await()
+        .atMost(TestCluster.TIMEOUT)
+        .untilAsserted(() ->
+            assertThat(fixture.primary.api(fixture.asha).get(purgesPath))
+                .hasSize(2)
+                .flatMap(purge -> ReviewFixture.listValues(purge.get("sites"), ""))
+                .containsOnly("removed"));
+
+    for (byte[] content : contentsById.values()) {
+      assertThat(listFilesWith(content)).isEmpty();
+    }
+    fixture.git.run("reset", "--hard", "HEAD~2");
+    fixture.git.commitFile("clean.txt", "text", "Continue after the log was erased");
+    fixture.push(fixture.primary, "HEAD:refs/heads/frankfurt/clean");
+  }
+
+  @Test
   void fileWriteCannotBringAPurgedObjectBack() {
     fixture.git.commitFile("leak.txt", SECRET, "Leak");
     fixture.push(fixture.primary, "HEAD:refs/heads/frankfurt/leak");
@@ -135,6 +176,23 @@ class SecretPurgeTest {
     fixture.push(fixture.primary, "HEAD:refs/heads/frankfurt/new");
 
     assertThat(api.get(fixture.project.apiPath("/commits/" + newId + "/pulls"))).isEmpty();
+  }
+
+  private List<Path> listFilesWith(byte[] content) throws IOException {
+    byte[] pattern = Arrays.copyOf(content, 32);
+    List<Path> matches = new ArrayList<>();
+    for (TestNode node : fixture.cluster.nodes()) {
+      for (Path file : MoreFiles.fileTraverser().breadthFirst(node.dataDirectory())) {
+        try {
+          if (Files.isRegularFile(file) && Bytes.indexOf(Files.readAllBytes(file), pattern) >= 0) {
+            matches.add(file);
+          }
+        } catch (NoSuchFileException _) {
+          // The node is running, and has deleted the file.
+        }
+      }
+    }
+    return matches;
   }
 
   private void purgeAndWait(String objectId) {
