@@ -6,8 +6,8 @@
 
 **Cause.** A token needs an ID, an ID needs the incarnation, and the incarnation needs the restore count, which only a token could state.
 
-**Fix.** `legate node recover-admin` takes `--restores-since-backup`, and the refusal says so. It cannot retire a lost peer, which still
-needs a token from the backup.
+**Fix.** `legate node recover-admin` takes `--restores-since-backup`, and the refusal says so. A primary with a lost replica had the same cycle with
+`site retire`, so the command also takes `--retire-lost-site`.
 
 **Cost.** None.
 

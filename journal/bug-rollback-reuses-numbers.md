@@ -17,6 +17,7 @@ primary was rolled back, because only the primary can write rescue refs and issu
 
 **Impossible.** A site that restarts in a cut must write. Its disks are then the same as after a plain restart at the time of the copy, so no
 rule can detect the rollback, and a number can be issued twice. The tester's script does this by default, and still shows the reuse.
+`ReviewNumbersTest.siteThatIsRolledBackDuringACutIssuesANewNumber` is expected to fail.
 
 **Open.** A catalog with two histories cannot be resumed: the same ID may name different users or projects, so a rescue could give one
 project's commits to the readers of another. The command refuses.

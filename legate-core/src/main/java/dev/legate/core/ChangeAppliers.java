@@ -8,6 +8,7 @@ import dev.legate.core.number.ReviewNumbers;
 import dev.legate.core.proto.Change;
 import dev.legate.core.ref.Protection;
 import dev.legate.core.ref.Refs;
+import dev.legate.core.review.Drafts;
 import dev.legate.core.review.ReviewStateMachine;
 import dev.legate.core.site.Membership;
 import dev.legate.core.stream.EarlyRecords;
@@ -38,6 +39,7 @@ public final class ChangeAppliers {
                   ProjectView.LFS_OBJECTS,
                   Key.of(change.getLfsObject().getSha256()),
                   change.getLfsObject());
+      case DRAFT -> Drafts.applyChange(context, change.getDraft());
       case LFS_LOCK -> LfsLocks.apply(context, change.getLfsLock());
       case SETTING -> SiteSettings.apply(context, change.getSetting());
       case EARLY_RECORD -> EarlyRecords.apply(context, change.getEarlyRecord());

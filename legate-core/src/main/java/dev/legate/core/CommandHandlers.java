@@ -13,6 +13,7 @@ import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.proto.StoredFile;
 import dev.legate.core.ref.Protection;
 import dev.legate.core.ref.PushHandler;
+import dev.legate.core.review.Drafts;
 import dev.legate.core.review.MissedStatuses;
 import dev.legate.core.review.ReviewStateMachine;
 import dev.legate.core.site.Membership;
@@ -48,6 +49,7 @@ final class CommandHandlers {
       case RELEASE_LFS_LOCK_ID ->
           LfsLocks.releaseLock(requireOpen(context), command.getReleaseLfsLockId());
       case APPLY_EARLY -> EarlyRecords.handle(requireOpen(context), command.getApplyEarly());
+      case WRITE_DRAFT -> Drafts.writeDraft(requireOpen(context), command.getWriteDraft());
       case WRITE_SETTING -> SiteSettings.write(context, command.getWriteSetting());
       case SET_CLOSED -> Membership.setClosed(context, command.getSetClosed());
       case JOIN_SITES -> Membership.joinSites(context, command.getJoinSites());

@@ -3,6 +3,7 @@ package dev.legate.cli.cluster;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.Int32Value;
+import com.google.protobuf.StringValue;
 import dev.legate.cli.CommandException;
 import dev.legate.cluster.NodeSettings;
 import dev.legate.cluster.rpc.RpcClient;
@@ -13,6 +14,8 @@ import dev.legate.server.auth.proto.AdminRecoveryRequest;
 import dev.legate.server.catalog.AdminRecovery;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -50,19 +53,34 @@ final class RecoverAdminCommand implements Callable<Integer> {
       description = "At a restored site, first ends the recovery as `legate site recover` does.")
   private @Nullable Integer restoreCount;
 
+  @Option(
+      names = "--retire-lost-site",
+      paramLabel = "SITE",
+      description =
+          "At a restored primary, first retires a replica that is destroyed for good. This cannot be undone.")
+  private List<String> lostSites = new ArrayList<>();
+
   @Override
   public Integer call() throws IOException, InterruptedException {
+    if (restoreCount == null && !lostSites.isEmpty()) {
+      throw new CommandException("--retire-lost-site requires --restores-since-backup");
+    }
     NodeSettings node = configOption.load().toNodeSettings();
     AdminRecoveryRequest request =
         AdminRecoveryRequest.newBuilder().setLogin(login).setLifetimeDays(days).build();
     try (RpcClient client = new RpcClient(node.identity().site(), node.tls())) {
       var channel =
           client.getChannel(node.identity(), node.self().host(), node.self().rpcPort(), "catalog");
-      while (restoreCount != null
-          && channel
-              .call(SiteRecovery.DECLARE_RESTORE_COUNT, Int32Value.of(restoreCount), TIMEOUT)
-              .getValue()) {
-        Thread.sleep(Duration.ofSeconds(1));
+      if (restoreCount != null) {
+        Int32Value count = Int32Value.of(restoreCount);
+        // Retiring the last replica requires the count.
+        var _ = channel.call(SiteRecovery.DECLARE_RESTORE_COUNT, count, TIMEOUT);
+        for (String site : lostSites) {
+          var _ = channel.call(SiteRecovery.DECLARE_LOST_SITE, StringValue.of(site), TIMEOUT);
+        }
+        while (channel.call(SiteRecovery.DECLARE_RESTORE_COUNT, count, TIMEOUT).getValue()) {
+          Thread.sleep(Duration.ofSeconds(1));
+        }
       }
       String secret = channel.call(AdminRecovery.CREATE_TOKEN, request, TIMEOUT).getValue();
       requireNonNull(spec).commandLine().getOut().println(secret);

@@ -7,12 +7,27 @@ import dev.legate.core.proto.Command;
 import dev.legate.core.proto.JoinSites;
 import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.proto.ReserveNumbers;
+import dev.legate.testsupport.ExpectedFailure;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class ReviewNumbersTest extends TwoSiteFixture {
+  @Test
+  @ExpectedFailure(journal = "bug-rollback-reuses-numbers.md", message = "after the rollback")
+  void siteThatIsRolledBackDuringACutIssuesANewNumber() {
+    var oldDisk = bangalore.store.copy();
+    int issuedNumber = bangalore.openReview();
+    bangalore.deliverTo(frankfurt);
+
+    bangalore.store = oldDisk;
+
+    assertThat(bangalore.openReview())
+        .as("the number after the rollback")
+        .isNotEqualTo(issuedNumber);
+  }
+
   @Test
   void continuesInOverflowBlockAndReturnsToShortNumbers() {
     List<Integer> numbers = IntStream.range(0, 22).mapToObj(_ -> bangalore.openReview()).toList();

@@ -272,6 +272,7 @@ class CommandCostTest extends TwoSiteFixture {
       measure(command -> command.getReserveNumbersBuilder().setSite(bangalore.name).setCount(1000));
       measure(command -> command.setSkipNumbersThrough(5000));
       measure(command -> command.getWriteSettingBuilder().setKey("webhook/1"));
+      measure(command -> command.getWriteDraftBuilder().getDraftBuilder().setBody("Draft"));
       measure(command -> command.setAdoptIncarnation(true));
       measure(command ->
           command.setAttemptId("attempt").getRequestStepBuilder().setCloseWithReason("canceled"));

@@ -1,33 +1,132 @@
 package dev.legate.core.review;
 
+import static dev.legate.core.review.ReviewCommands.BEN;
+import static dev.legate.core.review.ReviewCommands.buildQueuedVote;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.protobuf.ByteString;
+import dev.legate.core.LocalEntries;
+import dev.legate.core.TestSite;
 import dev.legate.core.TwoSiteFixture;
+import dev.legate.core.kv.MemoryStore;
 import dev.legate.core.proto.Command;
+import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.proto.ReviewDraft;
+import dev.legate.core.proto.Verdict;
 import dev.legate.testsupport.ExpectedFailure;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 class DraftRestoreTest extends TwoSiteFixture {
+  private final int number = frankfurt.openReview();
+
+  @BeforeEach
+  void deliverReview() {
+    frankfurt.deliverTo(bangalore);
+  }
+
   @Test
-  @ExpectedFailure(journal = "bug-restore-loses-drafts.md", message = "the draft after the restore")
   void draftSurvivesRestoreOfEarlierBackup() {
-    String key = "review-draft/1/" + frankfurt.openReview();
-    frankfurt.deliverTo(bangalore);
-    var backup = bangalore.store.copy();
-    ByteString draft = ReviewDraft.newBuilder().setBody("Draft").build().toByteString();
+    MemoryStore backup = bangalore.store.copy();
+    for (ReviewDraft draft :
+        List.of(
+            createDraft("a"),
+            createDraft("a", "a"),
+            createDraft("a", "b", "a"),
+            createDraft("a", "c", "a"),
+            createDraft("a"),
+            createDraft("a"),
+            createDraft())) {
+      bangalore.accept(buildWrite(draft));
+      bangalore.deliverTo(frankfurt);
+
+      restoreReplica(backup);
+
+      assertThat(getDraft(bangalore)).isEqualTo(draft);
+      assertThat(getDraft(frankfurt)).isEqualTo(createDraft());
+    }
+  }
+
+  @Test
+  void discardedDraftOfFormat4StaysDiscarded() {
     Command.Builder write = Command.newBuilder();
-    write.getLocalWriteBuilder().addMutationsBuilder().setKey(key).setValue(draft);
+    write
+        .getLocalWriteBuilder()
+        .addMutations(
+            LocalEntries.putMessage(
+                "review-draft/" + BEN.getId() + "/" + number, createDraft("a")));
     bangalore.accept(write);
+    assertThat(getDraft(bangalore)).isEqualTo(createDraft("a"));
+    MemoryStore backup = bangalore.store.copy();
+    bangalore.accept(buildWrite(createDraft("a", "b")));
+    assertThat(getDraft(bangalore)).isEqualTo(createDraft("a", "b"));
+    bangalore.accept(buildWrite(createDraft()));
     bangalore.deliverTo(frankfurt);
-    assertThat(bangalore.view().local().find(key)).contains(draft);
 
-    bangalore.store = backup;
-    frankfurt.deliverTo(bangalore);
+    restoreReplica(backup);
 
-    assertThat(bangalore.view().local().find(key))
-        .as("the draft after the restore")
-        .contains(draft);
+    assertThat(getDraft(bangalore)).isEqualTo(createDraft());
+  }
+
+  @Test
+  void recordOmitsTheUnchangedComments() {
+    String longBody = "a".repeat(50_000);
+    bangalore.accept(buildWrite(createDraft(longBody)));
+    bangalore.accept(buildWrite(createDraft(longBody, "b")));
+
+    assertThat(bangalore.buildDeliveries(frankfurt).getLast().build().getSerializedSize())
+        .isLessThan(1000);
+  }
+
+  @Test
+  void refusesAWriteThatMissedAnother() {
+    Command.Builder outdated = buildWrite(createDraft("a"));
+    bangalore.accept(buildWrite(createDraft("b")));
+
+    bangalore.expectRefusal(outdated, Code.CONFLICT);
+  }
+
+  @Test
+  @ExpectedFailure(journal = "bug-restore-loses-drafts.md", message = "the votes after the restore")
+  void undeliveredQueuedVoteSurvivesRestoreOfEarlierBackup() {
+    MemoryStore backup = bangalore.store.copy();
+    bangalore.accept(buildQueuedVote(BEN, number, Verdict.REQUEST_CHANGES));
+
+    restoreReplica(backup);
+
+    assertThat(new ReviewView(bangalore.view()).getReview(number).getVotesList())
+        .as("the votes after the restore")
+        .hasSize(1);
+  }
+
+  private void restoreReplica(MemoryStore backup) {
+    bangalore.store = backup.copy();
+    for (Command.Builder delivery : frankfurt.buildDeliveries(bangalore)) {
+      delivery.getApplyRecordBuilder().setRecovering(true);
+      bangalore.accept(delivery);
+    }
+  }
+
+  private Command.Builder buildWrite(ReviewDraft draft) {
+    Command.Builder command = Command.newBuilder();
+    command
+        .getWriteDraftBuilder()
+        .setNumber(number)
+        .setUserId(BEN.getId())
+        .setExpected(getDraft(bangalore))
+        .setDraft(draft);
+    return command;
+  }
+
+  private ReviewDraft getDraft(TestSite site) {
+    return Drafts.getStored(site.view(), number, BEN.getId());
+  }
+
+  private static ReviewDraft createDraft(String... bodies) {
+    ReviewDraft.Builder draft = ReviewDraft.newBuilder();
+    for (String body : bodies) {
+      draft.addCommentsBuilder().setBody(body);
+    }
+    return draft.build();
   }
 }

@@ -4,7 +4,9 @@ import static dev.legate.core.ProjectView.CATALOG_ID;
 
 import com.google.protobuf.BoolValue;
 import com.google.protobuf.ByteString;
+import com.google.protobuf.Empty;
 import com.google.protobuf.Int32Value;
+import com.google.protobuf.StringValue;
 import dev.legate.cluster.SiteCluster;
 import dev.legate.cluster.rpc.RpcMethod;
 import dev.legate.core.LocalEntries;
@@ -15,6 +17,7 @@ import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.site.Membership;
 import dev.legate.federation.link.SiteTransport;
 import dev.legate.federation.site.LocalSite;
+import dev.legate.federation.site.Topology;
 import dev.legate.storage.scheduler.Scheduler;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -34,6 +37,13 @@ public final class SiteRecovery {
           "Federation/DeclareRestoreCount",
           Int32Value.getDefaultInstance(),
           BoolValue.getDefaultInstance());
+
+  /** Lets the holder of a node's private key retire a lost replica of a recovering primary. */
+  public static final RpcMethod<StringValue, Empty> DECLARE_LOST_SITE =
+      RpcMethod.unary(
+          "Federation/DeclareLostSite",
+          StringValue.getDefaultInstance(),
+          Empty.getDefaultInstance());
 
   private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
   private static final String ROLLBACK_PREFIX = "federation/rollback/";
@@ -69,6 +79,25 @@ public final class SiteRecovery {
               }
               return BoolValue.of(site.isRecovering());
             });
+    cluster.rpcServer().register(DECLARE_LOST_SITE, (_, name) -> declareLostSite(name.getValue()));
+  }
+
+  private Empty declareLostSite(String name) {
+    cluster.syncCatalog();
+    Topology topology = site.loadTopology();
+    if (!topology.listRetiredSites().contains(name)) {
+      if (!topology.isPrimary() || !site.isRecovering()) {
+        throw new RefusedException(
+            Code.INVALID,
+            "%s is not a recovering primary; retire %s with `legate site retire`"
+                .formatted(site.name(), name));
+      }
+      if (!topology.listPeers().contains(name)) {
+        throw new RefusedException(Code.NOT_FOUND, "%s is not a replica".formatted(name));
+      }
+      abandonPeer(name, Optional.empty());
+    }
+    return Empty.getDefaultInstance();
   }
 
   public void start() {

@@ -67,7 +67,7 @@ final class AuditEvents {
                   .put("owner", change.getLfsLock().getOwner().getLogin()));
       case REVIEW -> describeReview(change.getReview());
       // An early record has an entry of its own.
-      case NUMBERS, LFS_OBJECT, EARLY_RECORD, KIND_NOT_SET -> Stream.empty();
+      case NUMBERS, DRAFT, LFS_OBJECT, EARLY_RECORD, KIND_NOT_SET -> Stream.empty();
     };
   }
 

@@ -46,6 +46,10 @@ final class RevokedWrites {
    * catalog version which authorized it lacks.
    */
   List<Revocation> listMissedRevocations(ProjectRecord record) {
+    // A draft is private, and changes nothing for others.
+    if (record.getChangesCount() == 1 && record.getChanges(0).hasDraft()) {
+      return List.of();
+    }
     return laterRevocations
         .computeIfAbsent(
             new Authorization(

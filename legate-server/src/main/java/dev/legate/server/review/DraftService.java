@@ -3,14 +3,11 @@ package dev.legate.server.review;
 import com.google.common.collect.Iterables;
 import com.google.common.hash.Hashing;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
-import dev.legate.core.Messages;
 import dev.legate.core.OutcomeUnknownException;
 import dev.legate.core.ProjectView;
 import dev.legate.core.RefusedException;
 import dev.legate.core.proto.Comment;
 import dev.legate.core.proto.CommentAnchor;
-import dev.legate.core.proto.LocalMutation;
-import dev.legate.core.proto.LocalWrite;
 import dev.legate.core.proto.NewComment;
 import dev.legate.core.proto.PublishComments;
 import dev.legate.core.proto.Refusal.Code;
@@ -18,7 +15,9 @@ import dev.legate.core.proto.Review;
 import dev.legate.core.proto.ReviewDraft;
 import dev.legate.core.proto.ReviewDraftOrBuilder;
 import dev.legate.core.proto.Verdict;
+import dev.legate.core.proto.WriteDraft;
 import dev.legate.core.request.RepeatableIds;
+import dev.legate.core.review.Drafts;
 import dev.legate.core.review.PublishedDrafts;
 import dev.legate.core.review.ReviewLimits;
 import dev.legate.server.auth.ProjectAccess;
@@ -30,7 +29,7 @@ import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Keeps each user's unpublished comments and vote. Drafts are private and never leave the site. */
+/** Keeps each user's unpublished comments and vote. Only their user sees them, at this site. */
 public final class DraftService {
   private static final Logger logger = LoggerFactory.getLogger(DraftService.class);
   private static final int MAX_ATTEMPT_COUNT = 20;
@@ -51,7 +50,7 @@ public final class DraftService {
   /** Returns the user's draft, which is empty if they have none. */
   public static ReviewDraft getDraft(ProjectView project, int number, long userId) {
     return new PublishedDrafts(project.tables(), number, userId)
-        .removeFrom(readStored(project, number, userId));
+        .removeFrom(Drafts.getStored(project, number, userId));
   }
 
   /** Gives a draft ID to the summary and to each comment that has none. */
@@ -63,10 +62,6 @@ public final class DraftService {
       comment.setDraftId(assignId(comment.getDraftId(), requestId + "/" + index));
     }
     return identified.build();
-  }
-
-  private static ReviewDraft readStored(ProjectView project, int number, long userId) {
-    return Messages.readLocal(project, formatKey(number, userId), ReviewDraft.parser());
   }
 
   /** Adds {@code comment} to the user's draft, and returns it with its draft ID. */
@@ -168,14 +163,18 @@ public final class DraftService {
   }
 
   /** Returns the write that turns a queued vote back into an ordinary draft. */
-  static LocalWrite planDequeue(ProjectView project, int number, long userId) {
-    ReviewDraft stored = readStored(project, number, userId);
-    return LocalWrite.newBuilder()
-        .addMutations(
-            LocalMutation.newBuilder()
-                .setKey(formatKey(number, userId))
-                .setExpectedValue(stored.toByteString())
-                .setValue(stored.toBuilder().clearQueuedVote().build().toByteString()))
+  static WriteDraft planDequeue(ProjectView project, int number, long userId) {
+    ReviewDraft stored = Drafts.getStored(project, number, userId);
+    return planWrite(number, userId, stored, stored.toBuilder().clearQueuedVote().build());
+  }
+
+  private static WriteDraft planWrite(
+      int number, long userId, ReviewDraft expected, ReviewDraft next) {
+    return WriteDraft.newBuilder()
+        .setNumber(number)
+        .setUserId(userId)
+        .setExpected(expected)
+        .setDraft(next)
         .build();
   }
 
@@ -238,11 +237,12 @@ public final class DraftService {
           store.read(
               access.projectId(),
               snapshot ->
-                  snapshot.project().requests().hasLocalWrite(requestId)
+                  RepeatableIds.isRepeatable(requestId)
+                          && snapshot.project().requests().hasEffect(requestId)
                       ? Optional.empty()
                       : Optional.of(
                           new DraftRow(
-                              readStored(snapshot.project(), number, userId),
+                              Drafts.getStored(snapshot.project(), number, userId),
                               getDraft(snapshot.project(), number, userId))));
       if (current.isEmpty()) {
         return;
@@ -251,7 +251,7 @@ public final class DraftService {
       ReviewDraft.Builder next = current.get().unpublished().toBuilder();
       update.accept(next);
       try {
-        replaceDraft(access, formatKey(number, userId), previous, next.build(), requestId);
+        replaceDraft(access, number, previous, next.build(), requestId);
         return;
       } catch (RefusedException e) {
         if (e.getCode() != Code.CONFLICT || attempt == MAX_ATTEMPT_COUNT) {
@@ -262,7 +262,7 @@ public final class DraftService {
   }
 
   private void replaceDraft(
-      ProjectAccess access, String key, ReviewDraft previous, ReviewDraft next, String requestId) {
+      ProjectAccess access, int number, ReviewDraft previous, ReviewDraft next, String requestId) {
     if (next.equals(previous) && !RepeatableIds.isRepeatable(requestId)) {
       return;
     }
@@ -270,14 +270,11 @@ public final class DraftService {
         "comments in one draft", next.getCommentsCount(), ReviewLimits.MAX_BATCH_COMMENT_COUNT);
     ReviewLimits.checkCount(
         "bytes in one draft", next.getSerializedSize(), ReviewLimits.MAX_BATCH_BYTES);
-    LocalMutation.Builder mutation =
-        LocalMutation.newBuilder().setKey(key).setExpectedValue(previous.toByteString());
-    if (next.getSerializedSize() > 0) {
-      mutation.setValue(next.toByteString());
-    }
     store.execute(
         access,
-        access.newCommand(requestId).setLocalWrite(LocalWrite.newBuilder().addMutations(mutation)));
+        access
+            .newCommand(requestId)
+            .setWriteDraft(planWrite(number, access.principal().id(), previous, next)));
   }
 
   /** Returns those of {@code comments} that are not in {@code others}, whatever their draft IDs. */
@@ -316,9 +313,5 @@ public final class DraftService {
   private static void checkBody(String body) {
     ReviewLimits.checkNotBlank("comment", body);
     ReviewLimits.checkBody("comment", body);
-  }
-
-  private static String formatKey(int number, long userId) {
-    return "review-draft/" + userId + "/" + number;
   }
 }

@@ -13,7 +13,6 @@ import dev.legate.core.proto.Actor;
 import dev.legate.core.proto.Attention;
 import dev.legate.core.proto.Command;
 import dev.legate.core.proto.LocalMutation;
-import dev.legate.core.proto.LocalWrite;
 import dev.legate.core.proto.NewComment;
 import dev.legate.core.proto.Project;
 import dev.legate.core.proto.PublishComments;
@@ -21,6 +20,7 @@ import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.proto.ReviewCommand;
 import dev.legate.core.proto.ReviewDraft;
 import dev.legate.core.proto.ReviewUser;
+import dev.legate.core.proto.WriteDraft;
 import dev.legate.core.review.QueuedVotes;
 import dev.legate.federation.Federation;
 import dev.legate.server.auth.Catalog;
@@ -128,14 +128,14 @@ public final class VoteQueue {
         throw e;
       }
       notifyVoter(vote, "your queued vote was refused and stays your draft: " + e.getMessage());
-      LocalWrite write =
+      WriteDraft write =
           store.read(
               vote.projectId(),
               snapshot ->
                   DraftService.planDequeue(snapshot.project(), vote.number(), vote.userId()));
       requireAccepted(
           federation.execute(
-              Command.newBuilder().setProjectId(vote.projectId()).setLocalWrite(write).build()));
+              Command.newBuilder().setProjectId(vote.projectId()).setWriteDraft(write).build()));
     }
   }
 

@@ -38,6 +38,35 @@ class RestoreWithoutPeersTest {
   }
 
   @Test
+  void administratorWithoutATokenCanRetireALostReplica(@TempDir Path backup) {
+    try (TestCluster cluster = TestCluster.builder().nodesPerSite(1).start()) {
+      TestSite primary = cluster.primary();
+      TestUser admin = cluster.admin();
+      primary.runCli(admin, "backup", "create", backup.toString()).requireSuccess();
+      cluster.killSite(cluster.replica());
+      cluster.restoreSite(primary, backup);
+      cluster.startNode(primary.node(0));
+      waitUntil(
+          "the start", () -> primary.api(admin).get("/api/legate/v1/status").has("recovering"));
+
+      var result =
+          primary.runCli(
+              admin,
+              "node",
+              "recover-admin",
+              "--config=" + cluster.local().getDirectory().configFile(primary.node(0).name()),
+              "--restores-since-backup=0",
+              "--retire-lost-site=bangalore",
+              admin.login());
+
+      assertThat(result.exitCode()).as(result.stderr()).isZero();
+      assertThat(result.stdout()).isNotBlank();
+      assertThat(primary.api(admin).get("/api/legate/v1/sites").findValuesAsText("role"))
+          .containsExactly("primary", "retired");
+    }
+  }
+
+  @Test
   void retiredReplicaReturnsTheFinalPushesThatThePrimaryLost(@TempDir Path backup) {
     try (TestCluster cluster = TestCluster.builder().nodesPerSite(1).start()) {
       TestSite primary = cluster.primary();

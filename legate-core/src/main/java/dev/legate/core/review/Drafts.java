@@ -1,0 +1,92 @@
+package dev.legate.core.review;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.BytesValue;
+import dev.legate.core.ChangeContext;
+import dev.legate.core.CommandContext;
+import dev.legate.core.Messages;
+import dev.legate.core.ProjectView;
+import dev.legate.core.RefusedException;
+import dev.legate.core.kv.Key;
+import dev.legate.core.kv.Table;
+import dev.legate.core.kv.Tables;
+import dev.legate.core.proto.Change;
+import dev.legate.core.proto.DraftChange;
+import dev.legate.core.proto.Refusal.Code;
+import dev.legate.core.proto.ReviewDraft;
+import dev.legate.core.proto.WriteDraft;
+import java.util.Optional;
+
+/**
+ * Users' unpublished comments and votes. Each site shows only its own. They travel in records, so a
+ * restored site recovers them from its peers.
+ */
+public final class Drafts {
+  /** (site, user ID, number). A row, even an empty one, overrides format 4's local entry. */
+  private static final Table<BytesValue> ROWS = Table.ofMessages(0x35, BytesValue.parser());
+
+  private Drafts() {}
+
+  /** Returns the draft at this site, which may have parts that {@link PublishedDrafts} lists. */
+  public static ReviewDraft getStored(ProjectView project, int number, long userId) {
+    return findRow(project.tables(), createKey(project.site(), number, userId))
+        .map(encoded -> Messages.parse(ReviewDraft.parser(), encoded))
+        .orElseGet(() ->
+            Messages.readLocal(
+                project, "review-draft/" + userId + "/" + number, ReviewDraft.parser()));
+  }
+
+  public static void writeDraft(CommandContext context, WriteDraft write) {
+    if (!getStored(context.view(), write.getNumber(), write.getUserId())
+        .equals(write.getExpected())) {
+      throw new RefusedException(
+          Code.CONFLICT,
+          "your draft on review #%d was changed concurrently".formatted(write.getNumber()));
+    }
+    Key key = createKey(context.site(), write.getNumber(), write.getUserId());
+    DraftChange.Builder change =
+        computeChange(
+            findRow(context.view().tables(), key).orElse(ByteString.EMPTY),
+            write.getDraft().toByteString());
+    context.emit(
+        Change.newBuilder()
+            .setDraft(change.setNumber(write.getNumber()).setUserId(write.getUserId())));
+  }
+
+  public static void applyChange(ChangeContext context, DraftChange change) {
+    Key key = createKey(context.record().getOrigin(), change.getNumber(), change.getUserId());
+    ByteString previous = findRow(context.tables(), key).orElse(ByteString.EMPTY);
+    ByteString next =
+        previous
+            .substring(0, change.getPrefixLength())
+            .concat(change.getReplacement())
+            .concat(previous.substring(previous.size() - change.getSuffixLength()));
+    context.tables().put(ROWS, key, BytesValue.of(next));
+  }
+
+  private static DraftChange.Builder computeChange(ByteString previous, ByteString next) {
+    int maxLength = Math.min(previous.size(), next.size());
+    int prefixLength = 0;
+    while (prefixLength < maxLength && previous.byteAt(prefixLength) == next.byteAt(prefixLength)) {
+      prefixLength++;
+    }
+    int suffixLength = 0;
+    while (prefixLength + suffixLength < maxLength
+        && previous.byteAt(previous.size() - suffixLength - 1)
+            == next.byteAt(next.size() - suffixLength - 1)) {
+      suffixLength++;
+    }
+    return DraftChange.newBuilder()
+        .setPrefixLength(prefixLength)
+        .setSuffixLength(suffixLength)
+        .setReplacement(next.substring(prefixLength, next.size() - suffixLength));
+  }
+
+  private static Optional<ByteString> findRow(Tables tables, Key key) {
+    return tables.find(ROWS, key).map(BytesValue::getValue);
+  }
+
+  private static Key createKey(String site, int number, long userId) {
+    return Key.of(site).add(userId).add(number);
+  }
+}
