@@ -1,5 +1,6 @@
 package dev.legate.cluster;
 
+import dev.legate.testsupport.ExpectedFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
@@ -124,6 +125,24 @@ class LineageTest {
 
       // The survivor may answer only after the others have stopped waiting for it.
       await().atMost(Duration.ofSeconds(30)).untilAsserted(() -> assertReadIsRefused(site, "a"));
+    }
+  }
+
+  @Test
+  @ExpectedFailure(journal = "bug-lost-nodes-form-majority.md", message = "raise a throwable")
+  void lostNodesFormNoMajorityAfterTheirRemoval() throws IOException {
+    try (TestSite site = TestSite.create(directory, CONFIG, 1, NODES)) {
+      recoverFromOutdatedNodeC(site);
+      for (String node : List.of("a", "b")) {
+        site.getNode("c").administration().removeNode(node, /* force= */ true);
+      }
+      TestSite.waitUntil(() -> site.getNode("c").listNodes().size() == 1);
+
+      site.start("a", "b");
+
+      await().atMost(Duration.ofSeconds(30)).untilAsserted(() -> assertReadIsRefused(site, "a"));
+      assertReadIsRefused(site, "b");
+      assertReadIsRefused(site, "a");
     }
   }
 
