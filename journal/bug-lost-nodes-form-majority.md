@@ -10,6 +10,9 @@ again, they served their own history beside it.
 **Fix:** The survivor reports the lineage that it abandoned. A member of that lineage does not recover while it hears this,
 and stops if it has recovered. Two nodes that cannot reach the survivor cannot learn of the recovery.
 
+A later tester, also a model, showed that `node remove` undid this: the survivor then refused the lost nodes, which counted as silence.
+It now still answers the status requests of the lineage that it abandoned.
+
 **Cost:** None.
 
-**Test:** `LineageTest.nodesDeclaredLostFormNoMajorityBesideTheSurvivorThatTheyExcluded`.
+**Test:** `LineageTest.nodesDeclaredLostFormNoMajorityBesideTheSurvivorThatTheyExcluded` and `lostNodesFormNoMajorityAfterTheirRemoval`.

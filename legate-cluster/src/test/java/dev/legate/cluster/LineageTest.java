@@ -1,6 +1,5 @@
 package dev.legate.cluster;
 
-import dev.legate.testsupport.ExpectedFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
@@ -129,7 +128,6 @@ class LineageTest {
   }
 
   @Test
-  @ExpectedFailure(journal = "bug-lost-nodes-form-majority.md", message = "raise a throwable")
   void lostNodesFormNoMajorityAfterTheirRemoval() throws IOException {
     try (TestSite site = TestSite.create(directory, CONFIG, 1, NODES)) {
       recoverFromOutdatedNodeC(site);

@@ -249,10 +249,14 @@ public final class ConsensusNode implements AutoCloseable {
         return completedFuture(Optional.empty());
       }
     }
+    MemberStatus caller =
+        MemberStatus.newBuilder()
+            .setLineage(findGroup(groupId).map(RaftGroup::lineage).orElse(0L))
+            .build();
     return router
         .startCall(
             node,
-            new PeerRequest(PeerRequest.Operation.GET_STATUS, groupId),
+            new PeerRequest(PeerRequest.Operation.GET_STATUS, groupId, caller.toByteString()),
             CALL_TIMEOUT,
             () -> false)
         .thenApply(reply -> {
@@ -290,7 +294,7 @@ public final class ConsensusNode implements AutoCloseable {
 
   private CompletableFuture<byte[]> handleRequest(String callerNode, PeerRequest request)
       throws IOException {
-    if (!peers.isMember(callerNode)) {
+    if (!peers.isMember(callerNode) && !isStatusRequestOfAbandonedLineage(request)) {
       throw new IOException(
           "node %s was removed from site %s or never added".formatted(callerNode, settings.site()));
     }
@@ -327,6 +331,16 @@ public final class ConsensusNode implements AutoCloseable {
 
   private static CompletableFuture<byte[]> encodeReply(MessageLite reply) {
     return completedFuture(reply.toByteArray());
+  }
+
+  /** A lost node learns of a forced recovery only from a status, even after its removal. */
+  private boolean isStatusRequestOfAbandonedLineage(PeerRequest request) throws IOException {
+    if (request.operation() != PeerRequest.Operation.GET_STATUS) {
+      return false;
+    }
+    long lineage = MemberStatus.parseFrom(request.content()).getLineage();
+    return lineage != 0
+        && lineage == getLocalStatus(request.groupId()).getOrigin().getAbandonedLineage();
   }
 
   private MemberStatus getLocalStatus(int groupId) throws IOException {
