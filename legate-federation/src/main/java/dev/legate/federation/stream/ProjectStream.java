@@ -137,12 +137,14 @@ final class ProjectStream {
     return planned.isEmpty()
         && inFlightCount == 0
         && !blocked
+        && !context.recordBudget().isWaiting(projectId)
         && getResumeMillis() <= context.nowMillis();
   }
 
   /** Reads the log if necessary. Unless the result is NONE, {@link #takeRequest} may follow. */
   Demand planRequest(long maxBatchBytes) {
     if (!blocked
+        && !context.recordBudget().isWaiting(projectId)
         && findActiveBatch().isEmpty()
         && planned.size() + inFlightCount < MAX_UNANSWERED_BATCHES
         && getResumeMillis() <= context.nowMillis()) {
@@ -193,6 +195,7 @@ final class ProjectStream {
       return;
     }
     Batch.readNext(log, after, maxBatchBytes)
+        .filter(batch -> context.recordBudget().tryReserve(projectId, batch))
         .ifPresent(batch -> {
           planned.add(planTransfers(log, batch));
           plannedEnd = batch.computeEnd();
@@ -275,6 +278,7 @@ final class ProjectStream {
   /** {@code acknowledged} is what the peer had confirmed before the delivery left. */
   private void handleResult(Batch batch, DeliveryResult result, VersionVector acknowledged) {
     inFlightCount--;
+    context.recordBudget().releaseBatch(projectId, batch);
     VersionVector applied = result.getApplied();
     Refusal refusal = result.getRefusal();
     peerFault = refusal.getCode() == Code.STREAM_FAULT ? refusal.getMessage() : "";
@@ -355,6 +359,7 @@ final class ProjectStream {
   private void restart() {
     attempt++;
     planned.clear();
+    context.recordBudget().releaseProject(projectId);
     plannedEnd = VersionVector.getDefaultInstance();
     inFlightCount = 0;
     blocked = false;

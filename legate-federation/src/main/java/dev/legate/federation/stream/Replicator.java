@@ -171,7 +171,10 @@ public final class Replicator {
       changed.addAll(appended);
     }
     while (true) {
-      if (!changed.isEmpty()) {
+      if (context.recordBudget().canResumeProject()) {
+        advanceStream(getEntry(context.recordBudget().takeWaitingProject()), Demand.IMMEDIATE)
+            .ifPresent(requests::add);
+      } else if (!changed.isEmpty()) {
         advanceStream(changed.removeFirst(), Demand.IMMEDIATE).ifPresent(requests::add);
       } else if (!window.hasRoom(context.nowMillis())) {
         break;
@@ -208,7 +211,7 @@ public final class Replicator {
 
   /** Takes the stream's next request if {@code available} suffices, and otherwise queues it. */
   private Optional<Request> advanceStream(Entry entry, Demand available) {
-    List.of(appended, paused, live, urgent, backlog).forEach(queue -> queue.remove(entry));
+    List.of(changed, appended, paused, live, urgent, backlog).forEach(queue -> queue.remove(entry));
     int partBytes = context.settings().partBytes();
     int requestBytes =
         Math.clamp(

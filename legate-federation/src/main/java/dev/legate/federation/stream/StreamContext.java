@@ -19,6 +19,7 @@ final class StreamContext {
   private static final int MAX_INDEXED_RECORD_COUNT = 100_000;
 
   private final Multiset<Long> indexSizes = HashMultiset.create();
+  private final RecordBudget recordBudget = new RecordBudget();
   private final Replicator.Settings settings;
   private final Replicator.Environment environment;
   private final StreamProgress progress;
@@ -37,6 +38,10 @@ final class StreamContext {
 
   Replicator.Settings settings() {
     return settings;
+  }
+
+  RecordBudget recordBudget() {
+    return recordBudget;
   }
 
   StreamProgress progress() {

@@ -34,6 +34,18 @@ final class MemorySite {
   /** Writes a record with a new LFS object, after one that creates the project if necessary. */
   @CanIgnoreReturnValue
   StoredFile addFile(long projectId, long size) {
+    return commitFile(projectId, size, Command.newBuilder());
+  }
+
+  /** Writes a record of more than {@code recordBytes}. */
+  void addLargeRecord(long projectId, int recordBytes) {
+    Command.Builder command = Command.newBuilder();
+    command.getActorBuilder().setLogin("a".repeat(recordBytes));
+    commitFile(projectId, 0, command);
+  }
+
+  @CanIgnoreReturnValue
+  private StoredFile commitFile(long projectId, long size, Command.Builder command) {
     StoredFile file =
         StoredFile.newBuilder()
             .setKind(StoredFile.Kind.LFS)
@@ -46,9 +58,7 @@ final class MemorySite {
             .setJoinSites(JoinSites.newBuilder().addSites(PRIMARY).addSites(REPLICA)));
     commit(
         projectId,
-        Command.newBuilder()
-            .setAddLfsObjects(true)
-            .setObjects(ObjectPayload.newBuilder().addFiles(file)));
+        command.setAddLfsObjects(true).setObjects(ObjectPayload.newBuilder().addFiles(file)));
     return file;
   }
 

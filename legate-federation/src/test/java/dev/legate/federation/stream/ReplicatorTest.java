@@ -17,9 +17,11 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import net.jqwik.api.Example;
@@ -71,6 +73,36 @@ class ReplicatorTest {
     link.runRoundTrips(20, _ -> true);
 
     assertThat(link.listPendingProjects()).containsExactly(1L);
+  }
+
+  @Example
+  void boundsTheRecordsThatAllStreamsRetain() {
+    Link link = new Link();
+    link.replicator.updateLink(100 << 20, /* queueing= */ false);
+    for (int index = 0; index < 20; index++) {
+      link.site.addLargeRecord(1 + index % 10, 4 << 20);
+    }
+    link.addFile(11, 0, /* live= */ false);
+    Set<Long> retainingProjects = new HashSet<>();
+    Predicate<Effect> checkRetention =
+        effect -> {
+          if (effect instanceof Effect.SendPart part) {
+            retainingProjects.add(part.projectId());
+          } else if (effect instanceof Effect.Deliver deliver) {
+            retainingProjects.remove(deliver.projectId());
+          }
+          assertThat(retainingProjects).as("retained records").hasSizeLessThanOrEqualTo(4);
+          return true;
+        };
+
+    link.runRoundTrips(10, checkRetention);
+    assertThat(link.listPendingProjects()).isNotEmpty().doesNotContain(11L);
+    link.runRoundTrips(1, _ -> false);
+    link.replicator.recordDisconnection();
+    retainingProjects.clear();
+    link.runRoundTrips(1000, checkRetention);
+
+    assertThat(link.listPendingProjects()).isEmpty();
   }
 
   @Example
@@ -189,6 +221,7 @@ class ReplicatorTest {
     Reply answer(Effect effect) {
       return switch (effect) {
         case Effect.SendChunk chunk -> storeChunk(chunk);
+        case Effect.SendPart part -> new Reply.Stored(part.part().getIndex() + 1);
         case Effect.Deliver deliver -> applyDelivery(deliver);
         case Effect.StoreAcknowledgements acknowledgements -> {
           assertThat(acknowledgements.positions().values()).noneMatch(Acknowledge::getRewind);
