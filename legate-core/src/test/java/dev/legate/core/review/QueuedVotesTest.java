@@ -26,6 +26,7 @@ import dev.legate.core.proto.Review;
 import dev.legate.core.proto.ReviewEdit;
 import dev.legate.core.proto.Verdict;
 import dev.legate.core.proto.Vote;
+import dev.legate.testsupport.ExpectedFailure;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -88,6 +89,19 @@ class QueuedVotesTest extends TwoSiteFixture {
     bangalore.deliverTo(frankfurt);
 
     frankfurt.expectRefusal(markForwarded(buildVote(BEN, number, APPROVE)), Code.CONFLICT);
+
+    assertVerdictsAfterDelivery(REQUEST_CHANGES);
+  }
+
+  @Test
+  @ExpectedFailure(journal = "bug-fast-clock-drops-veto.md", message = "REQUEST_CHANGES")
+  void replacesVoteThatANodeWithAFastClockForwarded() {
+    Command.Builder approval = markForwarded(buildVote(BEN, number, APPROVE));
+    approval.getReviewBuilder().getPublishBuilder().setVoteLogicalTime(60_000_000);
+    frankfurt.accept(approval);
+    frankfurt.deliverTo(bangalore);
+
+    bangalore.accept(buildQueuedVote(BEN, number, REQUEST_CHANGES));
 
     assertVerdictsAfterDelivery(REQUEST_CHANGES);
   }

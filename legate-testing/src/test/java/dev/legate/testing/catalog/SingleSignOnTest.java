@@ -11,6 +11,7 @@ import dev.legate.testing.client.WebSession;
 import dev.legate.testing.cluster.TestCluster;
 import dev.legate.testing.cluster.TestSite;
 import dev.legate.testing.cluster.TestUser;
+import dev.legate.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.net.CookieManager;
 import java.net.URI;
@@ -254,6 +255,55 @@ class SingleSignOnTest {
         .untilAsserted(() -> assertThat(listTeamMembers("mover")).isEmpty());
     assertThat(admin.get(teams + "/next/members").findValuesAsText("login"))
         .containsExactly("mover");
+  }
+
+  @Test
+  @ExpectedFailure(journal = "bug-team-move-in-cut-deletes-grants.md", message = "demoted")
+  void movesUserBetweenTeamsAfterACutDespiteADemotion() throws Exception {
+    String organization = "/api/v3/orgs/org-demoted";
+    joinMirroredTeam("demoted");
+    admin.post(organization + "/teams", Map.of("name", "next", "external_group", "demoted-next"));
+    admin.put(organization + "/memberships/demoted", Map.of("role", "admin"));
+    cluster.awaitConvergence();
+    cluster.cutLinkAndAwaitDetection();
+    try {
+      signInWithGroups(cluster.replica(), "demoted", List.of("demoted-next"));
+      cluster
+          .primary()
+          .api(cluster.admin())
+          .put(organization + "/memberships/demoted", Map.of("role", "member"));
+    } finally {
+      cluster.recoverFromFaults();
+    }
+
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .untilAsserted(() -> assertThat(listTeamMembers("demoted")).isEmpty());
+    assertThat(admin.get(organization + "/teams/next/members").findValuesAsText("login"))
+        .containsExactly("demoted");
+  }
+
+  @Test
+  @ExpectedFailure(journal = "bug-late-groups-restore-team.md", message = "late")
+  void ignoresGroupsThatSpentACutInTheNetworkAfterALaterSignIn() throws Exception {
+    joinMirroredTeam("late");
+    admin.post(
+        "/api/v3/orgs/org-late/teams", Map.of("name", "next", "external_group", "late-next"));
+    signInWithGroups(cluster.replica(), "late", List.of("other"));
+    cluster.awaitConvergence();
+    cluster.cutLink();
+    try {
+      signInWithGroups(cluster.replica(), "late", List.of("late"));
+      signInWithGroups(cluster.primary(), "late", List.of("late-next"));
+    } finally {
+      cluster.recoverFromFaults();
+    }
+    cluster.awaitConvergence();
+
+    await()
+        .during(Duration.ofSeconds(3))
+        .atMost(Duration.ofSeconds(30))
+        .untilAsserted(() -> assertThat(listTeamMembers("late")).isEmpty());
   }
 
   @Test

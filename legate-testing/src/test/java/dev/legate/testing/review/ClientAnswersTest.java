@@ -360,4 +360,31 @@ class ClientAnswersTest {
         422,
         "another project");
   }
+
+  @Test
+  @ExpectedFailure(journal = "bug-approval-after-unseen-retarget.md", message = "outdated")
+  void pendingApprovalKeepsItsRevisionThroughARetarget() {
+    fixture.git.run("switch", "--create", "parent");
+    fixture.git.commitFile("unreviewed.txt", "text", "Add a file");
+    fixture.push(fixture.primary, "HEAD");
+    String headId = fixture.git.commitFile("child.txt", "text", "Add another file");
+    fixture.push(fixture.primary, "HEAD:refs/heads/child");
+    int number =
+        api.post(project.apiPath("/pulls"), Map.of("title", "T", "head", "child", "base", "parent"))
+            .path("number")
+            .asInt();
+    RestClient ben = fixture.primary.api(fixture.ben);
+    JsonNode pending =
+        ben.post(
+            fixture.formatPullPath(number, "/reviews"),
+            Map.of("commit_id", headId, "body", "Good"));
+    api.patch(fixture.formatPullPath(number, ""), Map.of("base", "main"));
+
+    ben.post(
+        fixture.formatPullPath(number, "/reviews/" + pending.path("id") + "/events"),
+        Map.of("event", "APPROVE", "commit_id", headId));
+
+    assertThat(fixture.getReview(number, "").findValuesAsText("validity"))
+        .containsExactly("outdated");
+  }
 }
