@@ -10,3 +10,6 @@ user had left the organization and lost all direct grants.
 **Fix.** Only a removal from that team or from the organization counts. **Cost:** none.
 
 **Test.** `SingleSignOnTest.movesUserBetweenTeamsAfterACutDespiteARemovalFromAThirdTeam`.
+
+A later tester, also a model, got the same loss from a demotion, which counted as a removal. A revocation now says which it is:
+`movesUserBetweenTeamsAfterACutDespiteADemotion`.

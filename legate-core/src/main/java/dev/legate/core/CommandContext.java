@@ -60,7 +60,7 @@ public final class CommandContext {
             .setActor(command.getActor().toBuilder().clearAuthorization())
             .setWriterSite(command.hasForwarding() ? command.getForwarding().getSite() : site)
             .setTimeMillis(command.getTimeMillis())
-            .setLogicalTime(Math.max(log.getLogicalTime() + 1, command.getTimeMillis() * 1000));
+            .setLogicalTime(computeLogicalTime(log, command));
     if (command.hasPushPart()) {
       record.setPushPart(command.getPushPart());
     }
@@ -70,6 +70,15 @@ public final class CommandContext {
       // The state machine cannot see which LFS objects the pushed commits point to.
       tables.tracker().addRead(ProjectView.LFS_OBJECTS, Key.EMPTY, Key.EMPTY);
     }
+  }
+
+  /** A forwarded vote keeps its sender's time, which the voter's later votes must exceed. */
+  private static long computeLogicalTime(LogState log, Command command) {
+    long voteTime =
+        command.getFormatVersion() >= 5 && command.hasForwarding()
+            ? command.getReview().getPublish().getVoteLogicalTime()
+            : 0;
+    return Math.max(Math.max(log.getLogicalTime(), voteTime) + 1, command.getTimeMillis() * 1000);
   }
 
   /** Returns the project's state, including the changes emitted so far. */

@@ -131,7 +131,10 @@ final class CatalogWriter {
             member.getUserId(),
             member.getOrganizationId(),
             "membership_reduced",
-            Revocation.newBuilder().setTeamId(member.getTeamId()).build());
+            Revocation.newBuilder()
+                .setTeamId(member.getTeamId())
+                .setDemotion(!change.getRemoved())
+                .build());
       }
     } else if (change.hasToken() && change.getRemoved()) {
       putRevocation(change.getToken().getUserId(), ALL_RESOURCES, "token_revoked");

@@ -26,7 +26,6 @@ import dev.legate.core.proto.Review;
 import dev.legate.core.proto.ReviewEdit;
 import dev.legate.core.proto.Verdict;
 import dev.legate.core.proto.Vote;
-import dev.legate.testsupport.ExpectedFailure;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -94,7 +93,6 @@ class QueuedVotesTest extends TwoSiteFixture {
   }
 
   @Test
-  @ExpectedFailure(journal = "bug-fast-clock-drops-veto.md", message = "REQUEST_CHANGES")
   void replacesVoteThatANodeWithAFastClockForwarded() {
     Command.Builder approval = markForwarded(buildVote(BEN, number, APPROVE));
     approval.getReviewBuilder().getPublishBuilder().setVoteLogicalTime(60_000_000);

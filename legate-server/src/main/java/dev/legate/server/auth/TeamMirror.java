@@ -17,6 +17,7 @@ import dev.legate.core.proto.Team;
 import dev.legate.federation.Federation;
 import dev.legate.federation.SiteMethod;
 import dev.legate.server.auth.proto.GroupReport;
+import java.time.Clock;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -41,8 +42,10 @@ public final class TeamMirror {
 
   private final Catalog catalog;
   private final Federation federation;
+  private final Clock clock;
 
-  public TeamMirror(Catalog catalog, Federation federation) {
+  public TeamMirror(Catalog catalog, Federation federation, Clock clock) {
+    this.clock = clock;
     this.catalog = catalog;
     this.federation = federation;
     federation.register(APPLY, (_, _, report) -> applyReport(report));
@@ -119,7 +122,7 @@ public final class TeamMirror {
             .find(PENDING_PREFIX + report.getUserId())
             .map(value -> Messages.parse(GroupReport.parser(), value).getTimeMillis())
             .orElse(0L);
-    if (!report.getDelayed() || report.getTimeMillis() >= Math.max(appliedMillis, pendingMillis)) {
+    if (!isSuperseded(report, appliedMillis) && !isSuperseded(report, pendingMillis)) {
       catalog.writeLocal(
           List.of(LocalEntries.replaceCounter(key, appliedMillis, report.getTimeMillis())));
       listOutdatedTeams(catalog.syncView(), report).forEach(team -> updateMembership(team, report));
@@ -143,22 +146,31 @@ public final class TeamMirror {
   }
 
   /** Additions come first: a user who changes teams must not leave the organization in between. */
-  private static List<Team> listOutdatedTeams(CatalogView view, GroupReport report) {
+  private List<Team> listOutdatedTeams(CatalogView view, GroupReport report) {
     return streamMirroredTeams(view)
         .filter(team -> isInGroup(team, report) != view.isTeamMember(team, report.getUserId()))
-        .filter(team ->
-            !(report.getDelayed() && isInGroup(team, report) && isRemovedSince(view, team, report)))
+        .filter(team -> !(isInGroup(team, report) && isRemovedSince(view, team, report)))
         .sorted(Comparator.comparing(team -> !isInGroup(team, report)))
         .toList();
   }
 
-  /** A delayed report must not undo an owner's later removal of the user. */
-  private static boolean isRemovedSince(CatalogView view, Team team, GroupReport report) {
+  /**
+   * Even a first attempt can spend a cut in the network. It disregards an event in the future, so
+   * that a clock that was wrong cannot block sign-ins.
+   */
+  private boolean isSuperseded(GroupReport report, long eventMillis) {
+    return eventMillis > report.getTimeMillis()
+        && (report.getDelayed() || eventMillis <= clock.millis());
+  }
+
+  /** A report must not undo an owner's later removal of the user. */
+  private boolean isRemovedSince(CatalogView view, Team team, GroupReport report) {
     return view.listRevocationsAfter(report.getUserId(), 0).stream()
         .anyMatch(revocation ->
             revocation.getResourceId() == team.getOrganizationId()
                 && (revocation.getTeamId() == 0 || revocation.getTeamId() == team.getId())
-                && revocation.getTimeMillis() >= report.getTimeMillis());
+                && !revocation.getDemotion()
+                && isSuperseded(report, revocation.getTimeMillis()));
   }
 
   private static Stream<Team> streamMirroredTeams(CatalogView view) {

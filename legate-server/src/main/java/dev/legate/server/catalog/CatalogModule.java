@@ -61,7 +61,7 @@ public final class CatalogModule implements AutoCloseable {
     statistics = new ProjectStatisticsReader(cluster);
     protection = new ProtectionService(catalog, cluster, federation);
     maintenance = new CatalogMaintenance(catalog, cluster, federation, closer, config, scheduler);
-    TeamMirror teams = new TeamMirror(catalog, federation);
+    TeamMirror teams = new TeamMirror(catalog, federation, clock);
     groupDelivery =
         scheduler.createTask(
             "deliver-groups",

@@ -147,8 +147,17 @@ public final class VoteRoutes {
                   Optional.ofNullable(input.event())
                       .map(VoteRoutes::parseVerdict)
                       .ifPresent(draft::setVerdict);
-                  if (input.commitId() != null) {
-                    Review review = snapshot.reviews().getReview(number);
+                  Review review = snapshot.reviews().getReview(number);
+                  // A retarget adds a revision with the same head, which the user may not have
+                  // seen.
+                  if (input.commitId() != null
+                      && !input
+                          .commitId()
+                          .equalsIgnoreCase(
+                              snapshot
+                                  .reviews()
+                                  .getRevision(review, draft.getRevision())
+                                  .getHeadId())) {
                     draft.setRevision(
                         CommentInput.findRevision(snapshot.reviews(), review, input.commitId())
                             .getNumber());

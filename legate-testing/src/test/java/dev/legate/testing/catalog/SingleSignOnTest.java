@@ -11,7 +11,6 @@ import dev.legate.testing.client.WebSession;
 import dev.legate.testing.cluster.TestCluster;
 import dev.legate.testing.cluster.TestSite;
 import dev.legate.testing.cluster.TestUser;
-import dev.legate.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.net.CookieManager;
 import java.net.URI;
@@ -258,7 +257,6 @@ class SingleSignOnTest {
   }
 
   @Test
-  @ExpectedFailure(journal = "bug-team-move-in-cut-deletes-grants.md", message = "demoted")
   void movesUserBetweenTeamsAfterACutDespiteADemotion() throws Exception {
     String organization = "/api/v3/orgs/org-demoted";
     joinMirroredTeam("demoted");
@@ -284,7 +282,6 @@ class SingleSignOnTest {
   }
 
   @Test
-  @ExpectedFailure(journal = "bug-late-groups-restore-team.md", message = "late")
   void ignoresGroupsThatSpentACutInTheNetworkAfterALaterSignIn() throws Exception {
     joinMirroredTeam("late");
     admin.post(

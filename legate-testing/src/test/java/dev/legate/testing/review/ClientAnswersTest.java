@@ -362,7 +362,6 @@ class ClientAnswersTest {
   }
 
   @Test
-  @ExpectedFailure(journal = "bug-approval-after-unseen-retarget.md", message = "outdated")
   void pendingApprovalKeepsItsRevisionThroughARetarget() {
     fixture.git.run("switch", "--create", "parent");
     fixture.git.commitFile("unreviewed.txt", "text", "Add a file");
