@@ -48,6 +48,22 @@ class ReviewTargetTest {
   }
 
   @Test
+  @ExpectedFailure(journal = "bug-approval-ends-after-retargets.md", message = "outdated")
+  void approvalSurvivesTwoAutomaticRetargets() {
+    int first = fixture.openReview(replica, "first", "a.txt", "a\n");
+    int second = openChildReview(replica, "second", "bangalore/first");
+    int third = openChildReview(replica, "third", "bangalore/second");
+    fixture.tryMerge(replica, second, Map.of("delete_branch", true)).requireSuccess();
+    awaitField(third, "target", "bangalore/first");
+    fixture.approveReview(replica, fixture.chen, first);
+    fixture.tryMerge(replica, first, Map.of("delete_branch", true)).requireSuccess();
+    awaitField(third, "target", "main");
+
+    assertThat(fixture.getReview(third, "").at("/votes/0/validity").asText())
+        .isEqualTo("carried_over");
+  }
+
+  @Test
   void targetChosenAfterItsMergeStaysUntilItIsDeleted() {
     int parent = fixture.openReview(replica, "parent", "a.txt", "a\n");
     fixture.approveReview(replica, fixture.ben, parent);

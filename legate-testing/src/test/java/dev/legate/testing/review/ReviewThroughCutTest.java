@@ -1,5 +1,6 @@
 package dev.legate.testing.review;
 
+import dev.legate.testsupport.ExpectedFailure;
 import static dev.legate.testing.review.ReviewFixture.assertRefused;
 import static dev.legate.testing.review.ReviewFixture.listValues;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -146,6 +147,28 @@ class ReviewThroughCutTest {
     }
     assertRefused(
         ben.send("DELETE", fixture.formatReviewPath(ready, "/auto-merge"), null), 422, "is merged");
+  }
+
+  @Test
+  @ExpectedFailure(journal = "bug-cancellation-misses-request.md", message = "but was: 204")
+  void cancellationIsNotAcknowledgedWhileTheOwnerMayHaveAnotherRequest() {
+    int number = fixture.openReview(primary, "work", "a.txt", "a\n");
+    String path = fixture.formatReviewPath(number, "/auto-merge");
+    Map<String, String> headers = Map.of("Idempotency-Key", "cancel");
+    fixture.cluster.awaitConvergence();
+    fixture.cluster.cutLinkAndAwaitDetection();
+    primary.api(fixture.chen).put(path, null);
+    ben.put(path, null);
+
+    assertRefused(ben.send("DELETE", path, null, headers), 504, "another site's request");
+    assertThat(fixture.getReview(number, "").required("auto_merges")).isEmpty();
+    assertThat(ben.send("DELETE", path, null, headers).status()).isEqualTo(504);
+
+    fixture.cluster.healLink();
+    fixture.cluster.awaitConvergence();
+    assertThat(fixture.getReview(number, "").path("auto_merges")).hasSize(1);
+    ben.send("DELETE", path, null, headers).requireSuccess();
+    assertCanceled(number);
   }
 
   @Test

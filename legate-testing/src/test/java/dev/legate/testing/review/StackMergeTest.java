@@ -1,5 +1,7 @@
 package dev.legate.testing.review;
 
+import java.time.Duration;
+import dev.legate.testsupport.ExpectedFailure;
 import static dev.legate.testing.review.ReviewFixture.assertRefused;
 import static dev.legate.testing.review.ReviewFixture.listValues;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -47,6 +49,69 @@ class StackMergeTest {
     git.commitFile("b.txt", "b\n", "Add b\n\nChange-Id: Ib");
     fixture.push(replica, "HEAD:refs/for/main");
     assertThat(api.post(path, Map.of()).path("merged")).hasSize(2);
+  }
+
+  @Test
+  @ExpectedFailure(journal = "bug-stack-merges-partly.md", message = "but was: 200")
+  void closingTheTopReviewCannotSplitAStackMerge() {
+    for (int index = 0; index < 5; index++) {
+      git.commitFile(index + ".txt", "text\n", "Add a file\n\nChange-Id: I" + index);
+    }
+    List<Integer> numbers = fixture.push(replica, "HEAD:refs/for/main");
+    numbers.forEach(number -> fixture.approveReview(replica, fixture.ben, number));
+    fixture.cluster.awaitConvergence();
+    RestClient primaryApi = fixture.primary.api(fixture.asha);
+    String bottomPath = fixture.formatPullPath(numbers.getFirst(), "");
+    String topPath = fixture.formatPullPath(numbers.getLast(), "");
+
+    CompletableFuture<JsonNode> merge =
+        CompletableFuture.supplyAsync(
+            () -> api.post(fixture.formatReviewPath(numbers.getLast(), "/stack/merge"), Map.of()));
+    await()
+        .atMost(TestCluster.TIMEOUT)
+        .pollInterval(Duration.ofMillis(10))
+        .until(() -> merge.isDone() || primaryApi.get(bottomPath).path("merged").asBoolean());
+
+    assertRefused(primaryApi.send("PATCH", topPath, Map.of("state", "closed")), 422, "is merged");
+    assertThat(merge.join().path("merged")).hasSameSizeAs(numbers);
+    for (int number : numbers) {
+      JsonNode review = fixture.getReview(number, "");
+      assertThat(review.path("owner_site").asText()).isEqualTo(replica.name());
+      String pullsPath = "/commits/" + review.path("merge_commit_sha").asText() + "/pulls";
+      assertThat(listValues(api.get(fixture.project.apiPath(pullsPath)), "/number"))
+          .containsExactly(Integer.toString(number));
+    }
+  }
+
+  @Test
+  @ExpectedFailure(journal = "bug-stack-merges-partly.md", message = "but was: 200")
+  void rebaseOfAStackWithAMergeCommitMergesNothingUnderLinearHistory() {
+    git.run("switch", "--create", "work");
+    git.commitFile("a.txt", "a\n", "Add a\n\nChange-Id: Ia");
+    fixture.advanceMain("other.txt", "other\n");
+    git.run("merge", "--message", "Merge main\n\nChange-Id: Ib", "main");
+    List<Integer> numbers = fixture.push(replica, "HEAD:refs/for/main");
+    fixture.protectMain(Map.of("required_linear_history", true));
+    String path = fixture.formatReviewPath(numbers.getLast(), "/stack/merge");
+
+    assertRefused(api.send("POST", path, Map.of("merge_method", "rebase")), 422, "squash it");
+    assertThat(api.get(fixture.project.apiPath("/pulls"))).hasSize(2);
+  }
+
+  @Test
+  void stackWithReviewsOfBothSitesMergesIntoABranchOfTheReplica() {
+    fixture.push(replica, "main:refs/heads/bangalore/next");
+    fixture.cluster.awaitConvergence();
+    git.commitFile("a.txt", "a\n", "Add a\n\nChange-Id: Ia");
+    fixture.push(fixture.primary, "HEAD:refs/for/bangalore/next");
+    fixture.cluster.awaitConvergence();
+    git.commitFile("b.txt", "b\n", "Add b\n\nChange-Id: Ib");
+    int top = fixture.push(replica, "HEAD:refs/for/bangalore/next").getLast();
+
+    JsonNode result = api.post(fixture.formatReviewPath(top, "/stack/merge"), Map.of());
+
+    assertThat(listValues(result.path("merged"), "/title")).containsExactly("Add a", "Add b");
+    fixture.cluster.awaitConvergence();
   }
 
   @Test
