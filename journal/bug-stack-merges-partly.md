@@ -1,13 +1,14 @@
-# A stack merged in part (a concurrent change still stops it)
+# A stack merged in part
 
 - **Found by:** Independent testers, which were models.
-- **Symptom:** Under `strict`, the parent merged and its outdated child was refused. Twelve reviews that were 5,000 commits behind waited 60
-  s for memory and stopped partway. Closing the top review during the merge also stops it.
-- **Cause:** `StackChecker` predicted only conflicts. The request's memory estimate summed the history walks of all checks and merges,
-  although each walk had ended. Each review merges in a record of its own.
-- **Fix:** The trial also predicts `strict`, and the code owners that a lower review adds, which a second tester found missing.
-  Each step releases its estimate, which lowered the peak from 233 to 54 MB. The merges are still
-  separate, so a concurrent close, veto or cut stops the rest, as it would stop a single merge. The response then names exactly the merged
-  reviews. It now does so after an unknown outcome and on a repeat too.
-- **Test:** `StackMergeTest`. An unknown outcome in the middle of a stack has no test.
-- **Cost:** None.
+- **Symptom:** Under `strict`, the parent merged and its outdated child was refused. So was a merge commit in a rebase under linear
+  history. Twelve reviews that were 5,000 commits behind waited 60 s for memory and stopped partway. Closing the top review during the
+  merge also stopped it.
+- **Cause:** Each review merged in a record of its own, after a prediction that missed some rules and could not cover later changes.
+  The request's memory estimate summed the history walks of all checks and merges, although each walk had ended.
+- **Fix:** Better predictions came first, and left the concurrent change. Now the target's owner checks and builds each merge on the
+  result of the one before, borrows all leases together, and commits one record. Each step releases its estimate.
+  The record keeps one ref update for each review, because `CommitReviews` finds a commit's review through the ref's history.
+- **Test:** `StackMergeTest`. The order of these ref updates in rebuilt webhooks has no test.
+- **Cost:** A stack whose reviews have different targets is refused. Other merges to the target wait for the whole stack, and a push to
+  it restarts the computation. A cut during the recall locks all reviews of the stack instead of one.

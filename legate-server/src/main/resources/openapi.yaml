@@ -1005,7 +1005,7 @@ paths:
       - $ref: "#/components/parameters/number"
     post:
       operationId: mergeStack
-      summary: Merge the stack in order, up to this review or the first failure
+      summary: Merge the stack up to this review atomically
       tags: [Reviews]
       x-access: write
       requestBody:
@@ -1021,7 +1021,7 @@ paths:
                 type: object
                 properties:
                   merged: {type: array, items: {$ref: "#/components/schemas/ReviewSummary"}}
-                  failure: {type: [string, "null"]}
+                  failure: {type: [string, "null"], description: Always null. Earlier releases could merge a part of a stack.}
         default: {$ref: "#/components/responses/Error"}
   /repos/{owner}/{repo}/reviews/{number}/draft:
     parameters:

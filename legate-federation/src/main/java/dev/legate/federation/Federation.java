@@ -139,7 +139,7 @@ public interface Federation {
   void synchronize(String site, long projectId, String... subjects);
 
   /** Like {@link #synchronize}, but {@code site} need not apply any record of this site. */
-  void receiveRecords(String site, long projectId, String subject);
+  void receiveRecords(String site, long projectId, String... subjects);
 
   /** Sets the handler of {@code method}. Every node registers the same methods before it starts. */
   <Q extends Message, R extends Message> void register(

@@ -307,8 +307,8 @@ public final class FederationNode implements Federation, AutoCloseable {
   }
 
   @Override
-  public void receiveRecords(String otherSite, long projectId, String subject) {
-    calls.receiveRecords(otherSite, projectId, subject);
+  public void receiveRecords(String otherSite, long projectId, String... subjects) {
+    calls.receiveRecords(otherSite, projectId, subjects);
   }
 
   public LeaseDefaults leaseDefaults() {

@@ -81,6 +81,7 @@ final class MergeCommand implements Runnable {
             .map(review ->
                 describeMerge(review.path("number").asInt(), review.path("merge_commit_sha")))
             .collect(Collectors.joining("\n")));
+    // Only an earlier release merges a part of a stack.
     if (result.hasNonNull("failure")) {
       throw new CommandException(result.path("failure").asText());
     }

@@ -6,14 +6,16 @@ import dev.legate.core.lease.Placement;
 import dev.legate.core.lease.Scopes;
 import dev.legate.core.proto.CommitMerge;
 import dev.legate.core.proto.DirectMerge;
+import dev.legate.core.proto.LowerMerge;
 import dev.legate.core.proto.RefChange;
 import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.proto.Review;
 import dev.legate.core.proto.ReviewUpload;
 import dev.legate.core.ref.Refs;
+import java.util.ArrayList;
 import java.util.List;
 
-/** Commits a merge: the target, the review and the return of the review's lease in one record. */
+/** Commits a merge: the target, the reviews and the return of their leases in one record. */
 final class MergeHandler {
   private MergeHandler() {}
 
@@ -33,14 +35,39 @@ final class MergeHandler {
 
   static void commitMerge(CommandContext context, Review review, CommitMerge merge) {
     ReviewView view = new ReviewView(context.view());
-    String targetRef = Reviews.getTargetRef(review);
-    String scope = Scopes.ofReview(review.getNumber());
-    context.requireOwner(targetRef);
-    if (!view.getOwner(review).equals(context.site())) {
-      throw RefusedException.forRequiredLeases(
-          List.of(scope),
-          "review #%d is owned by %s".formatted(review.getNumber(), view.getOwner(review)));
+    context.requireOwner(Reviews.getTargetRef(review));
+    List<Review> stack = new ArrayList<>();
+    merge.getLowerMergesList().forEach(lower -> stack.add(view.getReview(lower.getNumber())));
+    stack.add(review);
+    requireLeases(context, view, stack);
+    for (LowerMerge lower : merge.getLowerMergesList()) {
+      mergeReview(context, view.getReview(lower.getNumber()), lower.getMerge());
     }
+    mergeReview(context, review, merge);
+    BranchReviews.advance(
+        context,
+        review.getTargetBranch(),
+        merge.getNewTargetId(),
+        ReviewUpload.getDefaultInstance());
+    if (merge.getDeleteSourceBranch() && !review.hasLoan()) {
+      BranchReviews.deleteMergedSource(context, review);
+    }
+    stack.forEach(merged -> Placement.advanceMove(context, Scopes.ofReview(merged.getNumber())));
+  }
+
+  private static void requireLeases(CommandContext context, ReviewView view, List<Review> stack) {
+    List<Review> foreignReviews =
+        stack.stream().filter(review -> !view.getOwner(review).equals(context.site())).toList();
+    if (!foreignReviews.isEmpty()) {
+      Review first = foreignReviews.getFirst();
+      throw RefusedException.forRequiredLeases(
+          foreignReviews.stream().map(review -> Scopes.ofReview(review.getNumber())).toList(),
+          "review #%d is owned by %s".formatted(first.getNumber(), view.getOwner(first)));
+    }
+  }
+
+  private static void mergeReview(CommandContext context, Review review, CommitMerge merge) {
+    ReviewView view = new ReviewView(context.view());
     // The tally was computed from this version and this target tip, outside the state machine.
     if (review.getVersion() != merge.getExpectedVersion()
         || !QueuedVotes.listSummaryIds(context.view(), review.getNumber())
@@ -61,7 +88,7 @@ final class MergeHandler {
     Refs.update(
         context,
         RefChange.newBuilder()
-            .setName(targetRef)
+            .setName(Reviews.getTargetRef(review))
             .setOldId(merge.getOldTargetId())
             .setNewId(merge.getNewTargetId())
             .setMerge(true));
@@ -73,14 +100,5 @@ final class MergeHandler {
           review.getLoan().toBuilder().setDeleteSourceBranch(merge.getDeleteSourceBranch()));
     }
     writer.commit();
-    BranchReviews.advance(
-        context,
-        review.getTargetBranch(),
-        merge.getNewTargetId(),
-        ReviewUpload.getDefaultInstance());
-    if (merge.getDeleteSourceBranch() && !review.hasLoan()) {
-      BranchReviews.deleteMergedSource(context, review);
-    }
-    Placement.advanceMove(context, scope);
   }
 }

@@ -113,15 +113,15 @@ public final class SiteCalls {
     call(callee, projectId, SYNCHRONIZE, Empty.getDefaultInstance(), subjects);
   }
 
-  /** Returns when this site has applied what {@code callee} had written to {@code subject}. */
-  public void receiveRecords(String callee, long projectId, String subject) {
+  /** Returns when this site has applied what {@code callee} had written to {@code subjects}. */
+  public void receiveRecords(String callee, long projectId, String... subjects) {
     CallRequest request =
         createRequest(
             callee,
             Attempt.getDefaultInstance(),
             SYNCHRONIZE,
             Empty.getDefaultInstance(),
-            List.of(subject));
+            List.of(subjects));
     var _ =
         transport.sendToLocalHolder(
             projectId, START_CALL, request.toBuilder().setReplyOnly(true).build());

@@ -90,6 +90,35 @@ public final class MergeChecker {
         snapshot.findBranchTip(review.getTargetBranch()).filter(_ -> Reviews.isOpen(review));
     Trial trial =
         targetId.isEmpty() ? Trial.EMPTY : getTrial(snapshot, review, targetId.get(), rule);
+    Optional<MergeBlocker> dependency =
+        targetId.isEmpty()
+            ? Optional.empty()
+            : findDependencyBlocker(snapshot, review, targetId.get());
+    return evaluateRules(snapshot, project, review, trial, dependency);
+  }
+
+  /** Checks {@code review} against {@code tipId}, a commit that merges the reviews below it. */
+  MergeCheck checkMergeOnto(
+      ReviewSnapshot snapshot,
+      Project project,
+      Review review,
+      WritableQuarantine quarantine,
+      ObjectId tipId)
+      throws IOException {
+    ProtectionRule rule = MergeRules.getEffectiveRule(snapshot.project(), review);
+    Trial trial =
+        runTrial(snapshot, quarantine, review, createTrialKey(snapshot, review, tipId, rule));
+    return evaluateRules(snapshot, project, review, trial, Optional.empty());
+  }
+
+  private MergeCheck evaluateRules(
+      ReviewSnapshot snapshot,
+      Project project,
+      Review review,
+      Trial trial,
+      Optional<MergeBlocker> dependency)
+      throws IOException {
+    ProtectionRule rule = MergeRules.getEffectiveRule(snapshot.project(), review);
     List<CountedVote> votes = voteCounter.countVotes(snapshot, project, review);
     List<ReviewUser> approvers = listVoters(votes, Verdict.APPROVE);
     VoteTally tally =
@@ -107,8 +136,7 @@ public final class MergeChecker {
     List<MergeBlocker> blockers =
         new ArrayList<>(MergeRules.listBlockers(snapshot.reviews(), review, tally));
     List<String> conflictingPaths = List.of();
-    if (targetId.isPresent()) {
-      Optional<MergeBlocker> dependency = findDependencyBlocker(snapshot, review, targetId.get());
+    if (Reviews.isOpen(review) && snapshot.findBranchTip(review.getTargetBranch()).isPresent()) {
       dependency.ifPresent(blockers::add);
       findLostBaseBlocker(snapshot, review).ifPresent(blockers::add);
       // Until its parent merges, a stacked commit is expected not to apply to the target.
@@ -240,24 +268,33 @@ public final class MergeChecker {
   private Trial getTrial(
       ReviewSnapshot snapshot, Review review, ObjectId targetId, ProtectionRule rule)
       throws IOException {
-    CommitRange range = ranges.getRange(snapshot, review, review.getCurrentRevision());
-    TrialKey key =
-        new TrialKey(targetId, range, Reviews.isSingleCommit(review), rule.getRequireCodeOwners());
+    TrialKey key = createTrialKey(snapshot, review, targetId, rule);
     Trial trial = trials.getIfPresent(key);
     if (trial == null) {
-      trial = runTrial(snapshot, review, key);
+      try (WritableQuarantine scratch = snapshot.objects().newQuarantine()) {
+        trial = runTrial(snapshot, scratch, review, key);
+      }
       trials.put(key, trial);
     }
     return trial;
   }
 
-  private Trial runTrial(ReviewSnapshot snapshot, Review review, TrialKey key) throws IOException {
+  private TrialKey createTrialKey(
+      ReviewSnapshot snapshot, Review review, ObjectId targetId, ProtectionRule rule)
+      throws IOException {
+    CommitRange range = ranges.getRange(snapshot, review, review.getCurrentRevision());
+    return new TrialKey(
+        targetId, range, Reviews.isSingleCommit(review), rule.getRequireCodeOwners());
+  }
+
+  private Trial runTrial(
+      ReviewSnapshot snapshot, WritableQuarantine scratch, Review review, TrialKey key)
+      throws IOException {
     Set<String> changedPaths = new TreeSet<>();
     Optional<MergeConflictException> conflict = Optional.empty();
     boolean behind = false;
     ObjectId treeId = null;
-    try (WritableQuarantine scratch = snapshot.objects().newQuarantine();
-        ObjectReader reader = scratch.newReader()) {
+    try (ObjectReader reader = scratch.newReader()) {
       try (MergeBuilder builder = new MergeBuilder(scratch.inserter(), review, key.targetId())) {
         treeId = builder.buildTree();
         behind = !builder.isHeadTree(treeId);

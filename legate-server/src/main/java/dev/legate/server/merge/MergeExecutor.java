@@ -12,6 +12,8 @@ import dev.legate.core.lease.Scopes;
 import dev.legate.core.proto.Command;
 import dev.legate.core.proto.CommandResult;
 import dev.legate.core.proto.CommitMerge;
+import dev.legate.core.proto.LowerMerge;
+import dev.legate.core.proto.LowerReview;
 import dev.legate.core.proto.MergeOptions;
 import dev.legate.core.proto.MergeRequest;
 import dev.legate.core.proto.ObjectPayload;
@@ -36,6 +38,7 @@ import dev.legate.storage.WritableQuarantine;
 import dev.legate.storage.admission.Admission;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.locks.Lock;
@@ -133,8 +136,12 @@ public final class MergeExecutor {
         throws IOException {
       Optional<CommandResult> earlier = snapshot.project().log().findResult(request.getRequestId());
       Review review = snapshot.reviews().getReview(request.getNumber());
-      if (earlier.isEmpty() && !snapshot.reviews().getOwner(review).equals(federation.site())) {
-        requireMergeable(snapshot, review);
+      // The command of a stack borrows all its leases together.
+      if (earlier.isEmpty()
+          && request.getLowerReviewsCount() == 0
+          && !snapshot.reviews().getOwner(review).equals(federation.site())) {
+        Project project = requireValidRequest(snapshot, review, request.getOptions());
+        requireMergeable(snapshot, review, checker.checkMerge(snapshot, project, review));
 
         // The recall crosses the link, so it must not hold the target's lock.
         federation.borrowLease(projectId, scope);
@@ -169,31 +176,14 @@ public final class MergeExecutor {
         return earlier;
       }
       Review review = snapshot.reviews().getReview(request.getNumber());
-      MergeCheck check = requireMergeable(snapshot, review);
-
-      ObjectId oldTip = snapshot.findBranchTip(review.getTargetBranch()).orElseThrow();
-      try (WritableQuarantine quarantine = snapshot.objects().newQuarantine();
-          MergeBuilder builder = new MergeBuilder(quarantine.inserter(), review, oldTip)) {
-        String autoMergeSite = request.getAutoMerge() ? callerSite : "";
-        Optional<String> queuedId =
-            MergeRules.findQueuedCommit(snapshot.reviews(), review, autoMergeSite);
-        ObjectId newTip =
-            queuedId.isPresent()
-                ? ObjectId.fromString(queuedId.get())
-                : builder.buildCommits(
-                    request.getOptions(), users.createIdentity(request.getActor().getUserId()));
+      try (WritableQuarantine quarantine = snapshot.objects().newQuarantine()) {
+        List<LowerMerge> lowerMerges = buildLowerMerges(snapshot, quarantine);
         CommitMerge.Builder merge =
-            CommitMerge.newBuilder()
-                .setExpectedVersion(review.getVersion())
-                .addAllQueuedSummaryIds(
-                    QueuedVotes.listSummaryIds(snapshot.project(), review.getNumber()))
-                .setOldTargetId(oldTip.name())
-                .setNewTargetId(newTip.name())
-                .setTally(check.tally())
-                .setDeleteSourceBranch(shouldDeleteSource(review))
-                .setAutoMergeSite(autoMergeSite)
-                .setAutoMergeSequence(request.getAutoMergeSequence());
-        ObjectPayload objects = quarantine.payload(List.of(newTip));
+            buildMerge(snapshot, quarantine, lowerMerges, review, request.getOptions())
+                .addAllLowerMerges(lowerMerges)
+                .setDeleteSourceBranch(shouldDeleteSource(review));
+        ObjectPayload objects =
+            quarantine.payload(List.of(ObjectId.fromString(merge.getNewTargetId())));
         admission.getCurrentTask().beginWrite();
         CommandResult result =
             federation.execute(
@@ -208,13 +198,74 @@ public final class MergeExecutor {
         return result.hasRefusal() && result.getRefusal().getCode() == Code.CONFLICT
             ? Optional.empty()
             : Optional.of(requireAccepted(result));
+      }
+    }
+
+    /** Omits the reviews that another request has merged meanwhile. */
+    private List<LowerMerge> buildLowerMerges(
+        ReviewSnapshot snapshot, WritableQuarantine quarantine) {
+      List<LowerMerge> merges = new ArrayList<>();
+      for (LowerReview lower : request.getLowerReviewsList()) {
+        Review review = snapshot.reviews().getReview(lower.getNumber());
+        if (review.getState() != Review.State.MERGED) {
+          MergeOptions options =
+              MergeOptions.newBuilder()
+                  .setMethod(request.getOptions().getMethod())
+                  .setExpectedRevision(lower.getExpectedRevision())
+                  .build();
+          CommitMerge.Builder merge =
+              snapshot.runTransientStep(
+                  _ -> buildMerge(snapshot, quarantine, merges, review, options));
+          merges.add(LowerMerge.newBuilder().setNumber(review.getNumber()).setMerge(merge).build());
+        }
+      }
+      return merges;
+    }
+
+    /** Checks and builds the merge of {@code review} that follows {@code lowerMerges}. */
+    private CommitMerge.Builder buildMerge(
+        ReviewSnapshot snapshot,
+        WritableQuarantine quarantine,
+        List<LowerMerge> lowerMerges,
+        Review review,
+        MergeOptions options)
+        throws IOException {
+      Project project = requireValidRequest(snapshot, review, options);
+      Optional<ObjectId> oldTip =
+          lowerMerges.isEmpty()
+              ? snapshot.findBranchTip(review.getTargetBranch())
+              : Optional.of(ObjectId.fromString(lowerMerges.getLast().getMerge().getNewTargetId()));
+      MergeCheck check =
+          lowerMerges.isEmpty()
+              ? checker.checkMerge(snapshot, project, review)
+              : checker.checkMergeOnto(snapshot, project, review, quarantine, oldTip.orElseThrow());
+      requireMergeable(snapshot, review, check);
+      try (var builder = new MergeBuilder(quarantine.inserter(), review, oldTip.orElseThrow())) {
+        String autoMergeSite = request.getAutoMerge() ? callerSite : "";
+        Optional<String> queuedId =
+            MergeRules.findQueuedCommit(snapshot.reviews(), review, autoMergeSite);
+        ObjectId newTip =
+            queuedId.isPresent()
+                ? ObjectId.fromString(queuedId.get())
+                : builder.buildCommits(
+                    options, users.createIdentity(request.getActor().getUserId()));
+        return CommitMerge.newBuilder()
+            .setExpectedVersion(review.getVersion())
+            .addAllQueuedSummaryIds(
+                QueuedVotes.listSummaryIds(snapshot.project(), review.getNumber()))
+            .setOldTargetId(oldTip.orElseThrow().name())
+            .setNewTargetId(newTip.name())
+            .setTally(check.tally())
+            .setAutoMergeSite(autoMergeSite)
+            .setAutoMergeSequence(request.getAutoMergeSequence());
       } catch (MergeConflictException e) {
         throw MergeRules.createRefusal(review, List.of(e.toBlocker()));
       }
     }
 
-    @CanIgnoreReturnValue
-    private MergeCheck requireMergeable(ReviewSnapshot snapshot, Review review) throws IOException {
+    /** Returns the project if the actor may merge {@code review} with {@code options}. */
+    private Project requireValidRequest(
+        ReviewSnapshot snapshot, Review review, MergeOptions options) throws IOException {
       Project project = catalog.view().requireProject(projectId);
       // The caller's copy of the catalog may predate a revocation.
       if (!users.hasPermission(project, request.getActor().getUserId(), Permission.WRITE)) {
@@ -229,21 +280,23 @@ public final class MergeExecutor {
             "%s is not among those who may merge to %s"
                 .formatted(request.getActor().getLogin(), review.getTargetBranch()));
       }
-      MergeMethods.requireAllowed(project, snapshot, review, request.getOptions().getMethod());
-      Reviews.requireExpectedRevision(review, request.getOptions());
+      MergeMethods.requireAllowed(project, snapshot, review, options.getMethod());
+      Reviews.requireExpectedRevision(review, options);
       ReviewLoans.requireSourceUnchanged(snapshot.project(), review);
       if (!review.getTargetBranch().equals(request.getTargetBranch())) {
         throw new RefusedException(
             Code.CONFLICT,
             "review #%d now targets %s".formatted(review.getNumber(), review.getTargetBranch()));
       }
-      MergeCheck check = checker.checkMerge(snapshot, project, review);
+      return project;
+    }
+
+    private void requireMergeable(ReviewSnapshot snapshot, Review review, MergeCheck check) {
       Optional<Refusal> disconnection = checker.findDisconnection(snapshot.reviews(), review);
       if (disconnection.isPresent()) {
         throw new RefusedException(disconnection.get());
       }
       MergeRules.requireNoBlockers(review, check.blockers());
-      return check;
     }
 
     private boolean shouldDeleteSource(Review review) {

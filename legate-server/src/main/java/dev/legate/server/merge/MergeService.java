@@ -9,13 +9,16 @@ import dev.legate.core.lease.Scopes;
 import dev.legate.core.proto.Actor;
 import dev.legate.core.proto.AutoMerge;
 import dev.legate.core.proto.Command;
+import dev.legate.core.proto.CommandResult;
 import dev.legate.core.proto.Lease;
+import dev.legate.core.proto.LowerReview;
 import dev.legate.core.proto.MergeOptions;
 import dev.legate.core.proto.MergeRequest;
 import dev.legate.core.proto.Project;
 import dev.legate.core.proto.Refusal;
 import dev.legate.core.proto.Review;
 import dev.legate.core.proto.ReviewCommand;
+import dev.legate.core.proto.ReviewResult;
 import dev.legate.core.review.MergeRules;
 import dev.legate.core.review.ReviewLimits;
 import dev.legate.core.review.ReviewStack;
@@ -27,15 +30,12 @@ import dev.legate.server.review.ReviewSnapshot;
 import dev.legate.server.review.ReviewStore;
 import dev.legate.server.review.ReviewUsers;
 import dev.legate.server.review.VoteQueue;
-import dev.legate.storage.admission.WorkingSet;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -51,17 +51,13 @@ public final class MergeService {
   private final HeadUpdater headUpdater;
   private final MeterRegistry meters;
 
-  /**
-   * The outcome of merging a stack.
-   *
-   * @param merged the reviews that were merged, in order, never empty
-   * @param failure why the next review was not or may not have been, or empty if all were
-   */
-  public record StackResult(List<Review> merged, Optional<String> failure) {}
+  private sealed interface Decision {}
 
-  private record StackPlan(List<Review> dependencies, WorkingSet workingSet) {}
+  /** An earlier attempt of the request has merged. */
+  private record Repeat(CommandResult result) implements Decision {}
 
-  private record Plan(String targetOwner, MergeRequest request, boolean lendsReview) {}
+  private record Plan(String targetOwner, MergeRequest request, boolean lendsReview)
+      implements Decision {}
 
   public MergeService(
       ReviewStore store,
@@ -91,24 +87,16 @@ public final class MergeService {
       ProjectAccess access, int number, MergeOptions options, String requestId) {
     access.require(Permission.WRITE);
     checkMessages(options);
-    return submitMerge(
-        access.project(),
-        MergeRequest.newBuilder()
-            .setNumber(number)
-            .setOptions(options)
-            .setActor(access.toActor())
-            .setRequestId(requestId)
-            .build());
+    return submitMerge(access.project(), createRequest(access, number, options, requestId).build());
   }
 
   /**
-   * Merges the open reviews below this one and then the review. It merges none if one is blocked,
-   * and stops partway only if something changes meanwhile.
+   * Merges the open reviews below this one and the review atomically, and returns them in order.
    *
    * @param expectedStack the result of {@link #describeStack} that the user saw, or empty for any
    */
   @CanIgnoreReturnValue
-  public StackResult mergeStack(
+  public List<Review> mergeStack(
       ProjectAccess access,
       int number,
       MergeOptions options,
@@ -116,92 +104,52 @@ public final class MergeService {
       String requestId) {
     access.require(Permission.WRITE);
     checkMessages(options);
-    List<Review> merged =
-        store.read(access.projectId(), snapshot -> listMergedEarlier(snapshot, number, requestId));
-    int nextNumber = number;
-    try {
-      StackPlan plan =
-          store.read(
-              access.projectId(),
-              snapshot -> planStack(snapshot, access, number, options, expectedStack, merged));
-      for (Review dependency : plan.dependencies()) {
-        nextNumber = dependency.getNumber();
-        MergeOptions dependencyOptions =
-            MergeOptions.newBuilder()
-                .setMethod(options.getMethod())
-                .setExpectedRevision(dependency.getCurrentRevision().getNumber())
-                .build();
-        merged.add(
-            plan.workingSet()
-                .runTransientStep(() ->
-                    mergeReview(
-                        access,
-                        dependency.getNumber(),
-                        dependencyOptions,
-                        formatDependencyRequestId(requestId, dependency))));
-      }
-      nextNumber = number;
-      merged.add(mergeReview(access, number, options, requestId));
-      return new StackResult(merged, Optional.empty());
-    } catch (RuntimeException e) {
-      if (merged.isEmpty()) {
-        throw e;
-      }
-      if (e instanceof RefusedException refused) {
-        return new StackResult(merged, Optional.of(refused.getRefusal().getMessage()));
-      }
-      logger.warn("A stack merge stopped: projectId={}, review={}", access.projectId(), number, e);
-      return new StackResult(
-          merged,
-          Optional.of(
-              "the outcome of merging review #%d is unknown; check its state"
-                  .formatted(nextNumber)));
-    }
+    MergeRequest.Builder request = createRequest(access, number, options, requestId);
+    CommandResult result =
+        executeRequest(
+            access.project(),
+            store.read(
+                access.projectId(), snapshot -> planStack(snapshot, request, expectedStack)));
+    return store.readResult(
+        access.projectId(),
+        snapshot ->
+            result.getReviewsList().stream()
+                .filter(review -> review.getOutcome() == ReviewResult.Outcome.MERGED)
+                .map(review -> completeMerge(snapshot, review.getNumber()))
+                .toList());
   }
 
-  /** Returns the reviews below {@code number} that an earlier attempt of the request merged. */
-  private static List<Review> listMergedEarlier(
-      ReviewSnapshot snapshot, int number, String requestId) {
-    return new ReviewStack(snapshot.reviews())
-        .listAround(snapshot.reviews().getReview(number)).stream()
-            .filter(review -> review.getState() == Review.State.MERGED)
-            .filter(review ->
-                snapshot
-                    .project()
-                    .log()
-                    .findResult(formatDependencyRequestId(requestId, review))
-                    .isPresent())
-            .collect(Collectors.toCollection(ArrayList::new));
+  private static MergeRequest.Builder createRequest(
+      ProjectAccess access, int number, MergeOptions options, String requestId) {
+    return MergeRequest.newBuilder()
+        .setNumber(number)
+        .setOptions(options)
+        .setActor(access.toActor())
+        .setRequestId(requestId);
   }
 
-  private StackPlan planStack(
-      ReviewSnapshot snapshot,
-      ProjectAccess access,
-      int number,
-      MergeOptions options,
-      String expectedStack,
-      List<Review> mergedEarlier) {
-    Review review = snapshot.reviews().getReview(number);
-    Reviews.requireExpectedRevision(review, options);
+  /** Binds {@code request} to the revisions that form the stack at this site. */
+  private static MergeRequest planStack(
+      ReviewSnapshot snapshot, MergeRequest.Builder request, String expectedStack) {
+    Review review = snapshot.reviews().getReview(request.getNumber());
+    Reviews.requireExpectedRevision(review, request.getOptions());
     List<Review> below = new ReviewStack(snapshot.reviews()).listOpenDependencies(review);
-    if (!below.isEmpty()) {
-      List<Review> requested = Stream.concat(mergedEarlier.stream(), below.stream()).toList();
-      if (!expectedStack.isEmpty() && !expectedStack.equals(describeStack(requested))) {
-        throw new RefusedException(
-            Refusal.Code.CONFLICT, "the reviews below #%d have changed".formatted(number));
-      }
-      MergeRules.requireNoBlockers(
-          review,
-          snapshot.runTransientStep(_ ->
-              checker
-                  .checkStackMerge(snapshot, access.project(), review)
-                  .listBlockersExceptDependency()));
+    if (!below.isEmpty()
+        && !expectedStack.isEmpty()
+        && !expectedStack.equals(describeStack(below))) {
+      throw new RefusedException(
+          Refusal.Code.CONFLICT,
+          "the reviews below #%d have changed".formatted(review.getNumber()));
     }
-    return new StackPlan(below, snapshot.getWorkingSet());
-  }
-
-  private static String formatDependencyRequestId(String requestId, Review dependency) {
-    return requestId + "/" + dependency.getNumber();
+    MergeRules.requireNoBlockers(review, StackChecker.listTargetBlockers(below, review));
+    request.getOptionsBuilder().setExpectedRevision(review.getCurrentRevision().getNumber());
+    for (Review lower : below) {
+      request.addLowerReviews(
+          LowerReview.newBuilder()
+              .setNumber(lower.getNumber())
+              .setExpectedRevision(lower.getCurrentRevision().getNumber()));
+    }
+    return request.build();
   }
 
   /** Identifies the current revisions of {@code reviews}. */
@@ -256,14 +204,24 @@ public final class MergeService {
 
   @CanIgnoreReturnValue
   Review submitMerge(Project project, MergeRequest request) {
+    executeRequest(project, request);
+    return store.readResult(
+        project.getId(), snapshot -> completeMerge(snapshot, request.getNumber()));
+  }
+
+  @CanIgnoreReturnValue
+  private CommandResult executeRequest(Project project, MergeRequest request) {
     long projectId = project.getId();
     Timer.Sample sample = Timer.start(meters);
     String outcome = "failed";
+    CommandResult result;
     try {
-      voteQueue.sendVotes(projectId, request.getNumber());
-      store
-          .read(projectId, snapshot -> planMerge(snapshot, project, request))
-          .ifPresent(plan -> sendRequest(projectId, plan));
+      MergeRequests.listNumbers(request).forEach(number -> voteQueue.sendVotes(projectId, number));
+      result =
+          switch (store.read(projectId, snapshot -> planMerge(snapshot, project, request))) {
+            case Repeat repeat -> repeat.result();
+            case Plan plan -> sendRequest(projectId, plan);
+          };
       outcome = "merged";
     } catch (RefusedException e) {
       federation.requireAnswered(projectId, request.getRequestId(), e.getRefusal());
@@ -273,20 +231,20 @@ public final class MergeService {
       sample.stop(meters.timer("legate.merge.duration", "outcome", outcome));
     }
     awaitSourceDeletion(projectId, request.getNumber());
-    return store.readResult(
-        projectId,
-        snapshot -> {
-          Review merged = snapshot.reviews().getReview(request.getNumber());
-          retargetStackedReviews(snapshot, merged);
-          return merged;
-        });
+    return result;
   }
 
-  /** Returns empty for a repeat of a request that has already merged. */
-  private Optional<Plan> planMerge(ReviewSnapshot snapshot, Project project, MergeRequest request)
+  private Review completeMerge(ReviewSnapshot snapshot, int number) {
+    Review merged = snapshot.reviews().getReview(number);
+    retargetStackedReviews(snapshot, merged);
+    return merged;
+  }
+
+  private Decision planMerge(ReviewSnapshot snapshot, Project project, MergeRequest request)
       throws IOException {
-    if (snapshot.project().log().findResult(request.getRequestId()).isPresent()) {
-      return Optional.empty();
+    Optional<CommandResult> earlier = snapshot.project().log().findResult(request.getRequestId());
+    if (earlier.isPresent()) {
+      return new Repeat(earlier.get());
     }
     Review review = snapshot.reviews().getReview(request.getNumber());
     Optional<Refusal> disconnection = checker.findDisconnection(snapshot.reviews(), review);
@@ -307,25 +265,24 @@ public final class MergeService {
       // statuses, but it keeps the lease out of the way of a cut.
       lendsReview = checker.checkMerge(snapshot, project, review).isMergeable();
     }
-    return Optional.of(new Plan(targetOwner, planned.build(), lendsReview));
+    return new Plan(targetOwner, planned.build(), lendsReview);
   }
 
-  private void sendRequest(long projectId, Plan plan) {
+  private CommandResult sendRequest(long projectId, Plan plan) {
     if (plan.targetOwner().equals(federation.site())) {
-      executor.executeMerge(federation.site(), projectId, plan.request());
-      return;
+      return executor.executeMerge(federation.site(), projectId, plan.request());
     }
     if (plan.lendsReview()) {
       startLoan(projectId, Scopes.ofReview(plan.request().getNumber()), plan.targetOwner());
     }
-    requireAccepted(
+    return requireAccepted(
         federation.callToWrite(
             plan.targetOwner(),
             projectId,
             plan.request().getRequestId(),
             MergeExecutor.METHOD,
             plan.request(),
-            Scopes.ofReview(plan.request().getNumber())));
+            MergeRequests.listScopes(plan.request())));
   }
 
   /** Takes only this site's step, which travels with the request. */

@@ -23,7 +23,7 @@ import org.eclipse.jgit.lib.ObjectReader;
 import org.eclipse.jgit.lib.PersonIdent;
 import org.eclipse.jgit.revwalk.RevWalk;
 
-/** Predicts whether merging a stack in order would stop partway. */
+/** Predicts whether every review of a stack can merge in its turn. */
 final class StackChecker {
   private static final int CACHE_SIZE = 1000;
   private static final PersonIdent TRIAL_COMMITTER = new PersonIdent("Legate", "");
@@ -41,7 +41,12 @@ final class StackChecker {
   List<MergeBlocker> listBlockers(
       MergeChecker checker, ReviewSnapshot snapshot, Project project, Review review)
       throws IOException {
-    for (Review below : new ReviewStack(snapshot.reviews()).listOpenDependencies(review)) {
+    List<Review> dependencies = new ReviewStack(snapshot.reviews()).listOpenDependencies(review);
+    List<MergeBlocker> targetBlockers = listTargetBlockers(dependencies, review);
+    if (!targetBlockers.isEmpty()) {
+      return targetBlockers;
+    }
+    for (Review below : dependencies) {
       List<MergeBlocker> blockers =
           snapshot.runTransientStep(
               _ -> checker.checkMerge(snapshot, project, below).listBlockersExceptDependency());
@@ -76,6 +81,20 @@ final class StackChecker {
       }
     }
     return trial.blockers();
+  }
+
+  /** A stack merges in one record, and different targets can have different owners. */
+  static List<MergeBlocker> listTargetBlockers(List<Review> dependencies, Review review) {
+    return dependencies.stream()
+        .filter(below -> !below.getTargetBranch().equals(review.getTargetBranch()))
+        .limit(1)
+        .map(below ->
+            new MergeBlocker(
+                MergeBlocker.Kind.STACK,
+                "#%d targets %s instead of %s; merge it separately"
+                    .formatted(
+                        below.getNumber(), below.getTargetBranch(), review.getTargetBranch())))
+        .toList();
   }
 
   static MergeBlocker createBehindBlocker(Review review) {

@@ -3,7 +3,6 @@ package dev.legate.server.merge;
 import dev.legate.core.OutcomeUnknownException;
 import dev.legate.core.ProjectView;
 import dev.legate.core.RefusedException;
-import dev.legate.core.lease.Scopes;
 import dev.legate.core.proto.MergeQueueEntry;
 import dev.legate.core.proto.MergeRequest;
 import dev.legate.core.proto.Refusal;
@@ -21,6 +20,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -29,7 +29,7 @@ import java.util.stream.Stream;
  */
 public final class StatusCollector {
   private record Sources(
-      List<String> requiredSites, Collection<String> optionalSites, String reviewOwner) {}
+      List<String> requiredSites, Set<String> optionalSites, Set<String> reviewOwners) {}
 
   private final ReviewStore store;
   private final Federation federation;
@@ -52,14 +52,7 @@ public final class StatusCollector {
   /** Skips {@code callerSite}, whose records preceded its request. */
   void receiveStatuses(long projectId, MergeRequest request, String callerSite) {
     int number = request.getNumber();
-    Sources sources =
-        store.read(
-            projectId,
-            snapshot ->
-                new Sources(
-                    listRequiredSites(snapshot.project(), snapshot.reviews().getReview(number)),
-                    listOptionalSites(snapshot.reviews(), request),
-                    snapshot.reviews().getOwner(snapshot.reviews().getReview(number))));
+    Sources sources = store.read(projectId, snapshot -> findSources(snapshot.reviews(), request));
     for (String site : federation.sites()) {
       boolean required = sources.requiredSites().contains(site);
       if ((required || sources.optionalSites().contains(site))
@@ -67,12 +60,23 @@ public final class StatusCollector {
           && !site.equals(callerSite)) {
         boolean received =
             federation.isConnected(site)
-                && receiveFrom(site, projectId, number, sources.reviewOwner());
+                && receiveFrom(site, projectId, request, sources.reviewOwners());
         if (required && !received) {
           throw new RefusedException(createRefusal(site, number));
         }
       }
     }
+  }
+
+  private Sources findSources(ReviewView view, MergeRequest request) {
+    List<Review> reviews =
+        MergeRequests.listNumbers(request).stream().map(view::getReview).toList();
+    return new Sources(
+        listRequiredSites(view.project(), reviews.getLast()),
+        reviews.stream()
+            .flatMap(review -> listOptionalSites(view, review, request).stream())
+            .collect(Collectors.toSet()),
+        reviews.stream().map(view::getOwner).collect(Collectors.toSet()));
   }
 
   /** A site that has not joined the project has accepted no write. */
@@ -88,8 +92,8 @@ public final class StatusCollector {
    * Returns the sites that a merge hears from if they are connected. Merge when ready can start in
    * the middle of any site's backlog, and nobody waits for its round trips.
    */
-  private Collection<String> listOptionalSites(ReviewView view, MergeRequest request) {
-    Review review = view.getReview(request.getNumber());
+  private Collection<String> listOptionalSites(
+      ReviewView view, Review review, MergeRequest request) {
     return request.getAutoMerge() && view.project().isProtected(Reviews.getTargetRef(review))
         ? federation.sites()
         : listReporters(view, review);
@@ -125,13 +129,14 @@ public final class StatusCollector {
   }
 
   /** Returns false if {@code site} turns out to be disconnected. */
-  private boolean receiveFrom(String site, long projectId, int number, String reviewOwner) {
+  private boolean receiveFrom(
+      String site, long projectId, MergeRequest request, Set<String> reviewOwners) {
     try {
-      if (site.equals(reviewOwner)) {
+      if (reviewOwners.contains(site)) {
         // The owner may have a later revision, and needs this site's rules to select its statuses.
-        federation.synchronize(site, projectId, Scopes.ofReview(number));
+        federation.synchronize(site, projectId, MergeRequests.listScopes(request));
       } else {
-        federation.receiveRecords(site, projectId, Scopes.ofReview(number));
+        federation.receiveRecords(site, projectId, MergeRequests.listScopes(request));
       }
       return true;
     } catch (RefusedException | OutcomeUnknownException e) {
@@ -142,7 +147,8 @@ public final class StatusCollector {
       if (!disconnected) {
         throw new RefusedException(
             Code.UNAVAILABLE,
-            "the statuses of review #%d did not arrive from %s; try again".formatted(number, site));
+            "the statuses of review #%d did not arrive from %s; try again"
+                .formatted(request.getNumber(), site));
       }
       return false;
     }

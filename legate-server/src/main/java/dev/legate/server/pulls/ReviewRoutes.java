@@ -200,7 +200,7 @@ public final class ReviewRoutes {
 
   private void mergeStack(RequestContext request) throws IOException {
     MergeOptions options = MergeInput.readOptions(request);
-    MergeService.StackResult result =
+    List<Review> merged =
         PullRoutes.translateMergeRefusal(() ->
             merges.mergeStack(
                 request.access(),
@@ -209,11 +209,10 @@ public final class ReviewRoutes {
                 /* expectedStack= */ "",
                 request.requestId()));
     ReviewLinks links = new ReviewLinks(GitHubJson.from(request), request.access().project());
-    ObjectNode body = Json.object().put("failure", result.failure().orElse(null));
+    ObjectNode body = Json.object().putNull("failure");
     body.set(
         "merged",
-        PullRequests.renderArray(
-            result.merged(), review -> ReviewJson.renderSummary(links, review)));
+        PullRequests.renderArray(merged, review -> ReviewJson.renderSummary(links, review)));
     request.respond(body);
   }
 }

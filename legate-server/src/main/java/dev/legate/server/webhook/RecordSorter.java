@@ -82,7 +82,7 @@ final class RecordSorter {
     StreamPrefix stream = getStream(id);
     Node node = stream.nodes.computeIfAbsent(id, _ -> new Node(id, actor));
     int byteCount = change.getSerializedSize() + CHANGE_OVERHEAD_BYTES;
-    node.changes.add(change);
+    node.changes.add(findInsertionIndex(node.changes, change), change);
     node.logicalTime = Math.min(node.logicalTime, logicalTime);
     node.byteCount += byteCount;
     stream.byteCount += byteCount;
@@ -131,6 +131,17 @@ final class RecordSorter {
       sorted.put(next.id, toRecord(next));
     }
     return List.copyOf(sorted.values());
+  }
+
+  /** A stack merge updates its target several times, and histories are read backward. */
+  private static int findInsertionIndex(List<Change> changes, Change change) {
+    int index = changes.size();
+    while (index > 0
+        && changes.get(index - 1).getRef().getName().equals(change.getRef().getName())
+        && changes.get(index - 1).getRef().getVersion() > change.getRef().getVersion()) {
+      index--;
+    }
+    return index;
   }
 
   private StreamPrefix getStream(RecordId id) {

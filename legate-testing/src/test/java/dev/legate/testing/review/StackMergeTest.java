@@ -1,7 +1,5 @@
 package dev.legate.testing.review;
 
-import java.time.Duration;
-import dev.legate.testsupport.ExpectedFailure;
 import static dev.legate.testing.review.ReviewFixture.assertRefused;
 import static dev.legate.testing.review.ReviewFixture.listValues;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -14,6 +12,7 @@ import dev.legate.testing.client.StockGit;
 import dev.legate.testing.cluster.TestCluster;
 import dev.legate.testing.cluster.TestSite;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.DoubleSummaryStatistics;
 import java.util.List;
@@ -52,7 +51,6 @@ class StackMergeTest {
   }
 
   @Test
-  @ExpectedFailure(journal = "bug-stack-merges-partly.md", message = "but was: 200")
   void closingTheTopReviewCannotSplitAStackMerge() {
     for (int index = 0; index < 5; index++) {
       git.commitFile(index + ".txt", "text\n", "Add a file\n\nChange-Id: I" + index);
@@ -84,7 +82,6 @@ class StackMergeTest {
   }
 
   @Test
-  @ExpectedFailure(journal = "bug-stack-merges-partly.md", message = "but was: 200")
   void rebaseOfAStackWithAMergeCommitMergesNothingUnderLinearHistory() {
     git.run("switch", "--create", "work");
     git.commitFile("a.txt", "a\n", "Add a\n\nChange-Id: Ia");

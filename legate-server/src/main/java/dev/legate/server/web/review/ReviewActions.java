@@ -6,7 +6,6 @@ import dev.legate.core.proto.MergeMethod;
 import dev.legate.core.proto.MergeOptions;
 import dev.legate.core.proto.Review;
 import dev.legate.core.proto.ReviewEdit;
-import dev.legate.server.http.HttpError;
 import dev.legate.server.http.RequestContext;
 import dev.legate.server.http.Routes;
 import dev.legate.server.merge.MergeService;
@@ -130,20 +129,12 @@ public final class ReviewActions {
   }
 
   private void mergeStack(RequestContext request) {
-    MergeService.StackResult result =
-        merges.mergeStack(
-            request.access(),
-            getNumber(request),
-            parseMergeOptions(request),
-            Form.fromBody(request).get("expected_stack"),
-            request.requestId());
-    if (result.failure().isPresent()) {
-      throw new HttpError(
-          409,
-          "stack_incomplete",
-          "The stack was merged up to #%d. Then it stopped: %s"
-              .formatted(result.merged().getLast().getNumber(), result.failure().get()));
-    }
+    merges.mergeStack(
+        request.access(),
+        getNumber(request),
+        parseMergeOptions(request),
+        Form.fromBody(request).get("expected_stack"),
+        request.requestId());
   }
 
   /** Each form sends only the fields that it changes. */
