@@ -7,5 +7,4 @@
 - **Fix:** Only the review's owner acknowledges a cancellation. A site that cannot reach it still withdraws its own request, unless it has
   asked for the merge, and answers that the outcome is unknown. A plain refusal would have left no way to undo a mistaken request in a cut.
 - **Test:** `ReviewThroughCutTest.cancellationIsNotAcknowledgedWhileTheOwnerMayHaveAnotherRequest`.
-  `cancellationIsAcknowledgedOnlyIfItPreventsTheMerge` accepts this new answer too, and then requires that the review does not merge.
 - **Cost:** A cancellation on another site's review always takes a round trip, and gets 504 instead of 204 in a cut.

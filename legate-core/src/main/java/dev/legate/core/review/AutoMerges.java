@@ -43,7 +43,7 @@ final class AutoMerges {
     ReviewEvents.emit(context, review, ReviewEvent.Kind.AUTO_MERGE_ENABLED, "");
   }
 
-  /** Precedes each merge attempt, so that {@link #cancelAll} knows whether one can be in flight. */
+  /** Precedes each merge attempt, so that a cancellation knows whether one can be in flight. */
   static void submit(CommandContext context, Review review, WriteStamp stamp) {
     AutoMerge request = requireActive(context, review, context.site(), stamp.getSequence());
     if (!request.getSubmitted()) {
@@ -63,14 +63,15 @@ final class AutoMerges {
   }
 
   /**
-   * A site cancels its own request by itself until it submits it. Any other cancellation needs the
-   * review's lease, as a merge does, so exactly one of the two is accepted.
+   * Needs the review's lease, as a merge does, so exactly one of the two is accepted. Format 4 let
+   * another site cancel only its own request.
    */
   static void cancelAll(CommandContext context, Review review) {
     Reviews.requireOpen(review);
     ReviewView view = new ReviewView(context.view());
     List<AutoMerge> requests = view.listAutoMerges(review);
-    if (!view.getOwner(review).equals(context.site())
+    if (context.command().getFormatVersion() < 5
+        && !view.getOwner(review).equals(context.site())
         && requests.size() == 1
         && requests.getFirst().getStamp().getSite().equals(context.site())
         && !requests.getFirst().getSubmitted()) {

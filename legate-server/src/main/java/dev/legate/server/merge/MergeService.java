@@ -196,10 +196,47 @@ public final class MergeService {
   /** Cancels the requests of all sites, or refuses if one of them has merged or still may. */
   public void cancelAutoMerge(ProjectAccess access, int number, String requestId) {
     access.require(Permission.WRITE);
-    store.execute(
-        access,
-        ReviewCommand.newBuilder().setNumber(number).setCancelAllAutoMerges(true),
-        requestId);
+    try {
+      store.execute(
+          access,
+          ReviewCommand.newBuilder().setNumber(number).setCancelAllAutoMerges(true),
+          requestId);
+    } catch (RefusedException | OutcomeUnknownException e) {
+      if (withdrawLocalRequest(access, number, requestId)) {
+        throw new OutcomeUnknownException(
+            "the request of %s is canceled, but another site's request can still merge review #%d: %s"
+                .formatted(federation.site(), number, e.getMessage()),
+            e);
+      }
+      throw e;
+    }
+  }
+
+  /** Returns whether this site has canceled its own request in place of a disconnected owner. */
+  private boolean withdrawLocalRequest(ProjectAccess access, int number, String requestId) {
+    try {
+      Optional<AutoMerge> request =
+          store.read(
+              access.projectId(),
+              snapshot -> {
+                Review review = snapshot.reviews().getReview(number);
+                return snapshot
+                    .reviews()
+                    .findAutoMerge(review, federation.site())
+                    .filter(_ -> !federation.isConnected(snapshot.reviews().getOwner(review)));
+              });
+      if (request.isEmpty() || request.get().getSubmitted()) {
+        return false;
+      }
+      ReviewCommand.Builder command = ReviewCommand.newBuilder().setNumber(number);
+      command.getCancelAutoMergeBuilder().setStamp(request.get().getStamp());
+      store.execute(access, command, requestId + "/" + request.get().getStamp().getSequence());
+      return true;
+    } catch (RefusedException e) {
+      // This refusal must not replace an unknown outcome of the cancellation at the owner.
+      logger.debug("A request to merge when ready stays active: review={}", number, e);
+      return false;
+    }
   }
 
   @CanIgnoreReturnValue

@@ -9,7 +9,6 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.legate.cli.client.RestClient;
 import dev.legate.testing.cluster.ClusterClient;
 import dev.legate.testing.cluster.TestSite;
-import dev.legate.testsupport.ExpectedFailure;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -150,7 +149,6 @@ class ReviewThroughCutTest {
   }
 
   @Test
-  @ExpectedFailure(journal = "bug-cancellation-misses-request.md", message = "but was: 204")
   void cancellationIsNotAcknowledgedWhileTheOwnerMayHaveAnotherRequest() {
     int number = fixture.openReview(primary, "work", "a.txt", "a\n");
     String path = fixture.formatReviewPath(number, "/auto-merge");
