@@ -10,6 +10,7 @@ import dev.legate.core.proto.Revision;
 import dev.legate.core.proto.Verdict;
 import dev.legate.core.proto.Vote;
 import dev.legate.core.review.MergeRules;
+import dev.legate.core.review.ReviewLimits;
 import dev.legate.core.review.ReviewView;
 import dev.legate.server.auth.Permission;
 import dev.legate.server.diff.CommitRange;
@@ -21,7 +22,9 @@ import dev.legate.server.review.RevisionRanges;
 import dev.legate.storage.WritableQuarantine;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.eclipse.jgit.lib.ObjectId;
 import org.eclipse.jgit.lib.ObjectReader;
 import org.eclipse.jgit.revwalk.RevWalk;
@@ -104,11 +107,33 @@ final class VoteCounter {
     String approvedTarget = findLastTargetName(reviews, review, approved);
     List<String> currentNames = List.of(current.getTargetBranch(), review.getTargetBranch());
     return approvedTarget.equals(review.getTargetBranch())
-        || reviews.listByHead(approved.getTargetTipId()).stream()
-            .anyMatch(parent ->
-                parent.getState() == Review.State.MERGED
-                    && parent.getSourceBranch().equals(approvedTarget)
-                    && currentNames.contains(parent.getTargetBranch()));
+        || wasMergedInto(
+            reviews, approvedTarget, approved.getTargetTipId(), currentNames, new HashSet<>());
+  }
+
+  /** Follows the merges that carried {@code tipId} of {@code branch} to one of {@code targets}. */
+  private static boolean wasMergedInto(
+      ReviewView reviews,
+      String branch,
+      String tipId,
+      List<String> targets,
+      Set<Integer> visitedNumbers) {
+    for (Review parent : reviews.listByHead(tipId)) {
+      if (parent.getState() == Review.State.MERGED
+          && parent.getSourceBranch().equals(branch)
+          && visitedNumbers.size() < ReviewLimits.MAX_STACK_SIZE
+          && visitedNumbers.add(parent.getNumber())
+          && (targets.contains(parent.getTargetBranch())
+              || wasMergedInto(
+                  reviews,
+                  parent.getTargetBranch(),
+                  parent.getMergeCommitId(),
+                  targets,
+                  visitedNumbers))) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Returns the name of {@code revision}'s target, after any renames while it was the target. */

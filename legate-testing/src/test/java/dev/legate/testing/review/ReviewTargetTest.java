@@ -48,7 +48,6 @@ class ReviewTargetTest {
   }
 
   @Test
-  @ExpectedFailure(journal = "bug-approval-ends-after-retargets.md", message = "outdated")
   void approvalSurvivesTwoAutomaticRetargets() {
     int first = fixture.openReview(replica, "first", "a.txt", "a\n");
     int second = openChildReview(replica, "second", "bangalore/first");
