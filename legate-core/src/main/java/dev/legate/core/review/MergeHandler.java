@@ -23,7 +23,8 @@ final class MergeHandler {
   static void recordDirectMerge(CommandContext context, Review review, DirectMerge merge) {
     ReviewWriter writer = ReviewWriter.open(context, review);
     Reviews.requireNoLoan(review);
-    if (!Reviews.isOpen(review) || review.getCurrentRevision().getNumber() != merge.getRevision()) {
+    if (!Reviews.acceptsDirectMerge(review)
+        || review.getCurrentRevision().getNumber() != merge.getRevision()) {
       throw new RefusedException(
           Code.CONFLICT,
           "review #%d is no longer open at revision %d"

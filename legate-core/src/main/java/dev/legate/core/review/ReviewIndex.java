@@ -9,6 +9,7 @@ import java.util.List;
 final class ReviewIndex {
   static final Key BY_UPDATE_TIME = Key.of("updated");
   static final Key OPEN_BY_TARGET = Key.of("target");
+  static final Key DELETED_BY_TARGET = Key.of("deleted");
   static final Key ON_LOAN = Key.of("loan");
 
   private ReviewIndex() {}
@@ -59,6 +60,8 @@ final class ReviewIndex {
     prefixes.add(byCreationTime(open ? StateFilter.OPEN : StateFilter.CLOSED).add(creationTime));
     if (open) {
       prefixes.add(openByTarget(review.getTargetBranch()));
+    } else if (review.getClosedByDeletion()) {
+      prefixes.add(DELETED_BY_TARGET.add(review.getTargetBranch()));
     }
     if (Reviews.followsBranch(review)) {
       prefixes.add(bySource(review.getSourceBranch()).add(review.getStateValue()));

@@ -114,25 +114,35 @@ public final class ReviewView {
     return listIndexed(ReviewIndex.openByTarget(branch));
   }
 
-  public boolean isOpenTarget(String branch) {
-    return tables
-        .findFirst(ReviewTables.INDEX, ReviewIndex.openByTarget(branch), ScanOrder.ASCENDING)
-        .isPresent();
+  /** Returns whether {@code branch} is the target of a review that accepts a direct merge. */
+  public boolean isActiveTarget(String branch) {
+    return Stream.of(ReviewIndex.OPEN_BY_TARGET, ReviewIndex.DELETED_BY_TARGET)
+        .anyMatch(index ->
+            tables
+                .findFirst(ReviewTables.INDEX, index.add(branch), ScanOrder.ASCENDING)
+                .isPresent());
   }
 
-  /** Returns the distinct targets of the open reviews, and reads one review of each. */
-  public List<String> listOpenTargets() {
+  /** Returns the branches for which {@link #isActiveTarget} holds. */
+  public List<String> listActiveTargets() {
+    return Stream.of(ReviewIndex.OPEN_BY_TARGET, ReviewIndex.DELETED_BY_TARGET)
+        .flatMap(index -> listTargets(index).stream())
+        .distinct()
+        .toList();
+  }
+
+  /** Returns the distinct targets in {@code index}, and reads one review of each. */
+  private List<String> listTargets(Key index) {
     List<String> branches = new ArrayList<>();
-    Key firstKey = ReviewIndex.OPEN_BY_TARGET;
+    Key firstKey = index;
     while (true) {
       List<Long> numbers =
-          tables.listRange(
-              ReviewTables.INDEX, firstKey, ReviewIndex.OPEN_BY_TARGET, ScanOrder.ASCENDING, 1);
+          tables.listRange(ReviewTables.INDEX, firstKey, index, ScanOrder.ASCENDING, 1);
       if (numbers.isEmpty()) {
         return branches;
       }
       branches.add(loadReviews(numbers).getFirst().getTargetBranch());
-      firstKey = ReviewIndex.openByTarget(branches.getLast()).add(Long.MAX_VALUE);
+      firstKey = index.add(branches.getLast()).add(Long.MAX_VALUE);
     }
   }
 

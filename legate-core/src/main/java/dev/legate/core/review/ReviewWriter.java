@@ -174,6 +174,9 @@ final class ReviewWriter {
   }
 
   void markMerged(String oldTargetId, String commitId) {
+    if (review.getClosedByDeletion()) {
+      review.clearClosedByDeletion().setState(Review.State.OPEN);
+    }
     close(Review.State.MERGED);
     review
         .setMergeCommitId(commitId)
@@ -184,6 +187,9 @@ final class ReviewWriter {
   /** The review stays under the lease of the branch's name, so it can follow a restored branch. */
   void recordSourceDeletion() {
     addEvent(Kind.SOURCE_DELETED, review.getSourceBranch());
+    if (Reviews.isOpen(review) && context.command().getFormatVersion() >= 5) {
+      review.setClosedByDeletion(true);
+    }
     closeIfOpen();
   }
 
@@ -309,7 +315,7 @@ final class ReviewWriter {
           "review #%d no longer follows %s; open a new review"
               .formatted(review.getNumber(), review.getSourceBranch()));
     }
-    review.setState(Review.State.OPEN).clearClosed().clearClosedBy();
+    review.setState(Review.State.OPEN).clearClosed().clearClosedBy().clearClosedByDeletion();
     addEvent(Kind.REOPENED, "");
     notifyReviewers(review.getReviewersList(), "reopened the review");
     if (Reviews.followsBranch(review)) {

@@ -22,6 +22,11 @@ public final class Reviews {
     return review.getState() == Review.State.OPEN;
   }
 
+  /** Returns whether the arrival of the review's head in its target can mark it as merged. */
+  public static boolean acceptsDirectMerge(ReviewOrBuilder review) {
+    return isOpen(review) || review.getClosedByDeletion();
+  }
+
   /** Returns whether the review belongs to a source branch, which may have been deleted. */
   public static boolean followsBranch(ReviewOrBuilder review) {
     return !review.getSourceBranch().isEmpty() && !review.getDetached();

@@ -18,7 +18,7 @@ import org.eclipse.jgit.lib.ObjectId;
 import org.eclipse.jgit.revwalk.RevCommit;
 import org.eclipse.jgit.revwalk.RevWalk;
 
-/** Finds the open reviews whose heads have reached their target by a push or another review. */
+/** Finds the reviews whose heads have reached their target by a push or another review. */
 final class DirectMerges {
   private DirectMerges() {}
 
@@ -64,7 +64,7 @@ final class DirectMerges {
       RevCommit newTip = walk.parseCommit(ObjectId.fromString(update.getNewId()));
       for (RevCommit commit : NewCommits.listCommits(walk, newTip, List.of(oldTip))) {
         for (Review review : snapshot.reviews().listByHead(commit.name())) {
-          if (Reviews.isOpen(review)
+          if ((Reviews.isOpen(review) || wasDeletedWithUpdate(review, update))
               && review.getTargetBranch().equals(branch)
               && Reviews.getHeadId(review).equals(commit.name())
               && !wasUploadedEmpty(snapshot, review, commit)
@@ -75,6 +75,13 @@ final class DirectMerges {
       }
     }
     return reviews;
+  }
+
+  /** A deletion can precede this search, and also the other refs of the same push. */
+  private static boolean wasDeletedWithUpdate(Review review, RefHistoryEntry update) {
+    return review.getClosedByDeletion()
+        && (update.getTimeMillis() <= review.getClosed().getTimeMillis()
+            || (!update.getMerge() && update.getUserId() == review.getClosedBy().getId()));
   }
 
   /** Resetting a source branch to a commit of its target merges nothing. */

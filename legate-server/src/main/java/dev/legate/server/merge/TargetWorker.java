@@ -156,7 +156,7 @@ public final class TargetWorker implements AutoCloseable {
     try (ShardHandle shard = cluster.readShardStale(shardId)) {
       for (long projectId : shard.listProjectIds()) {
         ReviewView reviews = new ReviewView(shard.project(projectId));
-        for (String branch : reviews.listOpenTargets()) {
+        for (String branch : reviews.listActiveTargets()) {
           List<RefHistoryEntry> updates =
               reviews
                   .project()
@@ -172,7 +172,7 @@ public final class TargetWorker implements AutoCloseable {
 
   private void checkTarget(Target target, long firstVersion) {
     try (ShardHandle shard = cluster.readShardStale(target.shardId())) {
-      if (!new ReviewView(shard.project(target.projectId())).isOpenTarget(target.branch())) {
+      if (!new ReviewView(shard.project(target.projectId())).isActiveTarget(target.branch())) {
         return;
       }
     }

@@ -185,7 +185,6 @@ class ReviewTargetTest {
   }
 
   @Test
-  @ExpectedFailure(journal = "bug-review-open-after-direct-push.md", message = "but was: .closed")
   void reviewIsMergedIfOnePushMergesAndDeletesItsBranch() {
     int number = fixture.openReview(replica, "work", "a.txt", "a\n");
     fixture.push(replica, "HEAD:main", ":bangalore/work");
@@ -193,6 +192,20 @@ class ReviewTargetTest {
     await()
         .untilAsserted(() ->
             assertThat(fixture.getReview(number, "").path("state").asText()).isEqualTo("merged"));
+  }
+
+  @Test
+  void directPushMergesOnlyTheClosedReviewThatADeletionClosed() {
+    int closed = fixture.openReview(replica, "closed", "a.txt", "a\n");
+    int deleted = openChildReview(replica, "deleted", "main");
+    api.send("PATCH", fixture.formatPullPath(closed, ""), Map.of("state", "closed"))
+        .requireSuccess();
+    fixture.push(replica, ":bangalore/closed", ":bangalore/deleted");
+    fixture.push(replica, "HEAD:main");
+
+    awaitField(deleted, "state", "merged");
+    fixture.cluster.awaitConvergence();
+    assertThat(fixture.getReview(closed, "").path("state").asText()).isEqualTo("closed");
   }
 
   private void mergeAnotherCommitOf(String branch) {
