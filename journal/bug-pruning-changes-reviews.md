@@ -6,10 +6,10 @@
 - **Cause:** `RevisionRanges` and `Contributions` read former tips that no ref retains, and substituted a result when those were missing.
 - **Fix:** `ReviewRoots` lists each revision's target tip, the merge commits and the former tips of source branches. Prunes keep them, and
   snapshots carry them. A purge still removes them, and an earlier release may have. A revision without its target tip then cannot merge,
-  and a voter whose push is missing counts as a contributor on every node of the site.
+  and a voter whose push is missing counts as a contributor on every node of the site. A merge stores the base of its change,
+  which the review's head retains, so a purge of the target no longer empties a merged review.
 - **Test:** `ReviewPruneTest`.
 - **Cost:** Those commits stay on disk, and a prune reads all reviews and their timelines. After a purge in a target, its open reviews
   from that time need a new revision.
-- **Not undone:** A merged review whose target tip is already gone still shows no changes if the target is deleted, because
-  its base was never stored. A test of this is expected to fail. A push that was pruned before its branch got
-  a review makes its pusher a contributor.
+- **Not undone:** A review that merged before the upgrade has no stored base. It shows no changes if its target is deleted and its target
+  tip is gone. A push that was pruned before its branch got a review makes its pusher a contributor.

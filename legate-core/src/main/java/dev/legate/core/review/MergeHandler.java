@@ -30,7 +30,7 @@ final class MergeHandler {
           "review #%d is no longer open at revision %d"
               .formatted(review.getNumber(), merge.getRevision()));
     }
-    writer.markMerged(merge.getOldTargetId(), merge.getNewTargetId());
+    writer.markMerged(merge.getOldTargetId(), merge.getNewTargetId(), merge.getBaseId());
     writer.commit();
   }
 
@@ -95,7 +95,7 @@ final class MergeHandler {
             .setMerge(true));
 
     ReviewWriter writer = ReviewWriter.open(context, review);
-    writer.markMerged(merge.getOldTargetId(), merge.getNewTargetId());
+    writer.markMerged(merge.getOldTargetId(), merge.getNewTargetId(), merge.getBaseId());
     if (review.hasLoan()) {
       writer.setLoan(
           review.getLoan().toBuilder().setDeleteSourceBranch(merge.getDeleteSourceBranch()));

@@ -173,14 +173,15 @@ final class ReviewWriter {
     addEvent(Kind.AUTO_MERGE_CANCELED, "");
   }
 
-  void markMerged(String oldTargetId, String commitId) {
+  void markMerged(String oldTargetId, String commitId, String baseId) {
     if (review.getClosedByDeletion()) {
       review.clearClosedByDeletion().setState(Review.State.OPEN);
     }
     close(Review.State.MERGED);
     review
         .setMergeCommitId(commitId)
-        .setMergedOntoId(oldTargetId.equals(commitId) ? "" : oldTargetId);
+        .setMergedOntoId(oldTargetId.equals(commitId) ? "" : oldTargetId)
+        .setMergedBaseId(oldTargetId.equals(commitId) ? "" : baseId);
     addEvent(Kind.MERGED, commitId);
   }
 

@@ -43,6 +43,7 @@ final class DirectMerges {
             .setNumber(review.getNumber())
             .getRecordDirectMergeBuilder()
             .setRevision(review.getCurrentRevision().getNumber())
+            .setBaseId(snapshot.runTransientStep(_ -> findBaseId(snapshot, review, update)))
             .setOldTargetId(update.getOldId())
             .setNewTargetId(update.getNewId());
         commands.put(review, command);
@@ -75,6 +76,16 @@ final class DirectMerges {
       }
     }
     return reviews;
+  }
+
+  private static String findBaseId(ReviewSnapshot snapshot, Review review, RefHistoryEntry update)
+      throws IOException {
+    List<ObjectId> bases =
+        RevisionRanges.listMergeBases(
+            snapshot.reader(),
+            ObjectId.fromString(Reviews.getHeadId(review)),
+            ObjectId.fromString(update.getOldId()));
+    return bases.isEmpty() ? "" : bases.getFirst().name();
   }
 
   /** A deletion can precede this search, and also the other refs of the same push. */

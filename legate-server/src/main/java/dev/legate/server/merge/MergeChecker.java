@@ -173,6 +173,11 @@ public final class MergeChecker {
     return voteCounter.countVotes(snapshot, project, review);
   }
 
+  /** Returns the base of the review's current change, or the empty string if it has none. */
+  String getBaseId(ReviewSnapshot snapshot, Review review) throws IOException {
+    return ranges.getRange(snapshot, review, review.getCurrentRevision()).formatBaseId();
+  }
+
   /** Returns the refusal for a merge that needs an unreachable site. */
   Optional<Refusal> findDisconnection(ReviewView reviews, Review review) {
     String targetOwner = reviews.project().leases().getOwner(Reviews.getTargetRef(review));

@@ -255,6 +255,7 @@ public final class MergeExecutor {
                 QueuedVotes.listSummaryIds(snapshot.project(), review.getNumber()))
             .setOldTargetId(oldTip.orElseThrow().name())
             .setNewTargetId(newTip.name())
+            .setBaseId(checker.getBaseId(snapshot, review))
             .setTally(check.tally())
             .setAutoMergeSite(autoMergeSite)
             .setAutoMergeSequence(request.getAutoMergeSequence());

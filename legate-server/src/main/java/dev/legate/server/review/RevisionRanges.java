@@ -2,6 +2,7 @@ package dev.legate.server.review;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import dev.legate.core.proto.Review;
 import dev.legate.core.proto.Revision;
@@ -41,7 +42,7 @@ public final class RevisionRanges {
       throws IOException {
     // The base of a purged revision can be pruned.
     return baseId.isEmpty() || !snapshot.reader().has(ObjectId.fromString(baseId))
-        ? getRange(snapshot.reader(), selectTargetTip(snapshot, revision, ""))
+        ? getRange(snapshot.reader(), selectTargetTip(snapshot, revision, List.of()))
         : new CommitRange(ObjectId.fromString(baseId), ObjectId.fromString(revision.getHeadId()));
   }
 
@@ -151,15 +152,17 @@ public final class RevisionRanges {
             ? snapshot.project().refs().getObjectId(Reviews.getTargetRef(review))
             : review.getMergedOntoId();
     boolean current = revision.getNumber() == review.getCurrentRevision().getNumber();
-    return selectTargetTip(snapshot, revision, current ? tipId : "");
+    return selectTargetTip(
+        snapshot, revision, current ? List.of(tipId, review.getMergedBaseId()) : List.of());
   }
 
   /** A tip that a force push or a deletion dropped from the target is pruned after a while. */
   private static Revision selectTargetTip(
-      ReviewSnapshot snapshot, Revision revision, String preferredId) throws IOException {
+      ReviewSnapshot snapshot, Revision revision, List<String> preferredIds) throws IOException {
     String currentId =
         snapshot.findBranchTip(revision.getTargetBranch()).map(ObjectId::name).orElse("");
-    for (String tipId : List.of(preferredId, revision.getTargetTipId(), currentId)) {
+    for (String tipId :
+        Iterables.concat(preferredIds, List.of(revision.getTargetTipId(), currentId))) {
       if (!tipId.isEmpty() && snapshot.reader().has(ObjectId.fromString(tipId))) {
         return revision.toBuilder().setTargetTipId(tipId).build();
       }

@@ -9,7 +9,6 @@ import dev.legate.cli.client.RestClient;
 import dev.legate.testing.client.StockGit;
 import dev.legate.testing.cluster.TestCluster;
 import dev.legate.testing.cluster.TestSite;
-import dev.legate.testsupport.ExpectedFailure;
 import java.nio.file.Path;
 import java.util.Map;
 import org.junit.jupiter.api.AfterAll;
@@ -86,7 +85,6 @@ class ReviewPruneTest {
   }
 
   @Test
-  @ExpectedFailure(journal = "bug-pruning-changes-reviews.md", message = "(?s)\\[\\].*work.txt")
   void mergedReviewKeepsItsFilesAfterItsDeletedTargetIsPurged() {
     int number = openReviewBehindTarget();
     fixture.tryMerge(replica, number, Map.of()).requireSuccess();
