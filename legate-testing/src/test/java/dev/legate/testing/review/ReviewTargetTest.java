@@ -104,6 +104,20 @@ class ReviewTargetTest {
   }
 
   @Test
+  @ExpectedFailure(journal = "bug-approval-ends-after-retargets.md", message = "outdated")
+  void approvalSurvivesTheMergeOfAParentThatWasOpenedLater() {
+    git.run("switch", "--create", "bangalore/parent");
+    git.commitFile("a.txt", "a\n", "Add a");
+    fixture.push(replica, "HEAD");
+    int child = openChildReview(replica, "child", "bangalore/parent");
+    mergeAnotherCommitOf("bangalore/parent");
+    awaitField(child, "target", "main");
+
+    assertThat(fixture.getReview(child, "").at("/votes/0/validity").asText())
+        .isEqualTo("carried_over");
+  }
+
+  @Test
   void integrationBranchKeepsItsReviewsAtItsFirstMerge() {
     fixture.push(replica, "main:refs/heads/bangalore/develop");
     fixture
