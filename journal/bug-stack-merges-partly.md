@@ -9,6 +9,6 @@
 - **Fix:** Better predictions came first, and left the concurrent change. Now the target's owner checks and builds each merge on the
   result of the one before, borrows all leases together, and commits one record. Each step releases its estimate.
   The record keeps one ref update for each review, because `CommitReviews` finds a commit's review through the ref's history.
-- **Test:** `StackMergeTest`. The order of these ref updates in rebuilt webhooks has no test.
+- **Test:** `StackMergeTest`, and `RecordSorterTest` for the order of these ref updates in rebuilt webhooks.
 - **Cost:** A stack whose reviews have different targets is refused. Other merges to the target wait for the whole stack, and a push to
   it restarts the computation. A cut during the recall locks all reviews of the stack instead of one.

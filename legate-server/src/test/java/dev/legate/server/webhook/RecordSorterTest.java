@@ -58,6 +58,22 @@ class RecordSorterTest {
   }
 
   @Test
+  void sortsTheUpdatesOfOneRefInOneRecordByVersion() {
+    RecordSorter sorter = new RecordSorter(VersionVector.getDefaultInstance());
+    for (long version = 3; version > 0; version--) {
+      RefChange.Builder ref = RefChange.newBuilder().setName("refs/heads/main").setVersion(version);
+      sorter.addChange(
+          new RecordId("site", 1, 0),
+          Actor.getDefaultInstance(),
+          Change.newBuilder().setRef(ref).build());
+    }
+
+    assertThat(sorter.drainRecords().getFirst().getChangesList())
+        .map(change -> change.getRef().getVersion())
+        .containsExactly(1L, 2L, 3L);
+  }
+
+  @Test
   void sortsLargeRecordsWholeByLogicalTimeInPassesOfBoundedSize() {
     Random random = new Random(2);
     List<RecordId> ids =
