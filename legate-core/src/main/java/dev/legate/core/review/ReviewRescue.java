@@ -113,7 +113,7 @@ final class ReviewRescue {
     if (late.getState() == Review.State.MERGED) {
       review.setState(Review.State.OPEN).clearClosed().clearClosedBy().clearMergeCommitId();
     }
-    return review;
+    return review.clearMergedBaseId();
   }
 
   private String createRescueRef(Review late) {
