@@ -1,9 +1,9 @@
-# An approval ended after two automatic retargets
+# An approval ended after automatic retargets
 
-- **Found by:** An independent tester, which was a model.
-- **Symptom:** In a stack of three branches, the middle one merged into the lowest, and that into `main`. The top review had the same
-  diff as before, but its approval was `outdated`.
-- **Cause:** `VoteCounter` followed the approved target through one merge only.
-- **Fix:** It follows each merge's commit to the review that merged that commit's branch in turn.
-- **Test:** `ReviewTargetTest.approvalSurvivesTwoAutomaticRetargets`.
-- **Cost:** None.
+- **Found by:** Independent testers, which were models.
+- **Symptom:** A review moved to `main` with the same diff, but its approval was `outdated`. Either its target had reached `main` through
+  two merges, or the target had received another commit before its own review was opened.
+- **Cause:** `VoteCounter` followed the approved target through one merge only, and only if the approved tip was a revision of it.
+- **Fix:** It follows each merge's commit to the next merge. A branch's last merge also counts if its head contains the tip.
+- **Test:** `ReviewTargetTest.approvalSurvivesTwoAutomaticRetargets` and `approvalSurvivesTheMergeOfAParentThatWasOpenedLater`.
+- **Cost:** One history walk for each such merge, whenever the approval of a retargeted review is counted.

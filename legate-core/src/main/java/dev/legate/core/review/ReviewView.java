@@ -146,6 +146,13 @@ public final class ReviewView {
     }
   }
 
+  /** Returns the review of the source {@code branch} that merged last. */
+  public Optional<Review> findLastMergedBySource(String branch) {
+    Key prefix = ReviewIndex.bySource(branch).add(Review.State.MERGED_VALUE);
+    return listIndexed(prefix).stream()
+        .max(Comparator.comparing(Review::getClosed, StampOrder.ASCENDING));
+  }
+
   public List<Review> listByChangeId(String changeId) {
     return listIndexed(ReviewIndex.byChangeId(changeId));
   }

@@ -2,6 +2,7 @@ package dev.legate.server.merge;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import com.google.common.collect.Iterables;
 import dev.legate.core.proto.Project;
 import dev.legate.core.proto.Review;
 import dev.legate.core.proto.ReviewEvent;
@@ -12,6 +13,7 @@ import dev.legate.core.proto.Vote;
 import dev.legate.core.review.MergeRules;
 import dev.legate.core.review.ReviewLimits;
 import dev.legate.core.review.ReviewView;
+import dev.legate.core.review.Reviews;
 import dev.legate.server.auth.Permission;
 import dev.legate.server.diff.CommitRange;
 import dev.legate.server.merge.MergeCheck.CountedVote;
@@ -71,7 +73,7 @@ final class VoteCounter {
     Revision current = review.getCurrentRevision();
 
     Revision approved = snapshot.reviews().getRevision(review, vote.getRevision());
-    if (!hasSameDestination(snapshot.reviews(), review, approved)) {
+    if (!hasSameDestination(snapshot, review, approved)) {
       return Validity.OUTDATED;
     }
     RangePair pair =
@@ -99,33 +101,39 @@ final class VoteCounter {
   }
 
   /** An approval holds for its target, and for the branch into which that target was merged. */
-  private static boolean hasSameDestination(ReviewView reviews, Review review, Revision approved) {
+  private static boolean hasSameDestination(
+      ReviewSnapshot snapshot, Review review, Revision approved) throws IOException {
     Revision current = review.getCurrentRevision();
     if (approved.getTargetBranch().equals(current.getTargetBranch())) {
       return true;
     }
-    String approvedTarget = findLastTargetName(reviews, review, approved);
+    String approvedTarget = findLastTargetName(snapshot.reviews(), review, approved);
     List<String> currentNames = List.of(current.getTargetBranch(), review.getTargetBranch());
     return approvedTarget.equals(review.getTargetBranch())
         || wasMergedInto(
-            reviews, approvedTarget, approved.getTargetTipId(), currentNames, new HashSet<>());
+            snapshot, approvedTarget, approved.getTargetTipId(), currentNames, new HashSet<>());
   }
 
   /** Follows the merges that carried {@code tipId} of {@code branch} to one of {@code targets}. */
   private static boolean wasMergedInto(
-      ReviewView reviews,
+      ReviewSnapshot snapshot,
       String branch,
       String tipId,
       List<String> targets,
-      Set<Integer> visitedNumbers) {
-    for (Review parent : reviews.listByHead(tipId)) {
+      Set<Integer> visitedNumbers)
+      throws IOException {
+    List<Review> reviewsOfTip = snapshot.reviews().listByHead(tipId);
+    for (Review parent :
+        Iterables.concat(
+            reviewsOfTip, snapshot.reviews().findLastMergedBySource(branch).stream().toList())) {
       if (parent.getState() == Review.State.MERGED
           && parent.getSourceBranch().equals(branch)
           && visitedNumbers.size() < ReviewLimits.MAX_STACK_SIZE
           && visitedNumbers.add(parent.getNumber())
+          && (reviewsOfTip.contains(parent) || containsCommit(snapshot, parent, tipId))
           && (targets.contains(parent.getTargetBranch())
               || wasMergedInto(
-                  reviews,
+                  snapshot,
                   parent.getTargetBranch(),
                   parent.getMergeCommitId(),
                   targets,
@@ -134,6 +142,13 @@ final class VoteCounter {
       }
     }
     return false;
+  }
+
+  private static boolean containsCommit(ReviewSnapshot snapshot, Review review, String commitId) {
+    ObjectId id = ObjectId.fromString(commitId);
+    ObjectId headId = ObjectId.fromString(Reviews.getHeadId(review));
+    return snapshot.runTransientStep(
+        _ -> snapshot.reader().has(id) && RevisionRanges.isAncestor(snapshot.reader(), id, headId));
   }
 
   /** Returns the name of {@code revision}'s target, after any renames while it was the target. */

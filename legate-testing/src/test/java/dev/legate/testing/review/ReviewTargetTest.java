@@ -104,7 +104,6 @@ class ReviewTargetTest {
   }
 
   @Test
-  @ExpectedFailure(journal = "bug-approval-ends-after-retargets.md", message = "outdated")
   void approvalSurvivesTheMergeOfAParentThatWasOpenedLater() {
     git.run("switch", "--create", "bangalore/parent");
     git.commitFile("a.txt", "a\n", "Add a");
