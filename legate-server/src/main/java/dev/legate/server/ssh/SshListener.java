@@ -2,7 +2,6 @@ package dev.legate.server.ssh;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.legate.core.RefusedException;
-import dev.legate.server.auth.Authenticator;
 import dev.legate.server.auth.Principal;
 import dev.legate.server.auth.proto.Credential;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -18,16 +17,19 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.apache.sshd.common.AttributeRepository.AttributeKey;
 import org.apache.sshd.common.SshConstants;
 import org.apache.sshd.common.cipher.BuiltinCiphers;
 import org.apache.sshd.common.compression.BuiltinCompressions;
+import org.apache.sshd.common.io.nio2.Nio2ServiceFactoryFactory;
 import org.apache.sshd.common.kex.BuiltinDHFactories;
 import org.apache.sshd.common.mac.BuiltinMacs;
 import org.apache.sshd.common.session.Session;
 import org.apache.sshd.common.session.SessionListener;
+import org.apache.sshd.common.util.threads.ThreadUtils;
 import org.apache.sshd.core.CoreModuleProperties;
 import org.apache.sshd.server.ServerBuilder;
 import org.apache.sshd.server.SshServer;
@@ -40,7 +42,6 @@ final class SshListener implements Closeable {
   private static final AttributeKey<Credential> CREDENTIAL = new AttributeKey<>();
   private static final Duration AUTHENTICATION_TIMEOUT = Duration.ofSeconds(60);
   private static final int MAX_CHANNELS_PER_CONNECTION = 32;
-  private static final int MAX_IO_THREADS = 8;
 
   private final SshConfig config;
   private final SshCommands commands;
@@ -50,7 +51,7 @@ final class SshListener implements Closeable {
   SshListener(
       SshConfig config,
       Supplier<KeyPair> hostKey,
-      Authenticator authenticator,
+      Function<PublicKey, Optional<Principal>> authenticator,
       SshCommands commands,
       MeterRegistry meters) {
     this.config = config;
@@ -84,9 +85,10 @@ final class SshListener implements Closeable {
     server.stop();
   }
 
-  private static boolean acceptKey(Authenticator authenticator, PublicKey key, Session session) {
+  private static boolean acceptKey(
+      Function<PublicKey, Optional<Principal>> authenticator, PublicKey key, Session session) {
     try {
-      Optional<Principal> principal = authenticator.authenticateSshKey(key);
+      Optional<Principal> principal = authenticator.apply(key);
       principal.ifPresent(found -> session.setAttribute(CREDENTIAL, found.credential()));
       return principal.isPresent();
     } catch (RefusedException unavailable) {
@@ -143,8 +145,10 @@ final class SshListener implements Closeable {
     CoreModuleProperties.TCP_NODELAY.set(server, true);
     server.setSessionFactory(new QuickAckSessionFactory(server));
     CoreModuleProperties.SOCKET_BACKLOG.set(server, config.maxConnections());
-    CoreModuleProperties.NIO_WORKERS.set(
-        server, Math.clamp(Runtime.getRuntime().availableProcessors(), 2, MAX_IO_THREADS));
+    // The lookup of a key can wait for the catalog, on the thread that read the packet. SSHD reads
+    // one packet of a connection at a time, so maxConnections bounds the waiting threads.
+    server.setIoServiceFactoryFactory(
+        new Nio2ServiceFactoryFactory(() -> ThreadUtils.newCachedThreadPool("io")));
     CoreModuleProperties.AUTH_TIMEOUT.set(server, AUTHENTICATION_TIMEOUT);
     CoreModuleProperties.IDLE_TIMEOUT.set(server, config.idleTimeout());
     CoreModuleProperties.NIO2_MIN_WRITE_TIMEOUT.set(server, config.idleTimeout());

@@ -46,7 +46,7 @@ public final class SshModule implements AutoCloseable {
         new SshListener(
             config,
             hostKey,
-            catalog.authenticator(),
+            catalog.authenticator()::authenticateSshKey,
             new SshCommands(sessions, catalog, tickets, baseUrl),
             meters);
   }
