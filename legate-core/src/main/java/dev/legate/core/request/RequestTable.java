@@ -113,8 +113,8 @@ public final class RequestTable {
               RowKeys.ofUnanswered(command),
               attempt -> attempt.getId().equals(step.getEndAttemptId()));
       case CLOSE_WITH_REASON -> closeRequest(command, step.getCloseWithReason());
-      case CLOSE_AS_UNCHANGED -> {
-        if (!view.hasEffect(command.getRequestId())) {
+      case CLOSE_AS_UNCHANGED, CLOSE_AS_COMPLETE -> {
+        if (step.hasCloseAsComplete() || !view.hasEffect(command.getRequestId())) {
           putRow(
               RowKeys.ofUnchanged(command.getRequestId()),
               RequestRow.newBuilder().setUnchanged(true),

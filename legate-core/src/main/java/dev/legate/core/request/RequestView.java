@@ -137,8 +137,8 @@ public final class RequestView {
     }
   }
 
-  /** Returns whether this request, or one that it is a step of, has succeeded without an effect. */
-  boolean isUnchanged(String requestId) {
+  /** Returns whether this request, or one that it is a step of, has a stored success. */
+  public boolean isUnchanged(String requestId) {
     return RepeatableIds.isRepeatable(requestId)
         && RepeatableIds.listEnclosingIds(requestId).stream()
             .anyMatch(id -> getRow(RowKeys.ofUnchanged(id)).getUnchanged());

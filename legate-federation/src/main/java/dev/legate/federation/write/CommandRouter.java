@@ -185,9 +185,9 @@ public final class CommandRouter {
       return transport.sendToLocalHolder(projectId, ROUTE, command);
     }
     if (command.hasRequestStep()) {
-      return command.getRequestStep().hasCloseAsUnchanged()
-          ? commitUnchanged(command)
-          : commitRefusal(command);
+      return command.getRequestStep().hasCloseWithReason()
+          ? commitRefusal(command)
+          : commitUnchanged(command);
     }
     numbers.refillIfShort(command);
     Routing routing = new Routing(environment, command);

@@ -183,6 +183,11 @@ public final class Catalog {
     return cluster.syncCatalog().log().findRecord(requestId).isPresent();
   }
 
+  /** Returns whether a command with this ID would only repeat an earlier success. */
+  public boolean hasSucceeded(String requestId) {
+    return isApplied(requestId) || cluster.syncCatalog().requests().isUnchanged(requestId);
+  }
+
   /** Brings the site's responsive nodes up to date. The staleness bound covers the others. */
   public void syncAllNodes() {
     Parallel.runAll(cluster.listNodes(), node -> syncNode(node.name()));

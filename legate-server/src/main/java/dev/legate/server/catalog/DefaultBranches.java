@@ -79,6 +79,7 @@ public final class DefaultBranches {
     boolean addedRule =
         update.hasDefaultBranch()
             && !branch.equals(access.project().getDefaultBranch())
+            && !catalog.hasSucceeded(requestId)
             && protectBranch(access, branch);
     commitUpdate(access, actor, update, requestId, addedRule);
   }

@@ -128,6 +128,9 @@ final class ProjectRoutes {
     Optional.ofNullable(body.allowRebaseMerge()).ifPresent(update::setAllowRebase);
     Optional.ofNullable(body.maxBlobBytes()).ifPresent(update::setMaxBlobBytes);
     body.resolveVisibility().ifPresent(update::setVisibility);
+    if (body.archived() != null || body.defaultBranch() != null) {
+      request.markCompoundWrite();
+    }
     Project project =
         body.archived() == null
             ? projects.updateProject(request.access(), update, request.requestId())

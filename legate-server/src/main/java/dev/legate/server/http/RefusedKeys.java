@@ -56,8 +56,15 @@ public record RefusedKeys(SiteCluster cluster, Federation federation) {
   void storeSuccess(Route route, RequestContext request) {
     String requestId = request.requestId();
     AccessRule.Kind kind = route.rule().kind();
-    if (!RepeatableIds.isRepeatable(requestId)
-        || cluster.staleCatalog().requests().hasEffect(requestId)) {
+    if (!RepeatableIds.isRepeatable(requestId)) {
+      return;
+    }
+    if (request.isCompoundWrite()) {
+      federation.storeCompletion(request.access().projectId(), requestId);
+      federation.storeCompletion(CATALOG_ID, requestId);
+      return;
+    }
+    if (cluster.staleCatalog().requests().hasEffect(requestId)) {
       return;
     }
     if ((kind == AccessRule.Kind.PROJECT || kind == AccessRule.Kind.PROJECT_METADATA)

@@ -59,6 +59,7 @@ public final class RequestContext {
   private Task task = Task.UNLIMITED;
   private @Nullable RequestBody body;
   private Forwarder forwarder = () -> false;
+  private boolean compoundWrite;
 
   RequestContext(Context http, RequestOrigin origin) {
     this.http = http;
@@ -134,6 +135,18 @@ public final class RequestContext {
     String identity =
         String.join("\n", Long.toString(principal.id()), http.req().getMethod(), http.path(), key);
     return RepeatableIds.deriveId(identity);
+  }
+
+  /**
+   * Declares a write to the route's project that has several parts, of which one can take effect
+   * while another changes nothing. The record of the first does not deduplicate the second.
+   */
+  public void markCompoundWrite() {
+    compoundWrite = true;
+  }
+
+  boolean isCompoundWrite() {
+    return compoundWrite;
   }
 
   public String pathParam(String name) {

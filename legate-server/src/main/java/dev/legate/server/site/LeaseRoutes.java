@@ -119,6 +119,7 @@ final class LeaseRoutes {
   private void pinLease(RequestContext request) {
     LeaseBody body = request.readBody(LeaseBody.class);
     String scope = parseScope(body.scope());
+    request.markCompoundWrite();
     // The move goes first: if it is refused, the request has changed nothing.
     moveLease(request, scope, body.requireSite());
     try {

@@ -100,6 +100,40 @@ class RepeatedWriteTest {
   }
 
   @Test
+  void repeatOfAPinThatMovedNothingUndoesNoLaterMove() {
+    String leases = fixture.project.legateApiPath("/leases");
+    Map<String, String> pin = Map.of("scope", "team", "site", "frankfurt");
+    admin.post(leases + "/grant", pin);
+
+    assertRepeatKeeps(
+        "POST",
+        leases + "/pin",
+        pin,
+        () -> {
+          admin.post(leases + "/unpin", Map.of("scope", "team"));
+          admin.post(leases + "/grant", Map.of("scope", "team", "site", "bangalore"));
+        },
+        leases + "/explain?scope=team");
+  }
+
+  @Test
+  void repeatOfAnUpdateThatKeptTheDefaultBranchProtectsNoBranch() {
+    String repository = fixture.project.apiPath("");
+    String mainId = admin.get(fixture.formatPullPath(number, "")).at("/base/sha").asText();
+    admin.post(repository + "/git/refs", Map.of("ref", "refs/heads/trunk", "sha", mainId));
+
+    assertRepeatKeeps(
+        "PATCH",
+        repository,
+        Map.of("description", "Changed", "default_branch", "main"),
+        () -> {
+          admin.patch(repository, Map.of("default_branch", "trunk"));
+          admin.delete(repository + "/branches/main/protection");
+        },
+        repository + "/branches?protected=true");
+  }
+
+  @Test
   void concurrentAttemptsOfAFileWriteReportTheCommitThatExists() {
     String path = fixture.project.apiPath("/contents/concurrent.txt");
     admin.post(

@@ -103,6 +103,7 @@ public final class SettingsPages {
   }
 
   private void setArchived(RequestContext request, boolean archived) {
+    request.markCompoundWrite();
     projects.setArchived(
         request.access(), archived, UpdateProject.newBuilder(), request.requestId());
     pages.redirect(request, getSettingsUrl(request, ""));
