@@ -1,11 +1,17 @@
 package dev.legate.server.git;
 
+import dev.legate.server.proto.ProxyAttempt;
+
 /**
  * What a transport knows about a push.
  *
- * @param requestId differs between the copies of a push
+ * @param requestId differs between the copies of a push, but not between the attempts of a proxy
  * @param baseUrl the site's URL, for links to reviews
  * @param remoteBaseUrl the prefix of remotes with the transport of this push
  */
 public record PushOrigin(
-    String requestId, String baseUrl, String remoteBaseUrl, PushClient client) {}
+    String requestId,
+    String baseUrl,
+    String remoteBaseUrl,
+    PushClient client,
+    ProxyAttempt attempt) {}

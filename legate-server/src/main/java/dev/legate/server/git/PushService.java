@@ -107,10 +107,7 @@ public final class PushService {
     PushReport report = new PushReport(request);
     IncomingPush push = new IncomingPush(access, origin, request, report);
     Optional<RepeatablePush> repeatable =
-        origin
-            .client()
-            .findGeneration(request)
-            .map(generation -> new RepeatablePush(push, generation, cluster, federation));
+        RepeatablePush.createIfRepeatable(push, cluster, federation);
     Function<Command, CommandResult> executor =
         repeatable.isPresent() ? repeatable.get()::executePart : federation::execute;
     boolean canCommit = true;

@@ -1,5 +1,6 @@
 package dev.legate.server.git;
 
+import com.google.common.collect.Lists;
 import dev.legate.cluster.ProjectHandle;
 import dev.legate.cluster.SiteLog;
 import dev.legate.core.OutcomeUnknownException;
@@ -13,6 +14,7 @@ import dev.legate.core.proto.TruncatedGeneration;
 import dev.legate.core.request.RepeatableIds;
 import dev.legate.core.request.RequestView;
 import dev.legate.federation.Federation;
+import dev.legate.server.proto.ProxyAttempt;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -27,6 +29,10 @@ final class RepeatablePush {
   private static final String UNCONFIRMED_COPY =
       "an equal push of yours took effect earlier, and this request cannot be told from a copy of it";
 
+  /** For a push that only a proxying node can repeat. Its request ID identifies the copies. */
+  private static final TruncatedGeneration ANY_GENERATION =
+      TruncatedGeneration.newBuilder().setModulus(1).build();
+
   private final IncomingPush push;
   private final SiteLog cluster;
   private final Federation federation;
@@ -34,7 +40,17 @@ final class RepeatablePush {
   private final Map<String, Integer> indexesByRefName = new HashMap<>();
   private boolean hasUnconfirmedPart;
 
-  RepeatablePush(
+  static Optional<RepeatablePush> createIfRepeatable(
+      IncomingPush push, SiteLog cluster, Federation federation) {
+    boolean isProxied = push.origin().attempt() != ProxyAttempt.ONLY_ATTEMPT;
+    return push.origin()
+        .client()
+        .findGeneration(push.request())
+        .or(() -> Optional.of(ANY_GENERATION).filter(_ -> isProxied))
+        .map(generation -> new RepeatablePush(push, generation, cluster, federation));
+  }
+
+  private RepeatablePush(
       IncomingPush push, TruncatedGeneration generation, SiteLog cluster, Federation federation) {
     this.push = push;
     this.cluster = cluster;
@@ -52,6 +68,9 @@ final class RepeatablePush {
           .append(command.name());
     }
     push.request().options().forEach(option -> content.append('\n').append(option));
+    if (generation.equals(ANY_GENERATION)) {
+      content.append('\0').append(push.origin().requestId());
+    }
     identity =
         PushPart.newBuilder()
             .setContentId(RepeatableIds.deriveId(content.toString()))
@@ -69,7 +88,14 @@ final class RepeatablePush {
         part.setRedirected(true);
       }
     }
-    CommandResult result = federation.execute(command.toBuilder().setPushPart(part).build());
+    Command.Builder identified = command.toBuilder().setPushPart(part);
+    if (push.origin().attempt() != ProxyAttempt.ONLY_ATTEMPT) {
+      // Both attempts number their commands from zero, but may split the push differently.
+      List<String> names = Lists.transform(command.getPush().getUpdatesList(), RefUpdate::getName);
+      identified.setRequestId(
+          command.getRequestId() + "-" + RepeatableIds.deriveId(String.join(" ", names)));
+    }
+    CommandResult result = federation.execute(identified.build());
     if (result.getUnconfirmedCopy()) {
       hasUnconfirmedPart = true;
       throw new OutcomeUnknownException(UNCONFIRMED_COPY);
@@ -79,6 +105,10 @@ final class RepeatablePush {
 
   /** Stops all copies unless the report accepts every update, and adds what they have applied. */
   void settleReport(boolean canCommit, PushRedirector redirector) {
+    if (identity.getGeneration().equals(ANY_GENERATION)
+        && push.origin().attempt() == ProxyAttempt.FIRST_ATTEMPT) {
+      return;
+    }
     PushReport report = push.report();
     if (report.isFullyAccepted() || !canCommit) {
       report.markRefusalsUnknown();

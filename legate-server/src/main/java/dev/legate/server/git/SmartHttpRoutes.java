@@ -81,7 +81,11 @@ final class SmartHttpRoutes {
       pushes.receive(
           request.access(),
           new PushOrigin(
-              request.traceId(), request.baseUrl(), request.baseUrl(), getClient(request)),
+              request.traceId(),
+              request.baseUrl(),
+              request.baseUrl(),
+              getClient(request),
+              request.getProxyAttempt()),
           input,
           openResponse(request, RECEIVE_PACK + "-result"));
       // Jetty closes the connection unless the last chunk, which follows the pack, has been read.

@@ -6,12 +6,14 @@ import static java.util.Objects.requireNonNullElse;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.google.common.base.Ascii;
 import com.google.common.base.Suppliers;
+import dev.legate.core.OutcomeUnknownException;
 import dev.legate.core.review.ReviewLimits;
 import dev.legate.server.auth.ProjectAccess;
 import dev.legate.server.http.AccessRule;
 import dev.legate.server.http.HttpError;
 import dev.legate.server.http.RequestContext;
 import dev.legate.server.http.Routes;
+import dev.legate.server.proto.ProxyAttempt;
 import graphql.ExceptionWhileDataFetching;
 import graphql.ExecutionInput;
 import graphql.ExecutionResult;
@@ -81,6 +83,11 @@ public final class GraphRoutes {
     Optional<ProjectAccess> remoteProject = context.findRemoteProject();
     if (remoteProject.isPresent() && request.forwardToHolder(remoteProject.get())) {
       return;
+    }
+    if (request.getProxyAttempt() == ProxyAttempt.SECOND_ATTEMPT && !result.getErrors().isEmpty()) {
+      throw new OutcomeUnknownException(
+          "outcome unknown: a node failed while it served the request, and so did the second attempt: "
+              + renderError(result.getErrors().getFirst()).get("message"));
     }
     Map<String, Object> response = new LinkedHashMap<>();
     Optional.ofNullable(result.getData()).ifPresent(data -> response.put("data", data));

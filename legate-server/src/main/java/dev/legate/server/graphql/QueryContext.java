@@ -91,6 +91,9 @@ final class QueryContext implements AutoCloseable {
     requireLocal(access);
     close();
     String requestId = request.requestId() + "/" + mutationCount++;
+    if (!request.mayHaveOtherAttempts()) {
+      return mutation.apply(requestId);
+    }
     try {
       T result = mutation.apply(requestId);
       services.refusedKeys().storeIfUnchanged(access.projectId(), requestId);

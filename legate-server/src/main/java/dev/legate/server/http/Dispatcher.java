@@ -10,6 +10,7 @@ import dev.legate.core.OutcomeUnknownException;
 import dev.legate.core.RefusedException;
 import dev.legate.core.proto.Refusal.Code;
 import dev.legate.server.auth.Principal;
+import dev.legate.server.proto.ProxyAttempt;
 import dev.legate.storage.admission.Admission;
 import dev.legate.storage.admission.ClientStalledException;
 import dev.legate.storage.admission.Task;
@@ -90,6 +91,12 @@ final class Dispatcher {
       }
     } catch (IOException | RuntimeException e) {
       HttpError error = HttpError.findExpected(e).orElseGet(() -> toHttpError(route, e));
+      // The commands of a push do not have the ID under which a refusal is stored.
+      if (origin.attempt() == ProxyAttempt.SECOND_ATTEMPT
+          && error.status() != 504
+          && (route.client() == Route.Client.GIT || !RefusedKeys.hasStoredRefusal(request))) {
+        error = HttpError.findExpected(ProjectHolders.describeLostAttempt(error)).orElseThrow();
+      }
       if (error.status() == 503 && !origin.proxied()) {
         // A TCP load balancer can send only a new connection to a healthy node.
         http.header("Connection", "close");

@@ -5,6 +5,7 @@ import dev.legate.cluster.SiteCluster;
 import dev.legate.cluster.concurrent.Deadline;
 import dev.legate.cluster.tls.TlsFiles;
 import dev.legate.storage.admission.Admission;
+import dev.legate.storage.io.Spool;
 import io.javalin.Javalin;
 import io.javalin.config.JavalinConfig;
 import io.javalin.http.HandlerType;
@@ -16,6 +17,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import javax.net.ssl.SSLContext;
 import org.eclipse.jetty.http.UriCompliance;
@@ -65,6 +67,7 @@ public final class HttpServer implements AutoCloseable {
       AccessControl accessControl,
       RefusedKeys refusedKeys,
       SiteCluster cluster,
+      Supplier<Spool> spools,
       Admission admission,
       MeterRegistry meters)
       throws IOException {
@@ -84,7 +87,7 @@ public final class HttpServer implements AutoCloseable {
             accessControl,
             refusedKeys,
             cluster,
-            new NodeProxy(cluster, config.idleTimeout(), meters),
+            new NodeProxy(cluster, spools, config.idleTimeout(), meters),
             admission,
             meters);
     javalin =

@@ -11,6 +11,7 @@ import dev.legate.core.RefusedException;
 import dev.legate.core.proto.Refusal.Code;
 import dev.legate.server.proto.ProxyRequestPart;
 import dev.legate.server.proto.ProxyResponsePart;
+import dev.legate.storage.io.Spool;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import jakarta.servlet.http.HttpServletRequest;
@@ -23,6 +24,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Supplier;
 
 /**
  * Passes a request for a project to a node that holds it. The request travels over the mutually
@@ -55,14 +57,15 @@ final class NodeProxy {
   private static final String NODES_HEADER = "X-Legate-Nodes";
 
   private final SiteCluster cluster;
-
+  private final Supplier<Spool> spools;
   private final Duration idleTimeout;
   private final Counter proxiedRequests;
   private final Map<String, ProxyStreamPool> pools = new ConcurrentHashMap<>();
 
-  NodeProxy(SiteCluster cluster, Duration idleTimeout, MeterRegistry meters) {
+  NodeProxy(
+      SiteCluster cluster, Supplier<Spool> spools, Duration idleTimeout, MeterRegistry meters) {
     this.cluster = cluster;
-
+    this.spools = spools;
     this.idleTimeout = idleTimeout;
     proxiedRequests = meters.counter("legate.http.proxied");
   }
@@ -88,7 +91,7 @@ final class NodeProxy {
     }
     proxiedRequests.increment();
     boolean isDownload = !route.isWrite() || route.path().endsWith("git-upload-pack");
-    ProxyExchange exchange = new ProxyExchange(request, isDownload, idleTimeout);
+    ProxyExchange exchange = new ProxyExchange(request, isDownload, idleTimeout, spools);
     ProjectHolders.Forwarder forwarder =
         new ProjectHolders.Forwarder() {
           @Override
@@ -98,15 +101,22 @@ final class NodeProxy {
 
           @Override
           public boolean hasConsumedRequest() {
-            return exchange.hasReadBody();
+            return exchange.hasReadBody() || exchange.isSecondAttempt();
+          }
+
+          @Override
+          public boolean hasLostAttempt() {
+            return exchange.isSecondAttempt();
           }
         };
     // Only fetches avoid the leader: it saves a write one hop, and has the caches of pages warm.
-    return ProjectHolders.forwardUnlessLocal(
-        cluster,
-        request.access(),
-        node -> isGit && !isPush ? getPool(node).getActiveCount() : 0,
-        forwarder);
+    try (exchange) {
+      return ProjectHolders.forwardUnlessLocal(
+          cluster,
+          request.access(),
+          node -> isGit && !isPush ? getPool(node).getActiveCount() : 0,
+          forwarder);
+    }
   }
 
   /** A load balancer sends a project's pushes to the first node of the latest header. */
@@ -120,16 +130,20 @@ final class NodeProxy {
     }
   }
 
-  /** Returns false, with the request unexecuted, if {@code node} does not take it. */
+  /** Returns false if the request must go to another node. */
   private boolean trySend(String node, ProxyExchange exchange, Route route) throws IOException {
     ProxyStreamPool pool = getPool(node);
     Optional<RpcStream<ProxyRequestPart, ProxyResponsePart>> stream = pool.tryAcquireStream();
     if (stream.isEmpty()) {
       return false;
     }
-    try (var _ = new NodeWatchdog(cluster, node, stream.get())) {
+    try (var _ = new NodeWatchdog(cluster, node, stream.get(), exchange::canFailOver)) {
       return exchange.trySend(stream.get(), () -> cluster.isHealthy(node));
     } catch (RpcException e) {
+      if (exchange.canFailOver()) {
+        exchange.beginSecondAttempt();
+        return false;
+      }
       String message = "node %s failed while it served the request".formatted(node);
       throw route.isWrite()
           ? new OutcomeUnknownException("outcome unknown: " + message, e)

@@ -1,8 +1,10 @@
 package dev.legate.server.http;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import com.google.protobuf.ByteString;
 import dev.legate.cluster.SiteCluster;
 import dev.legate.cluster.concurrent.Deadline;
+import dev.legate.core.OutcomeUnknownException;
 import dev.legate.core.RefusedException;
 import dev.legate.core.proto.Refusal.Code;
 import dev.legate.server.auth.ProjectAccess;
@@ -19,22 +21,29 @@ public final class ProjectHolders {
   private static final Duration SEARCH_TIMEOUT = Duration.ofSeconds(10);
   private static final Duration SEARCH_INTERVAL = Duration.ofMillis(50);
 
+  private static final ByteString GIT_KEEPALIVE = ByteString.copyFromUtf8("0005\1");
+
   /** Passes one request to another node. */
-  @FunctionalInterface
   public interface Forwarder {
-    /** Returns false, with the request unexecuted, if {@code node} does not take it. */
+    /** Returns false if the request must go to another node. */
     boolean tryForward(String node) throws IOException;
 
     /**
      * Returns whether a failed attempt has read the request, so that even this node must get it by
      * a forward.
      */
-    default boolean hasConsumedRequest() {
-      return false;
-    }
+    boolean hasConsumedRequest();
+
+    /** Returns whether a node has failed after it may have begun to execute the write. */
+    boolean hasLostAttempt();
   }
 
   private ProjectHolders() {}
+
+  /** Returns whether a client that has received {@code bytes} can take no other node's response. */
+  public static boolean isResponseContent(ByteString bytes) {
+    return !bytes.isEmpty() && !bytes.equals(GIT_KEEPALIVE);
+  }
 
   /**
    * Has another node serve the request and returns true, unless this node holds the project.
@@ -42,6 +51,27 @@ public final class ProjectHolders {
    * @param load orders the healthy holders; among equals the leader comes first
    */
   public static boolean forwardUnlessLocal(
+      SiteCluster cluster, ProjectAccess access, ToIntFunction<String> load, Forwarder forwarder)
+      throws IOException {
+    try {
+      return searchHolders(cluster, access, load, forwarder);
+    } catch (RefusedException e) {
+      if (forwarder.hasLostAttempt()) {
+        throw describeLostAttempt(e);
+      }
+      throw e;
+    }
+  }
+
+  /** Replaces a failure of the second attempt that does not hold for the first. */
+  static OutcomeUnknownException describeLostAttempt(RuntimeException failure) {
+    return new OutcomeUnknownException(
+        "outcome unknown: a node failed while it served the request, and so did the second attempt: "
+            + failure.getMessage(),
+        failure);
+  }
+
+  private static boolean searchHolders(
       SiteCluster cluster, ProjectAccess access, ToIntFunction<String> load, Forwarder forwarder)
       throws IOException {
     Deadline deadline = Deadline.after(SEARCH_TIMEOUT);

@@ -8,10 +8,13 @@ import dev.legate.cluster.concurrent.Deadline;
 import dev.legate.cluster.rpc.RpcChannel;
 import dev.legate.cluster.rpc.RpcException;
 import dev.legate.cluster.rpc.RpcStream;
+import dev.legate.core.OutcomeUnknownException;
+import dev.legate.server.proto.ProxyAttempt;
 import dev.legate.server.proto.ProxyHeader;
 import dev.legate.server.proto.ProxyRequestHead;
 import dev.legate.server.proto.ProxyRequestPart;
 import dev.legate.server.proto.ProxyResponsePart;
+import dev.legate.storage.io.Spool;
 import jakarta.servlet.http.HttpServletRequest;
 import jakarta.servlet.http.HttpServletResponse;
 import java.io.IOException;
@@ -22,27 +25,62 @@ import java.util.Collections;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Sends a client's request to another node, and that node's response to the client. */
-final class ProxyExchange {
+final class ProxyExchange implements AutoCloseable {
   private static final Duration HEALTH_CHECK_INTERVAL = Duration.ofMillis(100);
 
   private final RequestContext request;
   private final boolean isDownload;
   private final Duration idleTimeout;
+  private final Supplier<Spool> spools;
+  private volatile ProxyAttempt attempt;
+  private volatile @Nullable ReplayableInput streamedBody;
+  private volatile boolean hasCopiedContent;
   private @Nullable ProxyRequestPart firstPart;
   private boolean streamReusable;
 
-  ProxyExchange(RequestContext request, boolean isDownload, Duration idleTimeout) {
+  ProxyExchange(
+      RequestContext request, boolean isDownload, Duration idleTimeout, Supplier<Spool> spools) {
     this.request = request;
+    this.spools = spools;
+    this.attempt = isDownload ? ProxyAttempt.ONLY_ATTEMPT : ProxyAttempt.FIRST_ATTEMPT;
     this.isDownload = isDownload;
     this.idleTimeout = idleTimeout;
   }
 
   /** Returns whether only this exchange still has the body, so that no local handler can run. */
   boolean hasReadBody() {
-    return firstPart != null && !firstPart.getContent().isEmpty();
+    return streamedBody != null || (firstPart != null && !firstPart.getContent().isEmpty());
+  }
+
+  boolean isSecondAttempt() {
+    return attempt == ProxyAttempt.SECOND_ATTEMPT;
+  }
+
+  /** Returns whether another node could take over a write. Any thread may call it. */
+  boolean canFailOver() {
+    ReplayableInput body = streamedBody;
+    return attempt == ProxyAttempt.FIRST_ATTEMPT
+        && !hasCopiedContent
+        && (body == null || body.isReplayable());
+  }
+
+  void beginSecondAttempt() {
+    attempt = ProxyAttempt.SECOND_ATTEMPT;
+    ProxyRequestPart.Builder part = requireNonNull(firstPart).toBuilder();
+    part.getHeadBuilder().setAttempt(attempt);
+    firstPart = part.build();
+  }
+
+  @Override
+  public void close() {
+    ReplayableInput body = streamedBody;
+    if (body != null) {
+      body.close();
+    }
   }
 
   boolean isStreamReusable() {
@@ -119,6 +157,7 @@ final class ProxyExchange {
             .setMethod(http.getMethod())
             .setTarget(NodeProxy.formatTarget(http))
             .setContentLength(length)
+            .setAttempt(attempt)
             .setTraceId(request.traceId())
             .setClientAddress(request.clientAddress())
             .setBaseUrl(request.baseUrl());
@@ -134,12 +173,20 @@ final class ProxyExchange {
       part.setLast(true)
           .setContent(
               UnsafeByteOperations.unsafeWrap(request.openBodyForProxy().readNBytes((int) length)));
+    } else {
+      // The buffer of the spool.
+      request.task().newReservation().add(NodeProxy.CHUNK_BYTES);
     }
     return part.build();
   }
 
   private void sendBody(RpcStream<ProxyRequestPart, ProxyResponsePart> stream) throws IOException {
-    InputStream body = request.openBodyForProxy();
+    ReplayableInput input = streamedBody;
+    if (input == null) {
+      input = new ReplayableInput(request.openBodyForProxy(), spools.get());
+      streamedBody = input;
+    }
+    InputStream body = input.openStream();
     byte[] buffer = new byte[NodeProxy.CHUNK_BYTES];
     int unmarkedBytes = 0;
     boolean acknowledgementPending = false;
@@ -175,8 +222,14 @@ final class ProxyExchange {
       return;
     }
     HttpServletResponse response = request.http().res();
-    if (part.getStatus() != 0) {
+    if (part.getStatus() != 0 && !response.isCommitted()) {
       copyResponseHead(part, response);
+    } else if (part.getStatus() != 0 && part.getStatus() != response.getStatus()) {
+      // A push can send its status before it writes.
+      throw new OutcomeUnknownException("the second attempt ended with status " + part.getStatus());
+    }
+    if (ProjectHolders.isResponseContent(part.getContent())) {
+      hasCopiedContent = true;
     }
     streamReusable = part.getReusable();
     OutputStream client = request.openBinaryResponse();

@@ -110,6 +110,10 @@ final class ProxyReceiver {
 
   private static RequestOrigin toOrigin(ProxyRequestHead head) {
     return new RequestOrigin(
-        head.getTraceId(), head.getClientAddress(), head.getBaseUrl(), /* proxied= */ true);
+        head.getTraceId(),
+        head.getClientAddress(),
+        head.getBaseUrl(),
+        /* proxied= */ true,
+        head.getAttempt());
   }
 }

@@ -5,7 +5,10 @@ import static dev.legate.core.ProjectView.CATALOG_ID;
 import com.google.common.base.Ascii;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.legate.cluster.SiteCluster;
+import dev.legate.core.OutcomeUnknownException;
 import dev.legate.core.RefusedException;
+import dev.legate.core.proto.Command;
+import dev.legate.core.proto.CommandResult;
 import dev.legate.core.request.RepeatableIds;
 import dev.legate.core.request.RequestView;
 import dev.legate.federation.Federation;
@@ -23,7 +26,7 @@ public record RefusedKeys(SiteCluster cluster, Federation federation) {
   /** Covers the routes outside a project, some of which write without a request ID. */
   void requireNotRefused(Route route, RequestContext request) {
     String requestId = request.requestId();
-    if (route.rule().kind() != AccessRule.Kind.PROJECT && RepeatableIds.isRepeatable(requestId)) {
+    if (route.rule().kind() != AccessRule.Kind.PROJECT && request.mayHaveOtherAttempts()) {
       RequestView requests = cluster.syncCatalog().requests();
       if (!requests.hasEffect(requestId)) {
         requests.requireNotRefused(requestId);
@@ -34,7 +37,7 @@ public record RefusedKeys(SiteCluster cluster, Federation federation) {
   /** Throws {@code OutcomeUnknownException} if {@code error} may not hold for another attempt. */
   void storeRefusal(Route route, RequestContext request, HttpError error) {
     String requestId = request.requestId();
-    if (error.isDefiniteRefusal() && RepeatableIds.isRepeatable(requestId)) {
+    if (error.isDefiniteRefusal() && request.mayHaveOtherAttempts()) {
       AccessRule.Kind kind = route.rule().kind();
       if (kind == AccessRule.Kind.PROJECT || kind == AccessRule.Kind.PROJECT_METADATA) {
         storeRefusal(request.access().projectId(), requestId, error);
@@ -42,6 +45,10 @@ public record RefusedKeys(SiteCluster cluster, Federation federation) {
       storeRefusal(CATALOG_ID, requestId, error);
       request.http().header(RESPONSE_HEADER, "true");
     }
+  }
+
+  static boolean hasStoredRefusal(RequestContext request) {
+    return request.http().res().containsHeader(RESPONSE_HEADER);
   }
 
   /** Like the other overload, for a write that can change only {@code projectId}. */
@@ -56,12 +63,12 @@ public record RefusedKeys(SiteCluster cluster, Federation federation) {
   void storeSuccess(Route route, RequestContext request) {
     String requestId = request.requestId();
     AccessRule.Kind kind = route.rule().kind();
-    if (!RepeatableIds.isRepeatable(requestId)) {
+    if (!request.mayHaveOtherAttempts()) {
       return;
     }
     if (request.isCompoundWrite()) {
-      federation.storeCompletion(request.access().projectId(), requestId);
-      federation.storeCompletion(CATALOG_ID, requestId);
+      storeCompletion(request.access().projectId(), requestId);
+      storeCompletion(CATALOG_ID, requestId);
       return;
     }
     if (cluster.staleCatalog().requests().hasEffect(requestId)) {
@@ -85,6 +92,18 @@ public record RefusedKeys(SiteCluster cluster, Federation federation) {
     }
     federation.storeSuccess(projectId, requestId);
     return true;
+  }
+
+  /** Like {@link Federation#storeSuccess}, even if some of the request's commands had an effect. */
+  private void storeCompletion(long projectId, String requestId) {
+    Command.Builder command = Command.newBuilder().setProjectId(projectId).setRequestId(requestId);
+    command.getRequestStepBuilder().setCloseAsComplete(true);
+    CommandResult result = federation.execute(command.build());
+    if (result.hasRefusal()) {
+      throw new OutcomeUnknownException(
+          "this request succeeded, but another attempt may apply a part of it later: "
+              + result.getRefusal().getMessage());
+    }
   }
 
   /** Only saves a commit, because the state machine checks again. */

@@ -17,6 +17,7 @@ import dev.legate.core.request.RepeatableIds;
 import dev.legate.server.auth.Principal;
 import dev.legate.server.auth.ProjectAccess;
 import dev.legate.server.auth.Revalidator;
+import dev.legate.server.proto.ProxyAttempt;
 import dev.legate.storage.admission.Task;
 import io.javalin.config.Key;
 import io.javalin.http.Context;
@@ -125,16 +126,28 @@ public final class RequestContext {
 
   /**
    * Returns the ID that deduplicates this request's write. Repeats of a request by one user with
-   * one {@code Idempotency-Key} share it.
+   * one {@code Idempotency-Key} share it, and so do the attempts of a proxied write.
    */
   public String requestId() {
     String key = http.header("Idempotency-Key");
     if (Strings.isNullOrEmpty(key) || principal == null) {
-      return origin.traceId();
+      return origin.attempt() == ProxyAttempt.ONLY_ATTEMPT
+          ? origin.traceId()
+          : RepeatableIds.deriveId(origin.traceId()) + "-" + origin.traceId();
     }
     String identity =
         String.join("\n", Long.toString(principal.id()), http.req().getMethod(), http.path(), key);
     return RepeatableIds.deriveId(identity);
+  }
+
+  public ProxyAttempt getProxyAttempt() {
+    return origin.attempt();
+  }
+
+  /** Returns whether the response must hold for other attempts with this {@link #requestId}. */
+  public boolean mayHaveOtherAttempts() {
+    return origin.attempt() == ProxyAttempt.SECOND_ATTEMPT
+        || (principal != null && !Strings.isNullOrEmpty(http.header("Idempotency-Key")));
   }
 
   /**

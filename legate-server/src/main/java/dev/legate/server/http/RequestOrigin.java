@@ -1,6 +1,7 @@
 package dev.legate.server.http;
 
 import com.google.common.base.CharMatcher;
+import dev.legate.server.proto.ProxyAttempt;
 import jakarta.servlet.http.HttpServletRequest;
 import java.util.Collections;
 import java.util.List;
@@ -11,14 +12,16 @@ import java.util.List;
  * @param baseUrl the URL under which the client reaches this site
  * @param proxied another node of this site accepted the connection
  */
-record RequestOrigin(String traceId, String clientAddress, String baseUrl, boolean proxied) {
+record RequestOrigin(
+    String traceId, String clientAddress, String baseUrl, boolean proxied, ProxyAttempt attempt) {
 
   static RequestOrigin of(HttpServletRequest request, HttpConfig config) {
     return new RequestOrigin(
         RequestIds.generate(),
         resolveAddress(request, config),
         resolveBaseUrl(request, config),
-        /* proxied= */ false);
+        /* proxied= */ false,
+        ProxyAttempt.ONLY_ATTEMPT);
   }
 
   private static String resolveAddress(HttpServletRequest request, HttpConfig config) {

@@ -26,6 +26,7 @@ import dev.legate.server.transfer.TransferRoutes;
 import dev.legate.server.webhook.WebhookModule;
 import dev.legate.storage.NodeStore;
 import dev.legate.storage.admission.Admission;
+import dev.legate.storage.io.Disk;
 import dev.legate.storage.scheduler.Scheduler;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.binder.jvm.JvmGcMetrics;
@@ -191,6 +192,11 @@ public final class LegateNode implements AutoCloseable {
     lfs.registerRoutes(routes);
     new TransferRoutes(federation).register(routes);
 
+    Disk proxyDisk =
+        new Disk(
+            config.dataDirectory().resolve("proxy"),
+            config.storage().minimumFreeBytes(),
+            admission);
     Optional<SshModule> ssh =
         Optional.ofNullable(config.ssh())
             .map(settings ->
@@ -199,6 +205,7 @@ public final class LegateNode implements AutoCloseable {
                         settings,
                         config.formatBaseUrl(),
                         cluster,
+                        proxyDisk::newFileSpool,
                         admission,
                         catalog,
                         git,
@@ -229,6 +236,7 @@ public final class LegateNode implements AutoCloseable {
                 accessControl,
                 new RefusedKeys(cluster, federation),
                 cluster,
+                proxyDisk::newFileSpool,
                 admission,
                 meters));
     AtomicBoolean listening = new AtomicBoolean();

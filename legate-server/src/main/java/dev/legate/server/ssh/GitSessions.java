@@ -1,10 +1,8 @@
 package dev.legate.server.ssh;
 
 import dev.legate.cluster.SiteCluster;
-import dev.legate.cluster.rpc.RpcException;
 import dev.legate.cluster.rpc.RpcMethod;
 import dev.legate.cluster.rpc.RpcStream;
-import dev.legate.core.OutcomeUnknownException;
 import dev.legate.core.RefusedException;
 import dev.legate.core.proto.Refusal.Code;
 import dev.legate.server.auth.Permission;
@@ -16,35 +14,36 @@ import dev.legate.server.git.GitModule;
 import dev.legate.server.git.ProtocolVersion;
 import dev.legate.server.git.PushClient;
 import dev.legate.server.git.PushOrigin;
-import dev.legate.server.http.NodeWatchdog;
 import dev.legate.server.http.ProjectHolders;
+import dev.legate.server.http.ReplayableInput;
 import dev.legate.server.proto.GitSession;
 import dev.legate.server.proto.GitSessionPart;
+import dev.legate.server.proto.ProxyAttempt;
 import dev.legate.storage.admission.Admission;
 import dev.legate.storage.admission.Task;
+import dev.legate.storage.io.Spool;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.time.Duration;
+import java.util.function.Supplier;
 
 /**
  * Runs a Git session on this node if it holds the project, and otherwise relays it to one that
  * does.
  */
 final class GitSessions {
-  private static final RpcMethod<GitSessionPart, GitSessionPart> RELAY =
+  static final RpcMethod<GitSessionPart, GitSessionPart> RELAY =
       RpcMethod.streaming(
           "legate.Ssh/Relay",
           GitSessionPart.getDefaultInstance(),
           GitSessionPart.getDefaultInstance());
 
-  /** Silence after which the next node is tried. The client has sent nothing by then. */
-  private static final Duration ACCEPT_TIMEOUT = Duration.ofSeconds(1);
-
   /** SSHD's window, which it buffers on the heap, or the windows of a relay. */
   private static final int TRANSPORT_BYTES = 2 << 20;
 
   private final SiteCluster cluster;
+  private final Supplier<Spool> spools;
   private final Admission admission;
   private final CatalogModule catalog;
   private final GitModule git;
@@ -54,6 +53,7 @@ final class GitSessions {
 
   GitSessions(
       SiteCluster cluster,
+      Supplier<Spool> spools,
       Admission admission,
       CatalogModule catalog,
       GitModule git,
@@ -61,6 +61,7 @@ final class GitSessions {
       String sshBaseUrl,
       Duration idleTimeout) {
     this.cluster = cluster;
+    this.spools = spools;
     this.admission = admission;
     this.catalog = catalog;
     this.git = git;
@@ -81,13 +82,14 @@ final class GitSessions {
 
   void serve(GitSession session, InputStream input, OutputStream output) throws IOException {
     ProjectAccess access = authorize(session);
-    ProjectHolders.Forwarder forwarder =
-        node -> {
-          try (Task task = admission.startRelay(access.principal().login(), TRANSPORT_BYTES)) {
-            return tryRelay(node, session, input, task.watchOutput(output));
-          }
-        };
-    if (!ProjectHolders.forwardUnlessLocal(cluster, access, _ -> 0, forwarder)) {
+    boolean isRelayed;
+    try (var replayable = new ReplayableInput(input, spools.get())) {
+      Supplier<Task> tasks =
+          () -> admission.startRelay(access.principal().login(), TRANSPORT_BYTES);
+      var relay = new SessionRelay(cluster, session, replayable, output, tasks, idleTimeout);
+      isRelayed = ProjectHolders.forwardUnlessLocal(cluster, access, _ -> 0, relay);
+    }
+    if (!isRelayed) {
       serveLocally(access, session, input, output);
     }
   }
@@ -111,13 +113,19 @@ final class GitSessions {
           catalog.authorizer().createRevalidator(access).wrapInput(task.watchInput(clientInput));
       OutputStream output = task.watchOutput(clientOutput);
       if (session.getPush()) {
-        git.pushes().advertise(access, PushClient.NOT_REPEATING, output);
-        output.flush();
+        if (session.getAttempt() != ProxyAttempt.SECOND_ATTEMPT) {
+          git.pushes().advertise(access, PushClient.NOT_REPEATING, output);
+          output.flush();
+        }
         git.pushes()
             .receive(
                 access,
                 new PushOrigin(
-                    session.getRequestId(), baseUrl, sshBaseUrl, PushClient.NOT_REPEATING),
+                    session.getRequestId(),
+                    baseUrl,
+                    sshBaseUrl,
+                    PushClient.NOT_REPEATING,
+                    session.getAttempt()),
                 input,
                 output);
       } else {
@@ -125,34 +133,6 @@ final class GitSessions {
             .serveConnection(access, ProtocolVersion.parse(session.getProtocol()), input, output);
       }
       output.flush();
-    }
-  }
-
-  /**
-   * Returns false, with the client's streams untouched, if {@code node} does not take the session.
-   */
-  private boolean tryRelay(String node, GitSession session, InputStream input, OutputStream output)
-      throws IOException {
-    try (RpcStream<GitSessionPart, GitSessionPart> stream =
-            cluster.getChannel(node, "ssh").openStream(RELAY);
-        var _ = new NodeWatchdog(cluster, node, stream)) {
-      try {
-        stream.send(GitSessionPart.newBuilder().setSession(session).build(), ACCEPT_TIMEOUT);
-        if (stream.receive(ACCEPT_TIMEOUT) == null) {
-          return false;
-        }
-      } catch (RpcException _) {
-        return false;
-      }
-      var relay = new RelayStreams(stream, idleTimeout);
-      Thread.ofVirtual().start(() -> relay.sendAll(input));
-      relay.receiveAll(output);
-      return true;
-    } catch (RpcException e) {
-      String message = "node %s failed while it served the request".formatted(node);
-      throw session.getPush()
-          ? new OutcomeUnknownException("outcome unknown: " + message, e)
-          : new RefusedException(Code.UNAVAILABLE, message);
     }
   }
 

@@ -15,6 +15,7 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.time.Duration;
 import java.util.concurrent.Semaphore;
+import java.util.function.Consumer;
 
 /** Carries the two byte streams of a Git session over one RPC. */
 final class RelayStreams {
@@ -56,7 +57,7 @@ final class RelayStreams {
     }
   }
 
-  void receiveAll(OutputStream client) throws IOException {
+  void receiveAll(OutputStream client, Consumer<ByteString> observer) throws IOException {
     try {
       for (GitSessionPart part = stream.receive(MAX_SESSION_DURATION);
           part != null;
@@ -64,6 +65,7 @@ final class RelayStreams {
         if (part.getContent().isEmpty()) {
           windowPermits.release();
         } else {
+          observer.accept(part.getContent());
           part.getContent().writeTo(client);
           client.flush();
         }

@@ -7,6 +7,7 @@ import dev.legate.server.http.AccessRule;
 import dev.legate.server.http.Routes;
 import dev.legate.server.lfs.LfsTickets;
 import dev.legate.storage.admission.Admission;
+import dev.legate.storage.io.Spool;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
 import java.net.URI;
@@ -27,6 +28,7 @@ public final class SshModule implements AutoCloseable {
       SshConfig config,
       String baseUrl,
       SiteCluster cluster,
+      Supplier<Spool> spools,
       Admission admission,
       CatalogModule catalog,
       GitModule git,
@@ -36,6 +38,7 @@ public final class SshModule implements AutoCloseable {
     var sessions =
         new GitSessions(
             cluster,
+            spools,
             admission,
             catalog,
             git,

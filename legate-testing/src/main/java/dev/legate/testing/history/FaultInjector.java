@@ -107,9 +107,8 @@ final class FaultInjector {
       operator.awaitRecovery();
       target = node.site();
     }
-    // In a larger site, a request that a healthy node proxies can be lost with the faulty one.
     List<String> servingNodes =
-        NODE_FAULTS.contains(kind) && nodes.size() == 3
+        NODE_FAULTS.contains(kind)
             ? nodes.stream().skip(kind == Kind.SEPARATE_NODES ? 0 : 1).map(TestNode::name).toList()
             : List.of();
     recorder.addFault(
