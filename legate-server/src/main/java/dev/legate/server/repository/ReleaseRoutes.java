@@ -118,6 +118,7 @@ final class ReleaseRoutes {
     if (base.getId() != 0 && !release.getTagName().equals(base.getTagName())) {
       throw HttpError.invalid("tag_name cannot change; create another release");
     }
+    context.markCompoundWrite();
     boolean createdTag = false;
     if (request.view().log().findResult(context.requestId()).isEmpty()) {
       new Releases(request.view()).checkRelease(release);
