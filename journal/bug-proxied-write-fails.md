@@ -1,18 +1,22 @@
-# A proxied write fails with the node that serves it (partly open)
+# A proxied write failed with the node that served it
 
 **Found by:** an independent tester, a model.
 
 **Symptom:** In a site of more than three nodes, a write through a healthy node got 504 when the serving node failed, and
 only after 25 to 30 s if that node froze.
 
-**Cause:** Only the keepalive of the RPC connection ended the wait. The proxy streams the body without keeping it, so it
-cannot repeat the write.
+**Cause:** Only the keepalive of the RPC connection ended the wait. The proxy streamed the body without keeping it, and nothing
+would have deduplicated a second attempt.
 
-**Fix:** A proxied HTTP request or SSH session ends once its node has answered no ping for five seconds. Still open: the
-outcome is unknown, and the client must repeat the write. A repeat by the proxy needs a spooled body and an answer that holds
-for both attempts, which was not attempted for lack of time. The history checker therefore still checks availability only in
-sites of three nodes.
+**Fix:** The proxy keeps the body, and sends it to another holder once the first has been unhealthy for half a second. The existing
+mechanisms deduplicate the attempts. A REST write gets a repeatable ID, as with an `Idempotency-Key`. A push over SSH or from a library gets
+the rows of Git's own copies, under its request ID. Only the second attempt stores a refusal or an unchanged success, because
+a response to the first proves that there is no other. A failure of the second attempt that is not stored is reported as unknown.
 
-**Cost:** A proxied clone fails if its node pauses for five seconds after the response has begun.
+**Limits:** The outcome is still unknown if the second node fails too, if the body exceeds 256 MiB, or if the client has a part
+of the response or of an SSH advertisement.
 
-**Test:** `ProxiedWriteTest`, in which `succeedsAtAnotherHolder` is expected to fail.
+**Cost:** A proxied body above 64 KiB is written to the proxy's disk. A proxied write leaves the rows of a keyed one.
+A proxied clone fails if its node pauses for five seconds after the response has begun.
+
+**Test:** `ProxiedWriteTest`. The history checker now checks availability in sites of any size.
