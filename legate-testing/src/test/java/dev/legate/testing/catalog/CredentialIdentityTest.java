@@ -11,6 +11,7 @@ import dev.legate.testing.cluster.TestCluster;
 import dev.legate.testing.cluster.TestProject;
 import dev.legate.testing.cluster.TestSite;
 import dev.legate.testing.cluster.TestUser;
+import dev.legate.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -98,6 +99,34 @@ class CredentialIdentityTest {
             "1"));
 
     assertThat(listTokenNotes()).doesNotContain("wider");
+  }
+
+  @Test
+  @ExpectedFailure(journal = "bug-session-outlives-key.md", message = "before")
+  void limitsTokenOfASessionByTheExpiryThatItsKeyHad() throws IOException {
+    api.delete("/api/v3/user/keys/" + keyId);
+    ssh.register(site, createToken("repo", Duration.ofDays(1)));
+    WebSession session = signInOverSsh();
+
+    ssh.register(site, createLaterToken("repo"));
+    session.post(
+        "/settings/tokens",
+        Map.of(
+            "_csrf",
+            session.readCsrfToken("/settings/tokens"),
+            "note",
+            "longer",
+            "scope",
+            "repo",
+            "lifetime_days",
+            "30"));
+
+    assertThat(api.get("/api/v3/authorizations"))
+        .filteredOn(token -> token.path("note").asText().equals("longer"))
+        .singleElement()
+        .satisfies(token ->
+            assertThat(Instant.parse(token.path("expires_at").asText()))
+                .isBefore(Instant.now().plus(Duration.ofDays(2))));
   }
 
   @Test

@@ -9,6 +9,7 @@ import dev.legate.testing.client.StockGit;
 import dev.legate.testing.cluster.TestCluster;
 import dev.legate.testing.cluster.TestProject;
 import dev.legate.testing.cluster.TestUser;
+import dev.legate.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Map;
@@ -60,6 +61,39 @@ class WebhookContentTest {
           .atMost(TestCluster.TIMEOUT)
           .until(() -> receiver.listPushedIds("refs/heads/main").contains(lastId));
       assertThat(receiver.listPushedIds("refs/heads/main")).containsExactly(firstId, lastId);
+    }
+  }
+
+  @Test
+  @ExpectedFailure(journal = "bug-organization-hook-after-cut.md", message = "earlier owner")
+  void sendsOrganizationNoEarlierPushThatACutDelayed() throws IOException {
+    String organization = "org-" + user.login();
+    admin.post("/api/v3/admin/organizations", Map.of("login", organization));
+    TestProject project = cluster.createProject(user);
+    try (WebhookReceiver receiver = new WebhookReceiver()) {
+      admin.post(
+          "/api/v3/orgs/" + organization + "/hooks",
+          Map.of("config", Map.of("url", receiver.getUrl())));
+      StockGit git =
+          StockGit.init(directory, cluster.primary().remoteUrl(cluster.admin(), project));
+      git.run("remote", "add", "replica", cluster.replica().remoteUrl(cluster.admin(), project));
+      pushCommit(git, "private");
+      cluster.awaitConvergence();
+
+      cluster.cutLinkAndAwaitDetection();
+      git.run("push", "replica", "HEAD:refs/heads/bangalore/earlier");
+      admin.post(project.apiPath("/transfer"), Map.of("new_owner", organization));
+      pushCommit(git, "transferred");
+      receiver.awaitDeliveries(200, 1);
+      git.run("push", "replica", "HEAD:refs/heads/bangalore/later");
+      cluster.healLink();
+
+      await()
+          .atMost(TestCluster.TIMEOUT)
+          .until(() -> !receiver.listPushedIds("refs/heads/bangalore/later").isEmpty());
+      assertThat(receiver.listPushedIds("refs/heads/bangalore/earlier"))
+          .as("pushes of the earlier owner")
+          .isEmpty();
     }
   }
 

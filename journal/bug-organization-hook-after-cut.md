@@ -1,0 +1,7 @@
+# An organization's hook got another owner's pushes after a cut
+
+- **Found by:** An independent tester, which was a model.
+- **Symptom:** A project was transferred to an organization in a cut. Its hook then received pushes from before the transfer.
+- **Cause:** The hook skipped the earlier records once, at the transfer. Those in a backlog arrived afterwards.
+- **Fix:** It also skips each record that another owner's catalog version authorized before the time of the transfer.
+- **Test:** `WebhookContentTest.sendsOrganizationNoEarlierPushThatACutDelayed`.
