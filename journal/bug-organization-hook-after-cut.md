@@ -3,5 +3,5 @@
 - **Found by:** An independent tester, which was a model.
 - **Symptom:** A project was transferred to an organization in a cut. Its hook then received pushes from before the transfer.
 - **Cause:** The hook skipped the earlier records once, at the transfer. Those in a backlog arrived afterwards.
-- **Fix:** It also skips each record that another owner's catalog version authorized before the time of the transfer.
+- **Fix:** It also skips each record that was written while the project had another owner.
 - **Test:** `WebhookContentTest.sendsOrganizationNoEarlierPushThatACutDelayed`.

@@ -6,7 +6,9 @@ import dev.legate.core.proto.Account;
 import dev.legate.core.proto.Actor;
 import dev.legate.core.proto.Authorization;
 import dev.legate.core.proto.Refusal.Code;
+import dev.legate.core.proto.SshKey;
 import dev.legate.server.auth.proto.Credential;
+import java.util.stream.LongStream;
 
 /** An authenticated user, limited by the scopes of the credential that the request carried. */
 public record Principal(Account user, ImmutableSet<TokenScope> scopes, Credential credential) {
@@ -46,6 +48,14 @@ public record Principal(Account user, ImmutableSet<TokenScope> scopes, Credentia
               ? "the deploy key is read-only"
               : "the access token lacks the scope " + scope);
     }
+  }
+
+  /** Returns when this principal's use of {@code key} ends, or 0 for never. */
+  public long getKeyExpiryMillis(SshKey key) {
+    return LongStream.of(credential.getKeyExpiresAtMillis(), key.getExpiresAtMillis())
+        .filter(millis -> millis != 0)
+        .min()
+        .orElse(0);
   }
 
   /** Returns the actor for commands that concern the installation and not one project. */

@@ -7,7 +7,6 @@ import dev.legate.core.RefusedException;
 import dev.legate.core.kv.ScanOrder;
 import dev.legate.core.proto.LocalMutation;
 import dev.legate.core.proto.Refusal.Code;
-import dev.legate.core.proto.SshKey;
 import dev.legate.server.auth.proto.StoredSession;
 import java.time.Clock;
 import java.time.Duration;
@@ -125,17 +124,21 @@ public final class SessionService {
       throw new RefusedException(Code.FORBIDDEN, "a deploy key cannot sign in");
     }
     // A key keeps its ID when it is renewed, even after its expiry.
-    Optional<SshKey> key = catalog.view().findSshKey(principal.credential().getSshKeyFingerprint());
+    long keyExpiresAtMillis =
+        catalog
+            .view()
+            .findSshKey(principal.credential().getSshKeyFingerprint())
+            .map(principal::getKeyExpiryMillis)
+            .orElse(0L);
     long expiresAtMillis =
         Math.min(
             clock.millis() + lifetime.toMillis(),
-            key.map(SshKey::getExpiresAtMillis)
-                .filter(millis -> millis != 0)
-                .orElse(Long.MAX_VALUE));
+            keyExpiresAtMillis == 0 ? Long.MAX_VALUE : keyExpiresAtMillis);
     String secret = formatExpiry(expiresAtMillis) + Secrets.generateSecret();
     StoredSession session =
         StoredSession.newBuilder()
-            .setCredential(principal.credential())
+            .setCredential(
+                principal.credential().toBuilder().setKeyExpiresAtMillis(keyExpiresAtMillis))
             .setUserId(principal.id())
             .addAllKeyScopes(
                 principal.credential().hasSshKeyFingerprint()

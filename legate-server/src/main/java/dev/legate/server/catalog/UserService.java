@@ -247,7 +247,7 @@ public final class UserService {
               catalog
                   .view()
                   .findSshKey(credential.getSshKeyFingerprint())
-                  .map(key -> new Issuer(key.getId(), key.getExpiresAtMillis()));
+                  .map(key -> new Issuer(key.getId(), caller.getKeyExpiryMillis(key)));
           case EXTERNAL_ID -> Optional.of(Issuer.NONE);
           case KIND_NOT_SET -> Optional.empty();
         };

@@ -158,7 +158,9 @@ public final class EmailWorker implements AutoCloseable {
     /** Returns whether the record has no further message. */
     private boolean sendMessages(LoggedRecord logged) {
       ProjectRecord record = logged.record();
-      if (record.getTimeMillis() > clock.millis() - MAX_EVENT_AGE.toMillis()) {
+      if (record.getTimeMillis()
+          > Math.min(clock.millis(), cluster.getMajorityTime().toEpochMilli())
+              - MAX_EVENT_AGE.toMillis()) {
         homeSites.assignIfUnset(record);
         int firstIndex = logged.position() == stored.position() ? stored.changeIndex() : 0;
         for (int index = firstIndex; index < record.getChangesCount(); index++) {

@@ -218,7 +218,8 @@ final class EventEnqueuer {
     public boolean consumeRecords(List<ProjectRecord> records, boolean rebuilt) {
       int index = -1;
       for (ProjectRecord record : records) {
-        if (record.getTimeMillis() < cursor.getSkipBeforeMillis()) {
+        if (record.getTimeMillis() < cursor.getSkipBeforeMillis()
+            || belongsToFormerOwner(project, hook, record)) {
           continue;
         }
         for (WebhookEvent event : createEvents(project, hook, handle, record)) {
@@ -237,6 +238,21 @@ final class EventEnqueuer {
       }
       return true;
     }
+  }
+
+  /** A backlog can bring such records after the cursor has skipped those before the transfer. */
+  private boolean belongsToFormerOwner(Project project, Webhook hook, ProjectRecord record) {
+    if (hook.getTargetId() == project.getId()
+        || record.getCatalogVersion() >= project.getTransferVersion()) {
+      return false;
+    }
+    // A transfer that preceded the record does not count, even if a cut hid it from the writer.
+    return catalog.view().listRevocationsAfter(project.getId(), record.getCatalogVersion()).stream()
+        .filter(transfer ->
+            transfer.getFormerOwnerId() != 0 && transfer.getTimeMillis() > record.getTimeMillis())
+        .findFirst()
+        .filter(transfer -> transfer.getFormerOwnerId() != hook.getTargetId())
+        .isPresent();
   }
 
   private static boolean isSubscribed(Webhook hook, WebhookEvent event) {

@@ -22,12 +22,13 @@ final class RetryPolicy {
   private RetryPolicy() {}
 
   /** Sets {@code pending} and {@code rejection_count} from the result of the latest attempt. */
-  static void classifyAttempt(Delivery.Builder delivery) {
+  static void classifyAttempt(Delivery.Builder delivery, long majorityMillis) {
     int status = delivery.getStatusCode();
     boolean outage = OUTAGE_STATUSES.contains(status);
     // Either a restarting receiver or the payload can cause these.
     boolean rejected = !outage && (status == 404 || status >= 500);
-    long ageMillis = delivery.getAttemptedAtMillis() - delivery.getCreatedAtMillis();
+    // One node's fast clock must not end the attempts.
+    long ageMillis = majorityMillis - delivery.getCreatedAtMillis();
     delivery
         .setRejectionCount(rejected ? delivery.getRejectionCount() + 1 : 0)
         .setPending((outage || rejected) && ageMillis < MAX_DELIVERY_AGE.toMillis());

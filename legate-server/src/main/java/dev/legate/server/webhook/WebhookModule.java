@@ -32,7 +32,7 @@ public final class WebhookModule implements AutoCloseable {
     EventEnqueuer enqueuer =
         new EventEnqueuer(
             cluster, catalog, hooks, List.of(new RefEvents(), reviewEvents), isolator, clock);
-    sender = new WebhookSender(allowList, meters, clock);
+    sender = new WebhookSender(allowList, meters, clock, cluster::getMajorityTime);
     dispatcher =
         new WebhookDispatcher(
             cluster, catalog, hooks, enqueuer, sender, isolator, admission, clock);

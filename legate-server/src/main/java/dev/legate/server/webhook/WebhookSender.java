@@ -19,6 +19,7 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.time.Clock;
 import java.time.Duration;
+import java.time.InstantSource;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -34,6 +35,7 @@ final class WebhookSender implements AutoCloseable {
   private final Counter retried;
   private final Counter failed;
   private final Clock clock;
+  private final InstantSource majorityClock;
   private final HttpClient client =
       HttpClient.newBuilder()
           .version(HttpClient.Version.HTTP_1_1)
@@ -42,7 +44,9 @@ final class WebhookSender implements AutoCloseable {
           .connectTimeout(TIMEOUT)
           .build();
 
-  WebhookSender(AllowList allowList, MeterRegistry meters, Clock clock) {
+  WebhookSender(
+      AllowList allowList, MeterRegistry meters, Clock clock, InstantSource majorityClock) {
+    this.majorityClock = majorityClock;
     this.allowList = allowList;
     this.delivered = meters.counter(ATTEMPTS_METER, "outcome", "delivered");
     this.retried = meters.counter(ATTEMPTS_METER, "outcome", "retried");
@@ -71,7 +75,8 @@ final class WebhookSender implements AutoCloseable {
       Thread.currentThread().interrupt();
       throw new OutcomeUnknownException("the node is stopping", e);
     }
-    RetryPolicy.classifyAttempt(result.setDurationMillis(clock.millis() - startMillis));
+    RetryPolicy.classifyAttempt(
+        result.setDurationMillis(clock.millis() - startMillis), majorityClock.millis());
     Counter outcome =
         result.getStatusCode() / 100 == 2 ? delivered : result.getPending() ? retried : failed;
     outcome.increment();

@@ -48,6 +48,18 @@ class DeliveryQueueTest {
   }
 
   @Test
+  void keepsDeliveryThatOnlyAFastClockFindsOld() {
+    long lateMillis = Duration.ofDays(15).toMillis();
+    Delivery.Builder delivery =
+        Delivery.newBuilder().setAttemptedAtMillis(lateMillis).setStatusCode(503);
+
+    RetryPolicy.classifyAttempt(delivery, /* majorityMillis= */ 1000);
+    assertThat(delivery.getPending()).isTrue();
+    RetryPolicy.classifyAttempt(delivery, lateMillis);
+    assertThat(delivery.getPending()).isFalse();
+  }
+
+  @Test
   void overtakesRejectedPayloadsAndRetriesThemLater() {
     appendDeliveries(150, 150);
     List<Long> acceptedIds = new ArrayList<>();
@@ -141,7 +153,7 @@ class DeliveryQueueTest {
             .setAttemptCount(delivery.getAttemptCount() + 1)
             .setAttemptedAtMillis(timeMillis)
             .setStatusCode(status);
-    RetryPolicy.classifyAttempt(result);
+    RetryPolicy.classifyAttempt(result, timeMillis);
     applyCommand(queue.recordAttempt(delivery, result.build()));
     return result.build();
   }

@@ -11,7 +11,6 @@ import dev.legate.testing.cluster.TestCluster;
 import dev.legate.testing.cluster.TestProject;
 import dev.legate.testing.cluster.TestSite;
 import dev.legate.testing.cluster.TestUser;
-import dev.legate.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -102,7 +101,6 @@ class CredentialIdentityTest {
   }
 
   @Test
-  @ExpectedFailure(journal = "bug-session-outlives-key.md", message = "before")
   void limitsTokenOfASessionByTheExpiryThatItsKeyHad() throws IOException {
     api.delete("/api/v3/user/keys/" + keyId);
     ssh.register(site, createToken("repo", Duration.ofDays(1)));

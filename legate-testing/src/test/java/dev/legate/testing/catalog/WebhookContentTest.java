@@ -9,7 +9,6 @@ import dev.legate.testing.client.StockGit;
 import dev.legate.testing.cluster.TestCluster;
 import dev.legate.testing.cluster.TestProject;
 import dev.legate.testing.cluster.TestUser;
-import dev.legate.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Map;
@@ -65,7 +64,6 @@ class WebhookContentTest {
   }
 
   @Test
-  @ExpectedFailure(journal = "bug-organization-hook-after-cut.md", message = "earlier owner")
   void sendsOrganizationNoEarlierPushThatACutDelayed() throws IOException {
     String organization = "org-" + user.login();
     admin.post("/api/v3/admin/organizations", Map.of("login", organization));
