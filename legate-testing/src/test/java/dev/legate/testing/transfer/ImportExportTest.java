@@ -14,6 +14,7 @@ import dev.legate.testing.cluster.TestNode;
 import dev.legate.testing.cluster.TestProject;
 import dev.legate.testing.cluster.TestSite;
 import dev.legate.testing.cluster.TestUser;
+import dev.legate.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -217,6 +218,21 @@ class ImportExportTest {
     runImport().requireSuccess();
 
     assertExportsLfsObject(new TestProject(user.login(), "app"));
+  }
+
+  @Test
+  @ExpectedFailure(journal = "bug-import-keeps-skipping-lfs.md", message = "(?i)lfs")
+  void importsLfsObjectsThatAnEarlierImportSkipped() {
+    StockGit source = createSource("app");
+    source.run("lfs", "install", "--local");
+    source.commitFile(".gitattributes", "*.bin filter=lfs -text\n", "Track binaries");
+    source.commitFile("logo.bin", "large content", "Add a logo");
+    runImport("--skip-lfs").requireSuccess();
+
+    runImport().requireSuccess();
+
+    assertExportsLfsObject(new TestProject(user.login(), "app"));
+    assertThat(runImport().stdout()).contains("1 unchanged");
   }
 
   @Test
