@@ -7,13 +7,15 @@ import dev.legate.cli.client.RestResponse;
 import dev.legate.cli.transfer.ImportSources.Source;
 import dev.legate.core.ref.RefNames;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 
 /**
- * Imports one repository. Refs are pushed last, so a project that has all of them is complete, and
- * resuming needs no state file.
+ * Imports one repository. Refs are pushed last, so a project that has all of them is complete,
+ * unless a marker says that its LFS objects were skipped.
  */
 record ProjectImporter(RestClient api, GitProcess git, Options options) {
   record Options(boolean keepHostRefs, boolean skipLfs, long maxPushBytes) {}
@@ -28,18 +30,17 @@ record ProjectImporter(RestClient api, GitProcess git, Options options) {
         ImportPlan.create(RemoteRefs.list(git, source.location()), options.keepHostRefs());
     boolean created = createProjectIfMissing(project, plan.defaultBranch());
     RemoteRefs target = RemoteRefs.list(git, targetUrl);
-    if (plan.listPendingNames(target).isEmpty()) {
+    String fileName = RestClient.encode(source.formatProject());
+    Path lfsMarker = git.directory().resolve(fileName + ".lfs-skipped");
+    if (plan.listPendingNames(target).isEmpty()
+        && (options.skipLfs() || !Files.exists(lfsMarker))) {
       skipReviewNumbers(project, plan);
       return new Result(plan, created);
     }
 
     progress.accept("fetching");
     Mirror mirror =
-        Mirror.open(
-            git,
-            git.directory().resolve(RestClient.encode(source.formatProject()) + ".git"),
-            source.location(),
-            targetUrl);
+        Mirror.open(git, git.directory().resolve(fileName + ".git"), source.location(), targetUrl);
     // The source may have changed since it was listed.
     plan = ImportPlan.create(mirror.listRefs(), options.keepHostRefs());
     if (!target.idsByName().isEmpty() && !mirror.hasAnyObject(target.idsByName().values())) {
@@ -49,8 +50,11 @@ record ProjectImporter(RestClient api, GitProcess git, Options options) {
     mirror.deleteRefs(plan.omittedNames());
     skipReviewNumbers(project, plan);
     progress.accept("pushing");
-    if (!options.skipLfs()) {
+    if (options.skipLfs()) {
+      Files.writeString(lfsMarker, "");
+    } else {
       mirror.copyLfsObjects();
+      Files.deleteIfExists(lfsMarker);
     }
     pushRefs(mirror, plan, target, progress);
 

@@ -14,7 +14,6 @@ import dev.legate.testing.cluster.TestNode;
 import dev.legate.testing.cluster.TestProject;
 import dev.legate.testing.cluster.TestSite;
 import dev.legate.testing.cluster.TestUser;
-import dev.legate.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -221,7 +220,6 @@ class ImportExportTest {
   }
 
   @Test
-  @ExpectedFailure(journal = "bug-import-keeps-skipping-lfs.md", message = "(?i)lfs")
   void importsLfsObjectsThatAnEarlierImportSkipped() {
     StockGit source = createSource("app");
     source.run("lfs", "install", "--local");
