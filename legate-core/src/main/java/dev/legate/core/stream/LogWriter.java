@@ -176,6 +176,10 @@ public final class LogWriter {
   /** Stops the project's streams, or resumes them if {@code reason} is empty. */
   public void setStreamFault(String reason, boolean rolledBack) {
     LogState state = log.state();
+    // With another reason, a frozen copy would count as evidence of this site's own rollback.
+    if (!reason.isEmpty() && state.getStreamFault().equals(LogRetention.FROZEN_FAULT)) {
+      return;
+    }
     putState(
         state.toBuilder()
             .setStreamFault(reason)

@@ -1,5 +1,6 @@
 package dev.legate.federation.admin;
 
+import dev.legate.core.ProjectView;
 import static dev.legate.core.ProjectView.CATALOG_ID;
 
 import com.google.protobuf.BoolValue;
@@ -51,6 +52,7 @@ public final class SiteRecovery {
   private final LocalSite site;
   private final SiteCluster cluster;
   private final Scheduler scheduler;
+  private final CatalogReplacer catalogReplacer;
   private final RecoveryDriver driver;
   private volatile boolean readOnly;
 
@@ -65,7 +67,8 @@ public final class SiteRecovery {
     this.site = site;
     this.cluster = cluster;
     this.scheduler = scheduler;
-    this.driver = new RecoveryDriver(site, cluster, transport, digests, replacer);
+    this.catalogReplacer = new CatalogReplacer(site, cluster, transport, digests, replacer);
+    this.driver = new RecoveryDriver(site, cluster, transport, digests, replacer, catalogReplacer);
     Gauge.builder("legate.site.recovering", () -> readOnly ? 1 : 0).register(meters);
     cluster
         .rpcServer()
@@ -126,6 +129,13 @@ public final class SiteRecovery {
     }
   }
 
+  /** Starts a recovery that replaces this replica's catalog; see {@link CatalogReplacer}. */
+  public void replaceCatalog(List<String> discardedNames) {
+    Membership.requireUsableIncarnation(site.name(), site.getIncarnation(site.name()) + 1);
+    catalogReplacer.prepareReplacement(discardedNames);
+    announceRestore(Optional.empty());
+  }
+
   /** Returns what the recovery in progress waits for, or the empty string. */
   public String getWaitReason() {
     return site.isRecovering() ? driver.getWaitReason() : "";
@@ -165,6 +175,13 @@ public final class SiteRecovery {
       mutations.add(marker.planReplacement(RestoreMarker.ANNOUNCED));
     }
     site.writeLocal(CATALOG_ID, mutations.toArray(LocalMutation.Builder[]::new));
+  }
+
+  /** Refuses if the catalog shows a rollback that {@link #announceRollback} has yet to handle. */
+  static void requireRollbackAnnounced(ProjectView catalog, String peer) {
+    if (catalog.log().state().getRolledBack() && catalog.local().find(ROLLBACK_PREFIX + peer + "/" + CATALOG_ID).isEmpty()) {
+      throw new RefusedException(Code.UNAVAILABLE, catalog.site() + " was rolled back and has yet to recover; try again");
+    }
   }
 
   /** An erasure during the handshake also removes acknowledged records. */

@@ -65,7 +65,8 @@ final class CommitPlan {
   /** Describes what {@code arrival} waits for. A stopped project refuses it without a wait. */
   Optional<String> findMissingDependency(Arrival arrival) {
     if (template.getProjectId() != CATALOG_ID
-        && template.getCatalogVersion() < arrival.catalogVersion) {
+        && template.getCatalogVersion() < arrival.catalogVersion
+        && !environment.isRecoveringWithoutCatalog()) {
       return Optional.of("catalog version " + arrival.catalogVersion);
     }
     return VersionVectors.covers(plannedEnd, arrival.after) || !log.getStreamFault().isEmpty()

@@ -127,6 +127,11 @@ final class ReceiverDriver implements ReceiverEnvironment {
   }
 
   @Override
+  public boolean isRecoveringWithoutCatalog() {
+    return site.topology().isPrimary() && site.isRecovering() && !log.catalog().log().state().getStreamFault().isEmpty();
+  }
+
+  @Override
   public boolean isRetired(String peer) {
     return site.topology().listRetiredSites().contains(peer);
   }

@@ -25,6 +25,11 @@ public interface ReceiverEnvironment {
 
   boolean isRecovering();
 
+  /** Returns whether this is a primary that must finish its recovery with a stopped catalog. */
+  default boolean isRecoveringWithoutCatalog() {
+    return false;
+  }
+
   boolean isPurged(long projectId);
 
   boolean isRetired(String peer);

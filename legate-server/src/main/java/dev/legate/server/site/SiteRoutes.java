@@ -1,5 +1,6 @@
 package dev.legate.server.site;
 
+import java.util.List;
 import static dev.legate.core.ProjectView.CATALOG_ID;
 import static dev.legate.server.site.SiteModule.API_PATH;
 import static java.util.Objects.requireNonNullElse;
@@ -37,6 +38,8 @@ final class SiteRoutes {
       @JsonProperty("restoresSinceBackup") @Nullable Integer restoresSinceBackup) {}
 
   private record RecoveryBody(
+      @JsonProperty("usePrimaryCatalog") @Nullable Boolean usePrimaryCatalog,
+      @JsonProperty("discardProjects") @Nullable List<String> discardProjects,
       @JsonProperty("restoresSinceBackup") @Nullable Integer restoresSinceBackup) {}
 
   private final FederationNode federation;
@@ -203,10 +206,18 @@ final class SiteRoutes {
   }
 
   private void startRecovery(RequestContext request) {
-    federation
-        .recovery()
-        .announceRestore(
-            Optional.ofNullable(request.readBody(RecoveryBody.class).restoresSinceBackup()));
+    RecoveryBody body = request.readBody(RecoveryBody.class);
+    List<String> discardedNames = requireNonNullElse(body.discardProjects(), List.of());
+    if (discardedNames.stream().anyMatch(Objects::isNull)) {
+      throw HttpError.invalid("each item of discardProjects must be OWNER/NAME");
+    }
+    if (Boolean.TRUE.equals(body.usePrimaryCatalog())) {
+      federation.recovery().replaceCatalog(discardedNames);
+    } else if (!discardedNames.isEmpty()) {
+      throw HttpError.invalid("--discard-project (discardProjects) requires --use-primary-catalog (usePrimaryCatalog)");
+    } else {
+ federation.recovery().announceRestore(Optional.ofNullable(body.restoresSinceBackup()));
+ }
     request.respond(202, Json.object().put("recovering", true));
   }
 

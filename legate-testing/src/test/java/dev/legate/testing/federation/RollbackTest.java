@@ -187,48 +187,4 @@ class RollbackTest {
             Map.of("body", branch.ref()));
     return number;
   }
-
-  @Test
-  @ExpectedFailure(journal = "bug-rollback-reuses-numbers.md", message = "the catalog is stopped")
-  void catalogWithTwoHistoriesCanBeResumed() {
-    try (TestCluster cluster = TestCluster.builder().nodesPerSite(1).start()) {
-      TestSite primary = cluster.primary();
-      TestUser admin = cluster.admin();
-      TestProject project = cluster.createProject(admin);
-      cluster.killSite(primary);
-      cluster.saveDisk(primary.node(0));
-      cluster.startSite(primary);
-      primary.api(admin).post("/api/v3/admin/users", Map.of("login", "first"));
-      cluster.awaitConvergence();
-      cluster.cutLink();
-      cluster.rollBackDisk(primary.node(0));
-      cluster.startSite(primary);
-      primary.api(admin).post("/api/v3/admin/users", Map.of("login", "second"));
-      cluster.healLink();
-      waitUntil(
-          "the stopped catalog",
-          () ->
-              primary
-                  .api(admin)
-                  .get("/api/legate/v1/status")
-                  .findValuesAsText("project")
-                  .contains("(catalog)"));
-      waitUntil(
-          "the link",
-          () ->
-              cluster
-                  .replica()
-                  .api(admin)
-                  .get("/api/legate/v1/status")
-                  .findValue("connected")
-                  .asBoolean());
-
-      var result =
-          cluster
-              .replica()
-              .runCli(admin, "site", "resume", project.fullName(), "--use-primary-history");
-
-      assertThat(result.exitCode()).as(result.stderr()).isZero();
-    }
-  }
 }

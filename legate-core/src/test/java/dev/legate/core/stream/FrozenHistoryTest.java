@@ -1,0 +1,25 @@
+package dev.legate.core.stream;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.legate.core.TwoSiteFixture;
+import dev.legate.core.proto.Command;
+import dev.legate.core.proto.Refusal.Code;
+import org.junit.jupiter.api.Test;
+
+class FrozenHistoryTest extends TwoSiteFixture {
+  /** With any other fault, the frozen copy would count as evidence of the replica's own rollback. */
+  @Test
+  void handshakeWithTheRolledBackPrimaryLeavesTheCopyFrozen() {
+    var oldDisk = frankfurt.store.copy();
+    frankfurt.accept(frankfurt.buildPush("lost", 2));
+    frankfurt.deliverTo(bangalore);
+    frankfurt.store = oldDisk;
+    frankfurt.accept(frankfurt.buildPush("kept", 3));
+    bangalore.accept(Command.newBuilder().setFreezeHistory(true));
+
+    bangalore.expectRefusal(frankfurt.buildAcknowledgement(), Code.STREAM_FAULT);
+
+    assertThat(bangalore.view().log().state().getStreamFault()).isEqualTo(LogRetention.FROZEN_FAULT);
+  }
+}

@@ -1,0 +1,137 @@
+package dev.legate.testing.federation;
+
+import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import static dev.legate.testing.federation.Conditions.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.entry;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import dev.legate.testing.benchmark.federation.TrackedBranch;
+import dev.legate.testing.cluster.TestCluster;
+import dev.legate.testing.cluster.TestProject;
+import dev.legate.testing.cluster.TestSite;
+import dev.legate.testing.cluster.TestUser;
+import dev.legate.testsupport.ExpectedFailure;
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.eclipse.jgit.lib.ObjectId;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A site is rolled back during a cut and changes the catalog, which then has two histories. */
+class CatalogRollbackTest {
+  private static final String USERS_PATH = "/api/v3/admin/users";
+
+  @Test
+  void replicaAdoptsTheCatalogOfARolledBackPrimary() {
+    try (TestCluster cluster = TestCluster.builder().nodesPerSite(1).start()) {
+      TestSite primary = cluster.primary();
+      TestSite replica = cluster.replica();
+      TestUser admin = cluster.admin();
+      TestProject shared = cluster.createProject(admin);
+      saveDisk(cluster, primary);
+      TestProject lost = cluster.createProject(admin);
+      long reusedId = primary.api(admin).get(lost.apiPath("")).path("id").asLong();
+      for (int index = 0; index < 10; index++) {
+        primary.api(admin).post(USERS_PATH, Map.of("login", "lost" + index));
+      }
+      cluster.awaitConvergence();
+      new TrackedBranch(admin, lost, "bangalore/private").push(replica);
+      cluster.awaitConvergence();
+      rollBackDuringCut(cluster, primary);
+      String keptPath =
+          "/api/v3/repos/" + primary.api(admin).post("/api/v3/user/repos", Map.of("name", "kept")).path("full_name").asText();
+      assertThat(primary.api(admin).get(keptPath).path("id").asLong()).isEqualTo(reusedId);
+      TrackedBranch pending = new TrackedBranch(admin, shared, "bangalore/pending");
+      pending.push(replica);
+      addHook(replica, admin, shared);
+      addHook(replica, admin, lost);
+      healAndAwaitRecovery(cluster, primary);
+      pending.push(replica);
+
+      var refused = replica.runCli(admin, "site", "recover", "--use-primary-catalog");
+      assertThat(refused.exitCode()).isNotZero();
+      assertThat(refused.stderr()).contains(lost.fullName());
+      replaceCatalog(cluster, "site", "recover", "--use-primary-catalog", "--discard-project=" + lost.fullName());
+
+      pending.verifyContent(primary);
+      assertThat(replica.api(admin).get(shared.apiPath("/hooks"))).hasSize(1);
+      assertThat(replica.api(admin).get(keptPath + "/hooks")).isEmpty();
+      for (TestSite site : cluster.sites()) {
+        assertThat(site.api(admin).get(keptPath + "/branches")).isEmpty();
+      }
+    }
+  }
+
+  @Test
+  void rolledBackReplicaKeepsItsSettings() {
+    try (TestCluster cluster = TestCluster.builder().nodesPerSite(1).start()) {
+      TestSite replica = cluster.replica();
+      TestUser admin = cluster.admin();
+      TestProject first = cluster.createProject(admin);
+      TestProject second = cluster.createProject(admin);
+      saveDisk(cluster, replica);
+      addHook(replica, admin, first);
+      cluster.awaitConvergence();
+      rollBackDuringCut(cluster, replica);
+      addHook(replica, admin, second);
+      healAndAwaitRecovery(cluster, replica);
+
+      replaceCatalog(cluster, "site", "recover", "--use-primary-catalog");
+
+      assertThat(replica.api(admin).get(first.apiPath("/hooks"))).hasSize(1);
+      assertThat(replica.api(admin).get(second.apiPath("/hooks"))).hasSize(1);
+    }
+  }
+
+  private static void saveDisk(TestCluster cluster, TestSite site) {
+    cluster.awaitConvergence();
+    cluster.killSite(site);
+    cluster.saveDisk(site.node(0));
+    cluster.startSite(site);
+  }
+
+  private static void rollBackDuringCut(TestCluster cluster, TestSite site) {
+    cluster.cutLinkAndAwaitDetection();
+    cluster.rollBackDisk(site.node(0));
+    cluster.startSite(site);
+  }
+
+  private static void addHook(TestSite site, TestUser user, TestProject project) {
+    site.api(user).post(project.apiPath("/hooks"), Map.of("active", false, "config", Map.of("url", site.url().toString())));
+  }
+
+  private static void healAndAwaitRecovery(TestCluster cluster, TestSite site) {
+    TestUser admin = cluster.admin();
+    cluster.healLink();
+    // A stopped catalog does not show the new incarnation.
+    Path log = cluster.local().getDirectory().nodeDirectory(site.node(0).name()).resolve("output.log");
+    waitUntil("the recovery", () -> readLog(log).contains("has recovered, and accepts writes again"));
+    waitUntil("the link", () -> cluster.replica().api(admin).get("/api/legate/v1/status").findValue("connected").asBoolean());
+  }
+
+  private static String readLog(Path file) {
+    try {
+      return Files.readString(file, StandardCharsets.ISO_8859_1);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private static void replaceCatalog(TestCluster cluster, String... command) {
+    TestSite replica = cluster.replica();
+    TestUser admin = cluster.admin();
+    replica.runCli(admin, command).requireSuccess();
+    waitUntil("the replacement", () -> replica.node(0).isReady());
+    replica.api(admin).post(USERS_PATH, Map.of("login", "later"));
+    cluster.awaitConvergence();
+    replica.runCli(admin, "site", "verify").requireSuccess();
+  }
+}
