@@ -1,12 +1,13 @@
 # An upgrade is not exact in every case (partly open)
 
-**Found by** the developers, who are models.
+**Found by** the developers, who are models. The tests write the rows of format 3 directly, as its source did, and run no old build.
 
-| Case | State |
-|---|---|
-| All nodes lose power directly before the upgrade, and the new rules evaluate a command differently | The project stops, and [can now be resumed](bug-rollback-reuses-numbers.md) unless it is the catalog. Preventing it needs [the old rules](format-upgrade.md). This case was not run. |
-| A replica keeps branches that a pattern of format 3 with `?`, `[…]` or `**/` protects | Not reproduced: `Placement` recalls them. `UpgradedProtectionTest` shows that. |
-| A request of format 3 with an unknown outcome is repeated afterwards | Open, not attempted. The changelog says to repeat it first. |
-| Format 3 hid a reply, or detached a review | Open, not attempted. |
-| Sites apply one comment on different sides of the upgrade from format 3 | Their stored bytes differ. `ReviewView` reads both forms. |
-| An old site applies no revocation of an upgraded one | It cannot read the new records. The runbook upgrades all sites in one window. |
+| Case and cause | State | Test |
+|---|---|---|
+| Format 3 detached a review when its branch was deleted, and it could not be reopened | Fixed. Reopening borrows the branch and returns the review to its lease. | `UpgradedReviewTest`, seen to fail |
+| A resolution of format 3 hid a reply, because no row counts that format's comments | Fixed for a reply with a later logical time. Such threads are open again, and can block a merge. The rows cannot tell an earlier, unseen reply from a seen one. | `UpgradedReviewTest`: the first seen to fail, the second expected to |
+| A request of format 3 with an unknown outcome is repeated and refused, because its attempt is stored elsewhere | Open. | `UpgradedRequestTest`, expected to fail |
+| All nodes lose power directly before the upgrade from format 3, and the new rules evaluate a command differently | Open. The project stops, and [can be resumed](bug-rollback-reuses-numbers.md). Preventing it needs [the old state machine](format-upgrade.md). | `UpgradedReviewTest`, expected to fail |
+| Sites apply one comment on different sides of the upgrade from format 3, and store different bytes | Open. Formats 3 and 4 already disagree, so no layout matches both. Both give the same answers. | `UpgradedReviewTest` checks the answers, and is expected to fail on the bytes |
+| An old site applies no revocation of an upgraded one | Open. No change here lets a released build read newer records. The runbook upgrades all sites in one window. | `MixedFormatTest`, expected to fail |
+| A replica keeps branches that a pattern of format 3 with `?`, `[…]` or `**/` protects | Not reproduced: `Placement` recalls them. | `UpgradedProtectionTest` |

@@ -81,7 +81,18 @@ final class MergeHandler {
       AutoMerges.requireActive(
           context, review, merge.getAutoMergeSite(), merge.getAutoMergeSequence());
     }
-    MergeRules.requireNoBlockers(review, MergeRules.listBlockers(view, review, merge.getTally()));
+    List<MergeBlocker> blockers = MergeRules.listBlockers(view, review, merge.getTally());
+    // Format 4 ignored the replies of format 3.
+    if (context.command().getFormatVersion() < 5
+        && blockers.stream().anyMatch(blocker -> blocker.kind() == MergeBlocker.Kind.THREADS)
+        && view.listThreads(review.getNumber()).stream()
+            .allMatch(thread ->
+                ThreadSummaries.isResolved(
+                    context.view().tables(), review.getNumber(), thread.id()))) {
+      blockers =
+          blockers.stream().filter(blocker -> blocker.kind() != MergeBlocker.Kind.THREADS).toList();
+    }
+    MergeRules.requireNoBlockers(review, blockers);
     if (!MergeRules.findQueuedCommit(view, review, merge.getAutoMergeSite()).stream()
         .allMatch(merge.getNewTargetId()::equals)) {
       throw new RefusedException(Code.CONFLICT, "the merge queue changed during the merge");

@@ -122,7 +122,7 @@ final class ReviewChanges {
         previousVersion);
 
     tables.put(ReviewTables.REVIEWS, Key.of(number), review);
-    if (previous.filter(Review::hasLoan).isPresent()
+    if (previous.filter(stored -> stored.hasLoan() || stored.getDetached()).isPresent()
         && !review.hasLoan()
         && !review.getDetached()) {
       LeaseRows.deleteReviewRow(context, number);

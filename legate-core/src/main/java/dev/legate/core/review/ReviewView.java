@@ -334,7 +334,7 @@ public final class ReviewView {
                 thread.getKey(),
                 thread.getValue().getFirst().getAnchor(),
                 List.copyOf(thread.getValue()),
-                ThreadSummaries.isResolved(tables, number, thread.getKey())))
+                ThreadSummaries.isResolved(tables, thread.getValue())))
         .toList();
   }
 

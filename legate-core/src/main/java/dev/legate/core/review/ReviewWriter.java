@@ -310,18 +310,38 @@ final class ReviewWriter {
           Code.INVALID,
           "review #%d is merged and cannot be reopened".formatted(review.getNumber()));
     }
-    if (review.getDetached()) {
+    if (review.getDetached() && !canReattach()) {
       throw new RefusedException(
           Code.INVALID,
           "review #%d no longer follows %s; open a new review"
               .formatted(review.getNumber(), review.getSourceBranch()));
     }
-    review.setState(Review.State.OPEN).clearClosed().clearClosedBy().clearClosedByDeletion();
+    review
+        .setState(Review.State.OPEN)
+        .clearClosed()
+        .clearClosedBy()
+        .clearDetached()
+        .clearClosedByDeletion();
     addEvent(Kind.REOPENED, "");
     notifyReviewers(review.getReviewersList(), "reopened the review");
     if (Reviews.followsBranch(review)) {
       advanceToSourceTip();
     }
+    // The review returns to its branch's lease, so one site must own both.
+    String sourceRef = Reviews.getSourceRef(review);
+    if (previous.getDetached()
+        && !context.view().leases().getOwner(sourceRef).equals(context.site())) {
+      throw RefusedException.forRequiredLeases(
+          List.of(sourceRef), "another site owns " + sourceRef);
+    }
+  }
+
+  /** Format 3 detached a review when its branch was deleted. A rescued review stays detached. */
+  private boolean canReattach() {
+    return context.command().getFormatVersion() >= 5
+        && new ReviewView(context.view())
+            .streamEvents(review.getNumber())
+            .anyMatch(event -> event.getKind() == Kind.SOURCE_DELETED);
   }
 
   private void requestReviewer(ReviewUser user) {

@@ -8,6 +8,7 @@ import dev.legate.core.proto.ReviewUser;
 import dev.legate.core.proto.ThreadResolution;
 import dev.legate.core.proto.ThreadSummary;
 import java.util.Comparator;
+import java.util.List;
 import java.util.stream.Stream;
 
 /** Keeps one small row for each thread, so that no command reads the thread's comments. */
@@ -32,6 +33,21 @@ final class ThreadSummaries {
         .limit(ReviewLimits.MAX_REVIEWER_COUNT)
         .forEach(summary::addParticipants);
     tables.put(ReviewTables.THREADS, Key.of(number).add(comment.getThreadId()), summary.build());
+  }
+
+  /**
+   * Also checks the comments of format 3, which no summary counts. {@code headers} are oldest
+   * first.
+   */
+  static boolean isResolved(Tables tables, List<Comment> headers) {
+    Comment last = headers.getLast();
+    return isResolved(tables, last.getReviewNumber(), last.getThreadId())
+        && tables
+            .find(ReviewTables.RESOLUTIONS, Key.of(last.getReviewNumber()).add(last.getThreadId()))
+            .filter(resolution ->
+                resolution.getCommentCount() > 0
+                    || resolution.getStamp().getLogicalTime() >= last.getCreated().getLogicalTime())
+            .isPresent();
   }
 
   /** A resolution holds until the thread has a comment that the resolving site did not have. */

@@ -1,7 +1,7 @@
 package dev.legate.core.stream;
 
-import dev.legate.core.LocalView;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import dev.legate.core.LocalView;
 import dev.legate.core.ProjectView;
 import dev.legate.core.RefusedException;
 import dev.legate.core.ShardView;
@@ -118,7 +118,8 @@ public final class LogRetention {
     boolean finished =
         command.getProjectId() == ProjectView.CATALOG_ID
             ? buffer.deleteRangeStart(
-                Table.encodeBound(ProjectView.CATALOG_ID, 0), Table.encodeBound(ProjectView.CATALOG_ID, LocalView.TABLE_ID))
+                Table.encodeBound(ProjectView.CATALOG_ID, 0),
+                Table.encodeBound(ProjectView.CATALOG_ID, LocalView.TABLE_ID))
             : deleteSomeRows(buffer, tables);
     // Caches identify a project's state by its position and its epoch, so neither may repeat.
     tables.put(

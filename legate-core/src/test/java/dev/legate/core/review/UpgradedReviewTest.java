@@ -37,7 +37,6 @@ class UpgradedReviewTest extends TwoSiteFixture {
       frankfurt.accept(buildBranchPush(frankfurt, "topic", 2)).getReviews(0).getNumber();
 
   @Test
-  @ExpectedFailure(journal = "bug-inexact-upgrade.md", message = "no elements")
   void replyAfterTheResolutionReopensTheThread() {
     long threadId = raceReplyWithResolution(/* replyTimeMillis= */ 4000);
 
@@ -56,7 +55,6 @@ class UpgradedReviewTest extends TwoSiteFixture {
   }
 
   @Test
-  @ExpectedFailure(journal = "bug-inexact-upgrade.md", message = "no longer follows")
   void reopenedReviewFollowsItsRestoredBranch() {
     detachReview();
     frankfurt.expectRefusal(buildReopening(), Code.INVALID);
@@ -68,7 +66,6 @@ class UpgradedReviewTest extends TwoSiteFixture {
   }
 
   @Test
-  @ExpectedFailure(journal = "bug-inexact-upgrade.md", message = "no longer follows")
   void reopeningBorrowsTheBranchFromAnotherSite() {
     detachReview();
     frankfurt.grant("refs/heads/topic", bangalore);

@@ -8,7 +8,9 @@ import dev.legate.core.proto.Refusal.Code;
 import org.junit.jupiter.api.Test;
 
 class FrozenHistoryTest extends TwoSiteFixture {
-  /** With any other fault, the frozen copy would count as evidence of the replica's own rollback. */
+  /**
+   * With any other fault, the frozen copy would count as evidence of the replica's own rollback.
+   */
   @Test
   void handshakeWithTheRolledBackPrimaryLeavesTheCopyFrozen() {
     var oldDisk = frankfurt.store.copy();
@@ -20,6 +22,7 @@ class FrozenHistoryTest extends TwoSiteFixture {
 
     bangalore.expectRefusal(frankfurt.buildAcknowledgement(), Code.STREAM_FAULT);
 
-    assertThat(bangalore.view().log().state().getStreamFault()).isEqualTo(LogRetention.FROZEN_FAULT);
+    assertThat(bangalore.view().log().state().getStreamFault())
+        .isEqualTo(LogRetention.FROZEN_FAULT);
   }
 }

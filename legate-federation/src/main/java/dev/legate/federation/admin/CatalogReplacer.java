@@ -61,14 +61,22 @@ final class CatalogReplacer {
   private final HistoryReplacer histories;
 
   CatalogReplacer(
-      LocalSite site, SiteLog cluster, SiteTransport transport, DigestExchange digests, HistoryReplacer histories) {
+      LocalSite site,
+      SiteLog cluster,
+      SiteTransport transport,
+      DigestExchange digests,
+      HistoryReplacer histories) {
     this.site = site;
     this.cluster = cluster;
     this.transport = transport;
     this.digests = digests;
     this.histories = histories;
-    transport.register(GET_CREATION_TIMES, SiteTransport.Callers.PEERS, (peer, _, ids) -> getCreationTimes(peer, ids));
-    transport.register(RESUME, SiteTransport.Callers.PEERS, (_, _, version) -> resumeCatalog(version.getValue()));
+    transport.register(
+        GET_CREATION_TIMES,
+        SiteTransport.Callers.PEERS,
+        (peer, _, ids) -> getCreationTimes(peer, ids));
+    transport.register(
+        RESUME, SiteTransport.Callers.PEERS, (_, _, version) -> resumeCatalog(version.getValue()));
   }
 
   /**
@@ -80,13 +88,16 @@ final class CatalogReplacer {
     site.requireWritable();
     if (site.topology().isPrimary()) {
       throw new RefusedException(
-          Code.INVALID, "use the primary's catalog at each replica that has another, not at the primary");
+          Code.INVALID,
+          "use the primary's catalog at each replica that has another, not at the primary");
     }
     if (compareWithPrimary(CATALOG_ID).getStreamFault().isEmpty()) {
-      throw new RefusedException(Code.CONFLICT, "the catalog is not stopped here or at the primary");
+      throw new RefusedException(
+          Code.CONFLICT, "the catalog is not stopped here or at the primary");
     }
     List<Project> lostProjects = listProjectsUnknownToPrimary();
-    Set<String> lostNames = new TreeSet<>(Lists.transform(lostProjects, CatalogNames::formatFullName));
+    Set<String> lostNames =
+        new TreeSet<>(Lists.transform(lostProjects, CatalogNames::formatFullName));
     if (!lostNames.equals(Set.copyOf(discardedNames))) {
       throw new RefusedException(
           Code.CONFLICT,
@@ -96,12 +107,15 @@ final class CatalogReplacer {
     freezeHistory(CATALOG_ID);
     for (Project project : lostProjects) {
       freezeHistory(project.getId());
-      histories.markForDiscard(project.getId(), compareWithPrimary(project.getId()).local().getApplied());
+      histories.markForDiscard(
+          project.getId(), compareWithPrimary(project.getId()).local().getApplied());
     }
     ProjectView catalog = cluster.syncCatalog();
     VersionVector frozen = catalog.log().getApplied();
-    for (List<SiteSetting> batch : Lists.partition(new SiteSettings(catalog).listOwnRows(), BATCH_SIZE)) {
-      site.writeLocal(CATALOG_ID, batch.stream().map(this::planSave).toArray(LocalMutation.Builder[]::new));
+    for (List<SiteSetting> batch :
+        Lists.partition(new SiteSettings(catalog).listOwnRows(), BATCH_SIZE)) {
+      site.writeLocal(
+          CATALOG_ID, batch.stream().map(this::planSave).toArray(LocalMutation.Builder[]::new));
     }
     site.writeLocal(CATALOG_ID, LocalEntries.putMessage(FROZEN_VECTOR_KEY, frozen));
   }
@@ -117,7 +131,10 @@ final class CatalogReplacer {
     while (!requestCatalog(VersionVectors.getSequence(frozen, site.topology().getPrimary()))) {
       Blocking.sleep(POLL_INTERVAL);
     }
-    cluster.syncCatalog().local().list(SAVED_SETTING_PREFIX)
+    cluster
+        .syncCatalog()
+        .local()
+        .list(SAVED_SETTING_PREFIX)
         .forEach((key, value) -> {
           restoreSetting(Messages.parse(SavedSetting.parser(), value));
           site.writeLocal(CATALOG_ID, LocalEntries.deleteKey(key).toBuilder());
@@ -133,41 +150,56 @@ final class CatalogReplacer {
     String primary = site.topology().getPrimary();
     transport.openRoute(primary, CATALOG_ID).send(RESUME, Int64Value.of(discardedVersion));
     DigestPair pair =
-        digests.exchange(primary, List.of(CATALOG_ID), Handshake.requestRewind(site.getIncarnation(site.name()))).getFirst();
+        digests
+            .exchange(
+                primary,
+                List.of(CATALOG_ID),
+                Handshake.requestRewind(site.getIncarnation(site.name())))
+            .getFirst();
     return !pair.local().getSnapshotIncomplete()
         && VersionVectors.covers(pair.local().getApplied(), pair.remote().getApplied());
   }
 
   /**
-   * Also advances the catalog beyond {@code discardedVersion}, because the primary applies a replica's
-   * record only once it has the catalog version that authorized the record.
+   * Also advances the catalog beyond {@code discardedVersion}, because the primary applies a
+   * replica's record only once it has the catalog version that authorized the record.
    */
   private Empty resumeCatalog(long discardedVersion) {
     site.requireWritable();
     requireAccepted(cluster.submit(site.newCommand(CATALOG_ID).setClearStreamFault(true).build()));
     Command increment =
-        site.newCommand(CATALOG_ID).setWriteSetting(LocalEntries.deleteKey("catalog_history/" + CATALOG_ID)).build();
+        site.newCommand(CATALOG_ID)
+            .setWriteSetting(LocalEntries.deleteKey("catalog_history/" + CATALOG_ID))
+            .build();
     while (true) {
-      long missingCount = discardedVersion + 1 - new CatalogView(cluster.syncCatalog()).getVersion();
+      long missingCount =
+          discardedVersion + 1 - new CatalogView(cluster.syncCatalog()).getVersion();
       if (missingCount <= 0) {
         return Empty.getDefaultInstance();
       }
-      cluster.submitAll(Collections.nCopies((int) Math.min(missingCount, BATCH_SIZE), increment))
+      cluster
+          .submitAll(Collections.nCopies((int) Math.min(missingCount, BATCH_SIZE), increment))
           .forEach(RefusedException::requireAccepted);
     }
   }
 
   private List<Project> listProjectsUnknownToPrimary() {
     List<Project> projects =
-        new CatalogView(cluster.syncCatalog()).streamProjectsById(CATALOG_ID).filter(project -> !project.getPurged()).toList();
+        new CatalogView(cluster.syncCatalog())
+            .streamProjectsById(CATALOG_ID)
+            .filter(project -> !project.getPurged())
+            .toList();
     List<Project> unknown = new ArrayList<>();
     for (List<Project> page : Lists.partition(projects, 10 * DigestExchange.PROJECTS_PER_PAGE)) {
       CreationTimes.Builder ids = CreationTimes.newBuilder();
       page.forEach(project -> ids.putMillisById(project.getId(), 0));
       CreationTimes times =
-          transport.openRoute(site.topology().getPrimary(), CATALOG_ID).send(GET_CREATION_TIMES, ids.build());
+          transport
+              .openRoute(site.topology().getPrimary(), CATALOG_ID)
+              .send(GET_CREATION_TIMES, ids.build());
       page.stream()
-          .filter(project -> times.getMillisByIdOrThrow(project.getId()) != project.getCreatedAtMillis())
+          .filter(project ->
+              times.getMillisByIdOrThrow(project.getId()) != project.getCreatedAtMillis())
           .forEach(unknown::add);
     }
     return unknown;
@@ -184,7 +216,9 @@ final class CatalogReplacer {
 
   private long getCreationMillis(long entityId) {
     CatalogView catalog = site.catalog();
-    return catalog.findProject(entityId).map(Project::getCreatedAtMillis)
+    return catalog
+        .findProject(entityId)
+        .map(Project::getCreatedAtMillis)
         .or(() -> catalog.findAccount(entityId).map(Account::getCreatedAtMillis))
         .orElse(0L);
   }
@@ -192,8 +226,10 @@ final class CatalogReplacer {
   private LocalMutation.Builder planSave(SiteSetting setting) {
     return LocalEntries.putMessage(
         SAVED_SETTING_PREFIX + setting.getKey(),
-        SavedSetting.newBuilder().setSetting(setting)
-            .setEntityCreatedAtMillis(getCreationMillis(SiteSettings.getEntityId(setting))).build());
+        SavedSetting.newBuilder()
+            .setSetting(setting)
+            .setEntityCreatedAtMillis(getCreationMillis(SiteSettings.getEntityId(setting)))
+            .build());
   }
 
   /** Removes the setting instead if its ID now names another entity. */
@@ -201,10 +237,17 @@ final class CatalogReplacer {
     SiteSetting setting = saved.getSetting();
     ByteString value =
         getCreationMillis(SiteSettings.getEntityId(setting)) == saved.getEntityCreatedAtMillis()
-            ? setting.getValue() : ByteString.EMPTY;
-    if (!new SiteSettings(cluster.syncCatalog()).find(setting.getKey()).orElse(ByteString.EMPTY).equals(value)) {
+            ? setting.getValue()
+            : ByteString.EMPTY;
+    if (!new SiteSettings(cluster.syncCatalog())
+        .find(setting.getKey())
+        .orElse(ByteString.EMPTY)
+        .equals(value)) {
       requireAccepted(
-          cluster.submit(site.newCommand(CATALOG_ID).setWriteSetting(LocalEntries.putValue(setting.getKey(), value)).build()));
+          cluster.submit(
+              site.newCommand(CATALOG_ID)
+                  .setWriteSetting(LocalEntries.putValue(setting.getKey(), value))
+                  .build()));
     }
   }
 

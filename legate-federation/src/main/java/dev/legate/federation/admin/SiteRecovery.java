@@ -1,6 +1,5 @@
 package dev.legate.federation.admin;
 
-import dev.legate.core.ProjectView;
 import static dev.legate.core.ProjectView.CATALOG_ID;
 
 import com.google.protobuf.BoolValue;
@@ -11,6 +10,7 @@ import com.google.protobuf.StringValue;
 import dev.legate.cluster.SiteCluster;
 import dev.legate.cluster.rpc.RpcMethod;
 import dev.legate.core.LocalEntries;
+import dev.legate.core.ProjectView;
 import dev.legate.core.RefusedException;
 import dev.legate.core.number.ReviewNumbers;
 import dev.legate.core.proto.LocalMutation;
@@ -179,8 +179,10 @@ public final class SiteRecovery {
 
   /** Refuses if the catalog shows a rollback that {@link #announceRollback} has yet to handle. */
   static void requireRollbackAnnounced(ProjectView catalog, String peer) {
-    if (catalog.log().state().getRolledBack() && catalog.local().find(ROLLBACK_PREFIX + peer + "/" + CATALOG_ID).isEmpty()) {
-      throw new RefusedException(Code.UNAVAILABLE, catalog.site() + " was rolled back and has yet to recover; try again");
+    if (catalog.log().state().getRolledBack()
+        && catalog.local().find(ROLLBACK_PREFIX + peer + "/" + CATALOG_ID).isEmpty()) {
+      throw new RefusedException(
+          Code.UNAVAILABLE, catalog.site() + " was rolled back and has yet to recover; try again");
     }
   }
 

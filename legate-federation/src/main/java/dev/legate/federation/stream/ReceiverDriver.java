@@ -128,7 +128,9 @@ final class ReceiverDriver implements ReceiverEnvironment {
 
   @Override
   public boolean isRecoveringWithoutCatalog() {
-    return site.topology().isPrimary() && site.isRecovering() && !log.catalog().log().state().getStreamFault().isEmpty();
+    return site.topology().isPrimary()
+        && site.isRecovering()
+        && !log.catalog().log().state().getStreamFault().isEmpty();
   }
 
   @Override

@@ -1,6 +1,5 @@
 package dev.legate.server.site;
 
-import java.util.List;
 import static dev.legate.core.ProjectView.CATALOG_ID;
 import static dev.legate.server.site.SiteModule.API_PATH;
 import static java.util.Objects.requireNonNullElse;
@@ -23,6 +22,7 @@ import dev.legate.server.http.Json;
 import dev.legate.server.http.RequestContext;
 import dev.legate.server.http.Routes;
 import java.time.Duration;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
@@ -214,10 +214,11 @@ final class SiteRoutes {
     if (Boolean.TRUE.equals(body.usePrimaryCatalog())) {
       federation.recovery().replaceCatalog(discardedNames);
     } else if (!discardedNames.isEmpty()) {
-      throw HttpError.invalid("--discard-project (discardProjects) requires --use-primary-catalog (usePrimaryCatalog)");
+      throw HttpError.invalid(
+          "--discard-project (discardProjects) requires --use-primary-catalog (usePrimaryCatalog)");
     } else {
- federation.recovery().announceRestore(Optional.ofNullable(body.restoresSinceBackup()));
- }
+      federation.recovery().announceRestore(Optional.ofNullable(body.restoresSinceBackup()));
+    }
     request.respond(202, Json.object().put("recovering", true));
   }
 

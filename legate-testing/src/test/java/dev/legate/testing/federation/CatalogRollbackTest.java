@@ -1,29 +1,20 @@
 package dev.legate.testing.federation;
 
-import java.io.UncheckedIOException;
-import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import static dev.legate.testing.federation.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.entry;
 
-import com.fasterxml.jackson.databind.JsonNode;
-import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.legate.testing.benchmark.federation.TrackedBranch;
 import dev.legate.testing.cluster.TestCluster;
 import dev.legate.testing.cluster.TestProject;
 import dev.legate.testing.cluster.TestSite;
 import dev.legate.testing.cluster.TestUser;
-import dev.legate.testsupport.ExpectedFailure;
 import java.io.IOException;
-import java.util.HashMap;
-import java.util.List;
+import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.Map;
-import org.eclipse.jgit.lib.ObjectId;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** A site is rolled back during a cut and changes the catalog, which then has two histories. */
 class CatalogRollbackTest {
@@ -47,7 +38,12 @@ class CatalogRollbackTest {
       cluster.awaitConvergence();
       rollBackDuringCut(cluster, primary);
       String keptPath =
-          "/api/v3/repos/" + primary.api(admin).post("/api/v3/user/repos", Map.of("name", "kept")).path("full_name").asText();
+          "/api/v3/repos/"
+              + primary
+                  .api(admin)
+                  .post("/api/v3/user/repos", Map.of("name", "kept"))
+                  .path("full_name")
+                  .asText();
       assertThat(primary.api(admin).get(keptPath).path("id").asLong()).isEqualTo(reusedId);
       TrackedBranch pending = new TrackedBranch(admin, shared, "bangalore/pending");
       pending.push(replica);
@@ -59,7 +55,12 @@ class CatalogRollbackTest {
       var refused = replica.runCli(admin, "site", "recover", "--use-primary-catalog");
       assertThat(refused.exitCode()).isNotZero();
       assertThat(refused.stderr()).contains(lost.fullName());
-      replaceCatalog(cluster, "site", "recover", "--use-primary-catalog", "--discard-project=" + lost.fullName());
+      replaceCatalog(
+          cluster,
+          "site",
+          "recover",
+          "--use-primary-catalog",
+          "--discard-project=" + lost.fullName());
 
       pending.verifyContent(primary);
       assertThat(replica.api(admin).get(shared.apiPath("/hooks"))).hasSize(1);
@@ -105,16 +106,29 @@ class CatalogRollbackTest {
   }
 
   private static void addHook(TestSite site, TestUser user, TestProject project) {
-    site.api(user).post(project.apiPath("/hooks"), Map.of("active", false, "config", Map.of("url", site.url().toString())));
+    site.api(user)
+        .post(
+            project.apiPath("/hooks"),
+            Map.of("active", false, "config", Map.of("url", site.url().toString())));
   }
 
   private static void healAndAwaitRecovery(TestCluster cluster, TestSite site) {
     TestUser admin = cluster.admin();
     cluster.healLink();
     // A stopped catalog does not show the new incarnation.
-    Path log = cluster.local().getDirectory().nodeDirectory(site.node(0).name()).resolve("output.log");
-    waitUntil("the recovery", () -> readLog(log).contains("has recovered, and accepts writes again"));
-    waitUntil("the link", () -> cluster.replica().api(admin).get("/api/legate/v1/status").findValue("connected").asBoolean());
+    Path log =
+        cluster.local().getDirectory().nodeDirectory(site.node(0).name()).resolve("output.log");
+    waitUntil(
+        "the recovery", () -> readLog(log).contains("has recovered, and accepts writes again"));
+    waitUntil(
+        "the link",
+        () ->
+            cluster
+                .replica()
+                .api(admin)
+                .get("/api/legate/v1/status")
+                .findValue("connected")
+                .asBoolean());
   }
 
   private static String readLog(Path file) {

@@ -11,7 +11,6 @@ import dev.legate.testing.cluster.TestCluster;
 import dev.legate.testing.cluster.TestProject;
 import dev.legate.testing.cluster.TestSite;
 import dev.legate.testing.cluster.TestUser;
-import dev.legate.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.List;
