@@ -222,6 +222,7 @@ public final class FederationNode implements Federation, AutoCloseable {
 
   @Override
   public CommandResult execute(Command command) {
+    admission.getCurrentTask().beginCommand();
     if (isSiteLocal(command)) {
       CommandResult result =
           cluster.submit(command.toBuilder().setTimeMillis(clock.millis()).build());
@@ -250,11 +251,13 @@ public final class FederationNode implements Federation, AutoCloseable {
 
   @Override
   public void borrowLease(long projectId, String scope) {
+    admission.getCurrentTask().beginCommand();
     router.borrowLease(projectId, scope);
   }
 
   @Override
   public void initializeProject(long projectId) {
+    admission.getCurrentTask().beginCommand();
     initializer.initializeProject(projectId);
   }
 
@@ -266,6 +269,7 @@ public final class FederationNode implements Federation, AutoCloseable {
   @Override
   public <Q extends Message, R extends Message> R call(
       String callee, long projectId, SiteMethod<Q, R> method, Q request, String... subjects) {
+    admission.getCurrentTask().beginCommand();
     return calls.call(callee, projectId, method, request, subjects);
   }
 
@@ -277,6 +281,7 @@ public final class FederationNode implements Federation, AutoCloseable {
       SiteMethod<Q, CommandResult> method,
       Q request,
       String... subjects) {
+    admission.getCurrentTask().beginCommand();
     return recordEffect(
         router.callSite(
             callee,

@@ -135,7 +135,11 @@ final class Dispatcher {
       request.task().getWorkingSet().assumeStreaming();
     } else if (route.isWrite()) {
       request.receiveBody();
-      request.task().beginWrite();
+      request.task().expectWrite();
+      // Some operations on sites and nodes write without passing through Federation.
+      if (route.rule().kind() == AccessRule.Kind.SITE_ADMIN) {
+        request.task().beginWrite();
+      }
     }
     if (!origin.proxied()) {
       request.setForwarder(() -> proxy.forwardUnlessLocal(request, route));

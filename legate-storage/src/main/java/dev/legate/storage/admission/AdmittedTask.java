@@ -67,6 +67,16 @@ record AdmittedTask(
   }
 
   @Override
+  public void expectWrite() {
+    memory.expectWrite();
+  }
+
+  @Override
+  public void beginCommand() {
+    memory.beginCommand();
+  }
+
+  @Override
   public void runOnClose(Runnable action) {
     closeActions.add(action);
   }

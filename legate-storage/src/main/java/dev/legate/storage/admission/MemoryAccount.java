@@ -26,6 +26,7 @@ final class MemoryAccount implements AutoCloseable {
   private long reservedBytes;
   private long estimatedBytes;
   private volatile long grantedBytes;
+  private boolean writeExpected;
   private boolean writing;
   private boolean closed;
 
@@ -52,6 +53,14 @@ final class MemoryAccount implements AutoCloseable {
 
   boolean isLargeWith(long additionalBytes) {
     return grantedBytes + additionalBytes > transportBytes + MAX_SMALL_BYTES;
+  }
+
+  void expectWrite() {
+    writeExpected = true;
+  }
+
+  void beginCommand() {
+    writing |= writeExpected;
   }
 
   void beginWrite() {

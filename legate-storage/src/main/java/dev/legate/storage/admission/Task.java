@@ -55,6 +55,12 @@ public interface Task extends AutoCloseable {
    */
   default void beginWrite() {}
 
+  /** Has the next {@link #beginCommand} act as {@link #beginWrite}. */
+  default void expectWrite() {}
+
+  /** Precedes each command, and each call that may write elsewhere. */
+  default void beginCommand() {}
+
   /** Records that a command of this task has been committed. */
   default void recordEffect() {}
 

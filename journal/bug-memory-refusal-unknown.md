@@ -1,0 +1,14 @@
+# A request that got no memory was unknown although it wrote nothing
+
+**Found by:** a model.
+
+**Symptom:** A REST write, a form or a GraphQL query that got no memory before its first command reported an unknown outcome.
+
+**Cause:** `Dispatcher` marked each request other than a GET as writing before its handler ran.
+
+**Fix:** The request counts as writing from its first command or call to a site. Site administrators' routes keep the earlier mark,
+because some of them write by other paths. A merge is such a call, so its lack of memory is still unknown.
+
+**Cost:** None.
+
+**Test:** `MemoryRefusalTest`.
