@@ -2,9 +2,11 @@ package dev.legate.federation.admin;
 
 import static dev.legate.core.ProjectView.CATALOG_ID;
 
+import com.google.common.collect.HashMultimap;
 import com.google.common.collect.LinkedListMultimap;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Lists;
+import com.google.common.collect.SetMultimap;
 import dev.legate.core.number.ReviewNumbers;
 import dev.legate.core.proto.Acknowledge;
 import dev.legate.core.proto.Command;
@@ -65,6 +67,10 @@ public final class Recovery {
   private final Map<String, Map<Long, ProjectDigest>> targets = new HashMap<>();
 
   private final ListMultimap<String, Long> incompleteIdsByPeer = LinkedListMultimap.create();
+
+  /** Outlasts a failure, because the exchanges for all projects may not fit between two cuts. */
+  private final SetMultimap<String, Long> recoveredIdsByPeer = HashMultimap.create();
+
   private List<String> fencedPeers = List.of();
   private List<Long> projectIds = List.of();
   private Phase phase = Phase.FINISHED;
@@ -82,6 +88,7 @@ public final class Recovery {
   public void start(int highestIncarnation, boolean adopted) {
     if (!adopted || highestIncarnation != incarnation) {
       targets.clear();
+      recoveredIdsByPeer.clear();
     }
     effects.clear();
     incompleteIdsByPeer.clear();
@@ -142,6 +149,7 @@ public final class Recovery {
         }
         if (environment.hasRescuedHistories()) {
           effects.add(new RecoveryEffect.DiscardRescuedHistories());
+          recoveredIdsByPeer.clear();
         }
         recoverProjects(environment.listProjectIds());
         yield Phase.RECOVERING_PROJECTS;
@@ -156,9 +164,16 @@ public final class Recovery {
 
   private void recoverProjects(List<Long> ids) {
     projectIds = ids;
+    List<String> peers = environment.listRequiredPeers();
+    List<Long> remainingIds =
+        ids.stream()
+            .filter(id ->
+                peers.isEmpty()
+                    || !peers.stream().allMatch(peer -> recoveredIdsByPeer.containsEntry(peer, id)))
+            .toList();
     // Projects that the handshake stopped get another chance; divergent ones stop again.
-    commitInAll(Command.newBuilder().setClearStreamFault(true));
-    environment.listRequiredPeers().forEach(peer -> requestRecords(peer, ids));
+    commitInProjects(remainingIds, Command.newBuilder().setClearStreamFault(true));
+    peers.forEach(peer -> requestRecords(peer, remainingIds));
   }
 
   private void requestRecords(String peer, List<Long> ids) {
@@ -172,6 +187,12 @@ public final class Recovery {
 
   private void checkProgress(String peer, DigestPair pair) {
     long projectId = pair.getProjectId();
+    ProjectDigest previous = targets.getOrDefault(peer, Map.of()).get(projectId);
+    if (projectId == CATALOG_ID
+        && previous != null
+        && previous.getIncarnation() != pair.remote().getIncarnation()) {
+      recoveredIdsByPeer.removeAll(peer);
+    }
     // A peer's new incarnation uses the sequence numbers of its lost records again.
     VersionVector target =
         targets
@@ -187,6 +208,10 @@ public final class Recovery {
         Stream.of(target, pair.remote().getApplied())
             .anyMatch(vector -> VersionVectors.covers(pair.local().getApplied(), vector));
     if ((reached && !pair.local().getSnapshotIncomplete()) || environment.isPurged(projectId)) {
+      // Each attempt exchanges the catalog, whose digest reveals a restore of the peer.
+      if (projectId != CATALOG_ID && pair.getStreamFault().isEmpty()) {
+        recoveredIdsByPeer.put(peer, projectId);
+      }
       return;
     }
     if (pair.getStreamFault().isEmpty()) {
@@ -219,7 +244,11 @@ public final class Recovery {
   }
 
   private void commitInAll(Command.Builder command) {
-    Lists.partition(projectIds, DigestExchange.PROJECTS_PER_PAGE)
+    commitInProjects(projectIds, command);
+  }
+
+  private void commitInProjects(List<Long> ids, Command.Builder command) {
+    Lists.partition(ids, DigestExchange.PROJECTS_PER_PAGE)
         .forEach(page -> effects.add(new RecoveryEffect.Commit(page, command.build())));
   }
 }

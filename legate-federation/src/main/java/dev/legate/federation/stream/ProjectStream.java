@@ -83,6 +83,9 @@ final class ProjectStream {
   /** A snapshot, a closure or a rewind. Nothing else is sent until it has ended. */
   private @Nullable Request exclusiveRequest;
 
+  /** Outlasts a restart: two snapshots at once would each discard the other's progress. */
+  private boolean snapshotRunning;
+
   private boolean blocked;
   private int attempt;
   private int inFlightCount;
@@ -138,11 +141,15 @@ final class ProjectStream {
         && inFlightCount == 0
         && !blocked
         && !context.recordBudget().isWaiting(projectId)
+        && !snapshotRunning
         && getResumeMillis() <= context.nowMillis();
   }
 
   /** Reads the log if necessary. Unless the result is NONE, {@link #takeRequest} may follow. */
   Demand planRequest(long maxBatchBytes) {
+    if (snapshotRunning) {
+      return Demand.NONE;
+    }
     if (!blocked
         && !context.recordBudget().isWaiting(projectId)
         && findActiveBatch().isEmpty()
@@ -165,6 +172,7 @@ final class ProjectStream {
     if (exclusiveRequest != null) {
       Request request = exclusiveRequest;
       exclusiveRequest = null;
+      snapshotRunning = request.effect() instanceof Effect.SendSnapshot;
       return request;
     }
     PlannedBatch next = findActiveBatch().orElseThrow();
@@ -342,6 +350,9 @@ final class ProjectStream {
         effect,
         costBytes,
         reply -> {
+          if (effect instanceof Effect.SendSnapshot) {
+            snapshotRunning = false;
+          }
           if (requestAttempt != attempt) {
             return;
           }

@@ -8,6 +8,7 @@ import dev.legate.core.proto.VersionVector;
 import dev.legate.federation.proto.ProjectDigest;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -15,6 +16,7 @@ class RecoveryTargetTest implements Recovery.Environment {
   private static final String PEER = "frankfurt";
 
   private final Recovery recovery = new Recovery(this);
+  private List<Long> projectIds = List.of(CATALOG_ID);
 
   @BeforeEach
   void learnTarget() {
@@ -38,6 +40,16 @@ class RecoveryTargetTest implements Recovery.Environment {
     assertThat(tryFinish(12, createDigest(20, 1))).isTrue();
   }
 
+  @Test
+  void finishesAlthoughOnlyOnePageOfProjectsFitsBetweenCuts() {
+    projectIds =
+        LongStream.range(CATALOG_ID, DigestExchange.PROJECTS_PER_PAGE + 10).boxed().toList();
+
+    assertThat(tryFinishBeforeCut(createDigest(10, 0))).isFalse();
+    assertThat(tryFinishBeforeCut(createDigest(10, 1))).as("after the peer's restore").isFalse();
+    assertThat(tryFinishBeforeCut(createDigest(10, 1))).isTrue();
+  }
+
   @Override
   public List<String> listRequiredPeers() {
     return List.of(PEER);
@@ -50,7 +62,7 @@ class RecoveryTargetTest implements Recovery.Environment {
 
   @Override
   public List<Long> listProjectIds() {
-    return List.of(CATALOG_ID);
+    return projectIds;
   }
 
   @Override
@@ -78,6 +90,27 @@ class RecoveryTargetTest implements Recovery.Environment {
         return effect instanceof RecoveryEffect.Finish;
       }
     }
+  }
+
+  /** Starts the recovery again, and answers the exchanges of the catalog and of one page. */
+  private boolean tryFinishBeforeCut(ProjectDigest template) {
+    recovery.start(1, /* adopted= */ true);
+    int exchangeCount = 0;
+    for (var effect = recovery.poll(); effect.isPresent(); effect = recovery.poll()) {
+      if (effect.get() instanceof RecoveryEffect.ExchangeDigests exchange) {
+        if (++exchangeCount > 2) {
+          return false;
+        }
+        exchange
+            .completion()
+            .accept(
+                exchange.projectIds().stream()
+                    .map(id -> template.toBuilder().setProjectId(id).build())
+                    .map(digest -> new DigestPair(digest, digest, Optional.empty()))
+                    .toList());
+      }
+    }
+    return true;
   }
 
   private static ProjectDigest createDigest(long sequence, int incarnation) {

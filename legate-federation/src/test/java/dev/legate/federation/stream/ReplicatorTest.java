@@ -131,6 +131,34 @@ class ReplicatorTest {
   }
 
   @Example
+  void startsNoSecondSnapshotWhileOneOutlastsACut() {
+    Link link = new Link();
+    link.addFile(1, 0, /* live= */ true);
+    link.snapshotIncomplete = true;
+    List<Request> snapshots = new ArrayList<>();
+    for (int round = 1; round <= 60; round++) {
+      link.poll(200);
+      for (Request request : link.inFlight) {
+        if (request.effect() instanceof Effect.SendSnapshot) {
+          snapshots.add(request);
+        } else {
+          request.completion().accept(link.answer(request.effect()));
+        }
+      }
+      link.inFlight.clear();
+      if (round % 20 == 0) {
+        link.replicator.recordDisconnection();
+      }
+    }
+    assertThat(snapshots).hasSize(1);
+
+    snapshots.getFirst().completion().accept(new Reply.Failed("the link is down", false));
+    link.runRoundTrips(40, _ -> true);
+
+    assertThat(link.listPendingProjects()).isEmpty();
+  }
+
+  @Example
   void failingProjectDelaysNoOther() {
     Link link = new Link();
     link.addFile(1, 5_000_000, /* live= */ false);
