@@ -3,6 +3,7 @@ package dev.legate.server.node;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.legate.cluster.ClusterNode;
 import dev.legate.cluster.DataDirectory;
+import dev.legate.cluster.MajorityClock;
 import dev.legate.cluster.tls.TlsFiles;
 import dev.legate.federation.FederationNode;
 import dev.legate.server.audit.AuditModule;
@@ -115,7 +116,13 @@ public final class LegateNode implements AutoCloseable {
             ClusterNode.open(config.toNodeSettings(), config.cluster(), store, scheduler, meters));
     FederationNode federation =
         closeOnStop(
-            new FederationNode(config.federation(), cluster, scheduler, admission, meters, clock));
+            new FederationNode(
+                config.federation(),
+                cluster,
+                scheduler,
+                admission,
+                meters,
+                new MajorityClock(clock, cluster::getMajorityTime).withZone(clock.getZone())));
 
     CatalogModule catalog =
         closeOnStop(
