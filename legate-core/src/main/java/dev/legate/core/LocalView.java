@@ -25,7 +25,7 @@ public final class LocalView {
 
   private final Tables tables;
 
-  LocalView(Tables tables) {
+  public LocalView(Tables tables) {
     this.tables = tables;
   }
 
@@ -51,7 +51,7 @@ public final class LocalView {
     return entries;
   }
 
-  static void write(MutableTables tables, LocalWrite write) {
+  public static void write(MutableTables tables, LocalWrite write) {
     LocalView view = new LocalView(tables);
     for (LocalMutation mutation : write.getMutationsList()) {
       requireExpectedValue(mutation, view::find);

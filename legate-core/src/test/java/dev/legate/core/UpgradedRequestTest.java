@@ -9,12 +9,10 @@ import dev.legate.core.proto.CommandResult;
 import dev.legate.core.proto.Refusal;
 import dev.legate.core.request.RepeatableIds;
 import dev.legate.core.request.RequestTable;
-import dev.legate.testsupport.ExpectedFailure;
 import org.junit.jupiter.api.Test;
 
 class UpgradedRequestTest extends TwoSiteFixture {
   @Test
-  @ExpectedFailure(journal = "bug-inexact-upgrade.md", message = "ATTEMPT_UNANSWERED")
   void attemptOfFormat3IsOutstandingUntilItIsEnded() {
     String requestId = RepeatableIds.deriveId("request");
     String attemptId = "uuid@frankfurt";

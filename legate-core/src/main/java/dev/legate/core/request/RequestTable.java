@@ -80,6 +80,10 @@ public final class RequestTable {
             project
                 .requests()
                 .findUnanswered(command)
+                .or(() ->
+                    Format3Attempts.streamAttempts(project.tables(), command.getRequestId())
+                        .filter(attempt -> attempt.getRequestId().equals(command.getRequestId()))
+                        .findFirst())
                 .map(RequestView::toRefusal)
                 .map(refusal -> CommandResult.newBuilder().setRefusal(refusal).build()))
         .orElse(CommandResult.getDefaultInstance());
@@ -108,10 +112,12 @@ public final class RequestTable {
       case BEGIN_ATTEMPT -> {
         return beginAttempt(command, step.getBeginAttempt());
       }
-      case END_ATTEMPT_ID ->
-          endAttempt(
-              RowKeys.ofUnanswered(command),
-              attempt -> attempt.getId().equals(step.getEndAttemptId()));
+      case END_ATTEMPT_ID -> {
+        endAttempt(
+            RowKeys.ofUnanswered(command),
+            attempt -> attempt.getId().equals(step.getEndAttemptId()));
+        Format3Attempts.endAttempt(tables, command.getRequestId(), step.getEndAttemptId());
+      }
       case CLOSE_WITH_REASON -> closeRequest(command, step.getCloseWithReason());
       case CLOSE_AS_UNCHANGED, CLOSE_AS_COMPLETE -> {
         if (step.hasCloseAsComplete() || !view.hasEffect(command.getRequestId())) {

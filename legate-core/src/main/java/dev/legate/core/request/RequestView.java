@@ -116,8 +116,10 @@ public final class RequestView {
   /** Returns the attempts of the request and its steps that may take effect at another site. */
   public List<Attempt> listUnanswered(String requestId) {
     String key = RowKeys.ofUnanswered(requestId);
-    return Stream.concat(findRow(key).stream(), listStepRows(key).stream())
-        .map(RequestRow::getUnanswered)
+    return Stream.concat(
+            Stream.concat(findRow(key).stream(), listStepRows(key).stream())
+                .map(RequestRow::getUnanswered),
+            Format3Attempts.streamAttempts(tables, requestId))
         .toList();
   }
 
