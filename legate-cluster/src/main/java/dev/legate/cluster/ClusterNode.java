@@ -102,6 +102,7 @@ public final class ClusterNode implements SiteCluster, AutoCloseable {
     tasks.addTask(
         "catalog-refresh", context.config().maxCatalogStaleness().dividedBy(10), catalog::sync);
     tasks.addTask("leadership-placement", Duration.ofMillis(250), this::advanceLeadership);
+    tasks.addTask("rpc-port-probe", RpcPortProbe.INTERVAL, new RpcPortProbe(context)::probePeers);
     tasks.addTask("corruption-check", Duration.ofSeconds(1), this::drainIfCorrupt);
     tasks.addControllerTasks(
         projectDirectory, new LoadCollector(loadReporter::tryFetchReport), foundingTopology);
@@ -159,7 +160,10 @@ public final class ClusterNode implements SiteCluster, AutoCloseable {
   /** Opens the ports and begins recovery, without waiting for other nodes. */
   public void start() throws IOException {
     context.consensus().start();
-    context.consensus().health().start(readiness::canServe, context.rpcClient()::renewConnections);
+    context
+        .consensus()
+        .health()
+        .start(readiness::canServe, shards::listServingIds, context.rpcClient()::renewConnections);
     shards.start();
     rpcServer.start();
     tasks.start();

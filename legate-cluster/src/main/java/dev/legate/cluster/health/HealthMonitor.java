@@ -45,6 +45,8 @@ public final class HealthMonitor implements AutoCloseable {
   private final Map<String, PeerLink> links = new ConcurrentHashMap<>();
   private volatile Consumer<String> outageListener = _ -> {};
   private volatile BooleanSupplier readiness = () -> false;
+  private volatile Supplier<List<Integer>> servingShards = List::of;
+  private volatile List<String> rpcUnreachablePeers = List.of();
   private volatile NodeHealth own = NodeHealth.getDefaultInstance();
   private final Stopwatch sinceLastRound = Stopwatch.createUnstarted();
   private long roundCount;
@@ -75,13 +77,18 @@ public final class HealthMonitor implements AutoCloseable {
   }
 
   /**
-   * Starts the measurements. Neither argument may block.
+   * Starts the measurements. No argument may block.
    *
    * @param readiness whether this node could serve requests
+   * @param servingShards the IDs of the shards whose local copy could serve requests
    * @param outageListener takes the name of each peer that answers again after a long outage
    */
-  public void start(BooleanSupplier readiness, Consumer<String> outageListener) {
+  public void start(
+      BooleanSupplier readiness,
+      Supplier<List<Integer>> servingShards,
+      Consumer<String> outageListener) {
     this.readiness = readiness;
+    this.servingShards = servingShards;
     this.outageListener = outageListener;
     tasks.forEach(PeriodicTask::start);
   }
@@ -95,9 +102,34 @@ public final class HealthMonitor implements AutoCloseable {
     return findHealth(node).isPresent();
   }
 
-  /** Returns whether {@code node} is connected and not withdrawn. */
+  /** Returns whether {@code node} answers on both ports, reaches a peer and is not withdrawn. */
   public boolean isHealthy(String node) {
-    return findHealth(node).filter(health -> !health.getWithdrawn()).isPresent();
+    return !isRpcUnreachable(node)
+        && findHealth(node)
+            .filter(health -> !health.getWithdrawn())
+            // A node that can open no connection gets no reports, so it cannot withdraw by itself.
+            .filter(health -> node.equals(self) || health.getLinkLatencyMicrosCount() > 0)
+            .isPresent();
+  }
+
+  /** Returns whether {@code node} is healthy, and its copy of the shard could serve requests. */
+  public boolean canServeShard(String node, int shardId) {
+    return isHealthy(node)
+        && findHealth(node)
+            .filter(health -> health.getServingShardsList().contains(shardId))
+            .isPresent();
+  }
+
+  /** Returns whether {@code node} answers on its Raft port, but not on its RPC port. */
+  public boolean isRpcUnreachable(String node) {
+    return rpcUnreachablePeers.contains(node);
+  }
+
+  public void setRpcUnreachablePeers(List<String> peers) {
+    if (!rpcUnreachablePeers.containsAll(peers)) {
+      logger.warn("Peers answer on their raftPort, but not on their rpcPort: {}", peers);
+    }
+    rpcUnreachablePeers = peers;
   }
 
   /** Returns whether {@code node} is connected, and could serve requests. */
@@ -179,6 +211,10 @@ public final class HealthMonitor implements AutoCloseable {
             .setReady(readiness.getAsBoolean())
             .setWallClockMillis(System.currentTimeMillis())
             .setDiskLatencyMicros(disk.computeLatencyMicros())
+            .clearRpcUnreachablePeers()
+            .addAllRpcUnreachablePeers(rpcUnreachablePeers)
+            .clearServingShards()
+            .addAllServingShards(servingShards.get())
             .clearLinkLatencyMicros();
     if (health.getReady()) {
       health.setWarmUpProgress(

@@ -65,7 +65,7 @@ final class WithdrawalPolicy {
     Optional<String> problem =
         elapsed.compareTo(MAX_PAUSE) > 0
             ? Optional.of("it was paused for " + elapsed)
-            : diskProblem.or(() -> findNetworkProblem(own, peers.values()));
+            : diskProblem.or(() -> findNetworkProblem(own, peers.values(), nodeCount));
     healthyTime = problem.isPresent() ? Duration.ZERO : healthyTime.plus(elapsed);
     reason = problem.or(() -> reason.filter(_ -> healthyTime.compareTo(HOLD_TIME) < 0));
     updateDiskTolerance(diskProblem.isPresent() ? elapsed : Duration.ZERO);
@@ -104,7 +104,12 @@ final class WithdrawalPolicy {
             > nodeCount / 2;
   }
 
-  private Optional<String> findNetworkProblem(NodeHealth own, Collection<NodeHealth> peers) {
+  private Optional<String> findNetworkProblem(
+      NodeHealth own, Collection<NodeHealth> peers, int nodeCount) {
+    if (peers.stream().filter(peer -> peer.getRpcUnreachablePeersList().contains(self)).count()
+        > nodeCount / 2) {
+      return Optional.of("most nodes cannot reach its rpcPort");
+    }
     // A slow peer affects one link, whereas a slow network interface affects all.
     long bestLinkMicros =
         own.getLinkLatencyMicrosMap().values().stream().min(Long::compare).orElse(0L);

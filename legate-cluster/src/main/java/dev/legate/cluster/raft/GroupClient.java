@@ -104,7 +104,10 @@ public final class GroupClient {
                 && status.getAppliedIndex() >= minimumIndex
                 && consensus.acceptsLineage(groupId, status.getLineage());
     // Downloads are not relayed.
-    Predicate<String> isDirect = node -> consensus.health().findRelay(node).isEmpty();
+    Predicate<String> isDirect =
+        node ->
+            consensus.health().findRelay(node).isEmpty()
+                && !consensus.health().isRpcUnreachable(node);
     return pollForLeader()
         .filter(leader -> isDirect.test(leader.getNode()))
         .or(() ->

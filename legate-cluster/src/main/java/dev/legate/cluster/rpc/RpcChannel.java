@@ -2,11 +2,13 @@ package dev.legate.cluster.rpc;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import com.google.protobuf.Empty;
 import com.google.protobuf.Message;
 import dev.legate.cluster.tls.NodeIdentity;
 import io.grpc.ChannelCredentials;
 import io.grpc.ConnectivityState;
 import io.grpc.ManagedChannel;
+import io.grpc.Status;
 import io.grpc.netty.shaded.io.grpc.netty.NettyChannelBuilder;
 import java.time.Duration;
 import java.util.function.Consumer;
@@ -24,6 +26,10 @@ public final class RpcChannel {
   public static final int SAME_SITE_WINDOW_BYTES = 512 << 10;
 
   private static final int MAX_TRAILER_BYTES = 1 << 20;
+
+  /** No server registers it, so the transport answers, even if all handler threads are busy. */
+  private static final RpcMethod<Empty, Empty> PROBE =
+      RpcMethod.unary("legate.Rpc/Probe", Empty.getDefaultInstance(), Empty.getDefaultInstance());
 
   private final NodeIdentity peer;
   private final NettyChannelBuilder builder;
@@ -78,6 +84,16 @@ public final class RpcChannel {
   public boolean checkConnected() {
     skipBackoff();
     return channel.getState(true) == ConnectivityState.READY;
+  }
+
+  /** Returns whether the server answers a call within {@code timeout}, with any status. */
+  public boolean probeServer(Duration timeout) {
+    try {
+      var _ = call(PROBE, Empty.getDefaultInstance(), timeout);
+      return true;
+    } catch (RpcException e) {
+      return e.getCode() != Status.Code.UNAVAILABLE && e.getCode() != Status.Code.DEADLINE_EXCEEDED;
+    }
   }
 
   /** Fails all calls in progress and drops the connection, for a link that has gone silent. */

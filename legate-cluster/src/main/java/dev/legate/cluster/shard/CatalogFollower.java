@@ -38,9 +38,11 @@ final class CatalogFollower {
     if (busy) {
       busy = false;
       readLimiter.acquire();
-      // While entries keep coming, all voters share the work, and nobody is asked who leads.
+      // While entries keep coming, healthy voters share the work, and nobody is asked who leads.
       List<String> voters =
-          context.topology().getPlacement(SiteCluster.METADATA_SHARD_ID).getMembersList();
+          context.topology().getPlacement(SiteCluster.METADATA_SHARD_ID).getMembersList().stream()
+              .filter(context.consensus().health()::isHealthy)
+              .toList();
       if (!voters.isEmpty()) {
         applyEntries(
             downloads.readLog(

@@ -215,13 +215,13 @@ public final class Shard {
 
   /**
    * A member that is being replaced stops receiving entries at a moment that it cannot know, so it
-   * serves only if no staying member is healthy.
+   * serves only if no staying member does.
    */
   private boolean isSettledMember(ShardPlacement placement, String node) {
     if (placement.getTargetMembersCount() == 0
         || placement.getMembersList().stream()
             .filter(placement.getTargetMembersList()::contains)
-            .noneMatch(context.consensus().health()::isHealthy)) {
+            .noneMatch(member -> context.consensus().health().canServeShard(member, id))) {
       return Placements.listHolders(placement).contains(node);
     }
     return placement.getMembersList().contains(node)

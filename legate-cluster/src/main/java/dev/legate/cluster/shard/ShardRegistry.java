@@ -132,6 +132,14 @@ public final class ShardRegistry implements AutoCloseable {
     }
   }
 
+  /** Returns the IDs of the shards whose local copy could serve requests, without blocking. */
+  public List<Integer> listServingIds() {
+    return shards.values().stream()
+        .filter(shard -> shard.findCopy().filter(ShardCopy::isServing).isPresent())
+        .map(Shard::id)
+        .toList();
+  }
+
   /** Returns why each local copy that does not serve requests is waiting, by shard ID. */
   public Map<Integer, String> describeProblems() {
     Map<Integer, String> problems = new TreeMap<>();

@@ -30,7 +30,7 @@ class HealthMonitorTest {
                 _ -> completedFuture(report),
                 () -> {},
                 scheduler)) {
-      monitor.start(() -> true, _ -> {});
+      monitor.start(() -> true, List::of, _ -> {});
 
       await()
           .atMost(Duration.ofSeconds(30))
