@@ -9,9 +9,10 @@ pack. The loss of that disk lost the push and stopped the shard.
 The leaving node then deleted its copy.
 
 **Fix:** A move ends only after most new members have applied what was committed by then. Until then the leaving node remains
-a source. An upload is repeated if the members change while it runs. Not covered: a whole change of members between the end
-of an upload and the commit of its entry.
+a source. An upload is repeated if the members change while it runs. If they change between the upload and the commit,
+it is repeated before the acknowledgement, and its failure makes the outcome unknown.
 
 **Cost:** A move ends later.
 
-**Test:** `ShardMoveTest.leavingNodeKeepsItsCopyUntilMostNewMembersHaveApplied`.
+**Test:** `ShardMoveTest.leavingNodeKeepsItsCopyUntilMostNewMembersHaveApplied` and
+`LostFileTest.writeIsNotAcknowledgedIfNewMembersCannotGetItsFile`.

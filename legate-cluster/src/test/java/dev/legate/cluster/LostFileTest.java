@@ -1,8 +1,11 @@
 package dev.legate.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.collect.ForwardingList;
 import com.google.common.hash.Hashing;
+import dev.legate.core.OutcomeUnknownException;
 import dev.legate.core.RefusedException;
 import dev.legate.core.proto.Command;
 import dev.legate.core.proto.ObjectPayload;
@@ -13,6 +16,8 @@ import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -50,6 +55,82 @@ class LostFileTest {
           .singleElement()
           .asString()
           .contains(sha256);
+    }
+  }
+
+  @Test
+  void snapshotOmitsAnLfsObjectThatNoNodeHas(@TempDir Path directory) throws IOException {
+    try (TestSite site = TestSite.create(directory, "a", "b", "c")) {
+      ClusterNode node = site.getNode("a");
+      RefusedException.requireAccepted(node.submit(prepareUpload(node)));
+      site.write("a", PROJECT_ID, "key", "value");
+      assertThat(site.read("b", PROJECT_ID, "key")).isEqualTo("value");
+      site.stop("c");
+      site.wipeDisk("c");
+      deleteLfsFiles(directory);
+
+      site.start("c");
+      site.awaitReady("c");
+      TestSite.waitUntil(() -> site.getNode("c").isLocal(PROJECT_ID));
+
+      assertThat(site.read("c", PROJECT_ID, "key")).isEqualTo("value");
+    }
+  }
+
+  @Test
+  void writeIsNotAcknowledgedIfNewMembersCannotGetItsFile(@TempDir Path directory)
+      throws IOException {
+    try (TestSite site = TestSite.create(directory, "a", "b")) {
+      ClusterNode node = site.getNode("a");
+      List<Command> upload = List.of(prepareUpload(node));
+      NodeAddress address = site.configureSpareNode("c");
+      site.start("c");
+      List<Command> commands =
+          new ForwardingList<>() {
+            @Override
+            protected List<Command> delegate() {
+              return upload;
+            }
+
+            // The submission replicates the files in this call, and commits after it.
+            @Override
+            public void forEach(Consumer<? super Command> action) {
+              upload.forEach(action);
+              node.administration().replaceNode("b", address);
+              TestSite.waitUntil(() -> node.listRemovedNodes().contains("b"));
+              deleteLfsFiles(directory);
+            }
+          };
+
+      assertThatThrownBy(() -> node.submitAll(commands))
+          .isInstanceOf(OutcomeUnknownException.class)
+          .hasMessageContaining("members of the shard changed");
+    }
+  }
+
+  /**
+   * Creates the project, stores an LFS object on {@code node}, and returns the command that adds
+   * it.
+   */
+  private static Command prepareUpload(ClusterNode node) throws IOException {
+    Command.Builder command = Command.newBuilder().setProjectId(PROJECT_ID);
+    command.getJoinSitesBuilder().addSites(node.site());
+    RefusedException.requireAccepted(node.submit(command.build()));
+    StoredFile file =
+        node.getObjects(PROJECT_ID)
+            .files()
+            .storeLfsObject(new ByteArrayInputStream(new byte[1000]), 1000);
+    return command
+        .setAddLfsObjects(true)
+        .setObjects(ObjectPayload.newBuilder().addFiles(file))
+        .build();
+  }
+
+  private static void deleteLfsFiles(Path directory) {
+    for (File file : com.google.common.io.Files.fileTraverser().breadthFirst(directory.toFile())) {
+      if (file.getName().endsWith(".lfs")) {
+        assertThat(file.delete()).as("deletion of %s", file).isTrue();
+      }
     }
   }
 }

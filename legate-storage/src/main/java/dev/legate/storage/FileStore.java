@@ -72,6 +72,12 @@ public final class FileStore {
     return true;
   }
 
+  /** Returns whether the file is absent or known to be damaged, without writing to the disk. */
+  public boolean isMissing(StoredFile file) {
+    return Files.notExists(getPath(file))
+        || source.caches().getDamagedFiles().contains(getPath(file));
+  }
+
   /**
    * Reads a file from {@code offset}. From offset 0, the stream fails before its last byte if the
    * content is damaged.

@@ -32,6 +32,11 @@ public final class ShardSnapshot implements AutoCloseable {
     void visit(SnapshotFrame frame) throws IOException;
   }
 
+  /** Tries to fetch an LFS object that this copy lacks, and returns whether no node has it. */
+  public interface LossCheck {
+    boolean isLost(long projectId, StoredFile file) throws IOException;
+  }
+
   private final ShardStore shard;
   private final DatabaseSnapshot view;
   private final ShardKeyspaces keyspaces;
@@ -58,23 +63,44 @@ public final class ShardSnapshot implements AutoCloseable {
    * it fails if a repack deleted one after the snapshot was opened.
    */
   public void writeTo(OutputStream output) throws IOException {
-    writeTo(output, List.of());
+    writeTo(output, List.of(), (_, _) -> false);
   }
 
-  /** Leaves out the content that the receiver's {@link ShardStore#listImportProgress} names. */
-  public void writeTo(OutputStream output, List<SnapshotFrame.File> receivedFiles)
+  /**
+   * Leaves out the content that the receiver's {@link ShardStore#listImportProgress} names, and
+   * lost files.
+   */
+  public void writeTo(
+      OutputStream output, List<SnapshotFrame.File> receivedFiles, LossCheck lossCheck)
       throws IOException {
     Map<SnapshotFrame.File, SnapshotFrame.File> resumedFiles =
         Maps.uniqueIndex(receivedFiles, file -> file.toBuilder().clearOffset().build());
     try (var _ = shard.suspendFileDeletion()) {
       SnapshotCodec.write(
-          this, shard, file -> resumedFiles.getOrDefault(file, file).getOffset(), output);
+          this,
+          shard,
+          lossCheck,
+          file -> resumedFiles.getOrDefault(file, file).getOffset(),
+          output);
     }
   }
 
   /** Visits the frames that {@link #writeTo} writes, without the content of the files. */
-  public void visitFrames(FrameVisitor visitor) throws IOException {
-    SnapshotCodec.visitFrames(this, visitor);
+  public void visitFrames(LossCheck lossCheck, FrameVisitor visitor) throws IOException {
+    SnapshotCodec.visitFrames(
+        this,
+        frame ->
+            visitor.visit(
+                frame.hasFile() && isLost(frame.getFile(), lossCheck)
+                    ? frame.toBuilder().setFile(frame.getFile().toBuilder().setLost(true)).build()
+                    : frame));
+  }
+
+  private boolean isLost(SnapshotFrame.File header, LossCheck lossCheck) throws IOException {
+    StoredFile file = FileStore.toStoredFile(header);
+    return file.getKind() == StoredFile.Kind.LFS
+        && shard.objects(header.getProjectId()).files().isMissing(file)
+        && lossCheck.isLost(header.getProjectId(), file);
   }
 
   @Override

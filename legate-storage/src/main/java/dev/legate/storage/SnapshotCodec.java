@@ -32,17 +32,18 @@ final class SnapshotCodec {
   static void write(
       ShardSnapshot snapshot,
       ShardStore shard,
+      ShardSnapshot.LossCheck lossCheck,
       ToLongFunction<SnapshotFrame.File> offsets,
       OutputStream target)
       throws IOException {
     var output = new BufferedOutputStream(target, BUFFER_BYTES);
-    visitFrames(
-        snapshot,
+    snapshot.visitFrames(
+        lossCheck,
         frame -> {
-          if (frame.hasFile()) {
-            writeFile(shard, frame.getFile(), offsets.applyAsLong(frame.getFile()), output);
-          } else {
+          if (!frame.hasFile()) {
             frame.writeDelimitedTo(output);
+          } else if (!frame.getFile().getLost()) {
+            writeFile(shard, frame.getFile(), offsets.applyAsLong(frame.getFile()), output);
           }
         });
     output.flush();

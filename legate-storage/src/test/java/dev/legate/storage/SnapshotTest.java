@@ -98,7 +98,7 @@ class SnapshotTest extends StoreFixture {
           .isInstanceOf(IOException.class);
 
       var resumed = new ByteArrayOutputStream();
-      snapshot.writeTo(resumed, follower.shard.listImportProgress());
+      snapshot.writeTo(resumed, follower.shard.listImportProgress(), (_, _) -> false);
       follower.shard.importSnapshot(new ByteArrayInputStream(resumed.toByteArray()));
 
       assertThat(resumed.size()).isLessThan(complete.length / 3);

@@ -29,13 +29,15 @@ public final class StateChunks {
   public static void split(ShardSnapshot snapshot, KnownChunks known, OutputStream output)
       throws IOException {
     ByteString.Output buffer = ByteString.newOutput(AVERAGE_CHUNK_BYTES);
-    snapshot.visitFrames(frame -> {
-      frame.writeDelimitedTo(buffer);
-      if (frame.hasEnd() || isBoundary(frame)) {
-        createChunk(buffer.toByteString(), known).writeDelimitedTo(output);
-        buffer.reset();
-      }
-    });
+    snapshot.visitFrames(
+        (_, _) -> false,
+        frame -> {
+          frame.writeDelimitedTo(buffer);
+          if (frame.hasEnd() || isBoundary(frame)) {
+            createChunk(buffer.toByteString(), known).writeDelimitedTo(output);
+            buffer.reset();
+          }
+        });
   }
 
   /** Returns the snapshot with the content of its files. */

@@ -76,6 +76,10 @@ final class FileReplicator {
     }
   }
 
+  Set<String> listMembers() {
+    return Quorums.listAllMembers(describeGroup());
+  }
+
   /** Prefers Raft's members, because after a forced recovery the topology lists lost nodes. */
   private MemberStatus describeGroup() {
     return localStatus

@@ -13,6 +13,7 @@ import dev.legate.cluster.concurrent.Parallel;
 import dev.legate.cluster.proto.ProjectMove;
 import dev.legate.cluster.proto.Topology;
 import dev.legate.cluster.topology.ProjectDirectory;
+import dev.legate.core.OutcomeUnknownException;
 import dev.legate.core.RefusedException;
 import dev.legate.core.placement.ProjectPlacements;
 import dev.legate.core.proto.Command;
@@ -24,6 +25,7 @@ import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -128,6 +130,10 @@ public final class ProjectRouter {
   }
 
   private List<CommandResult> submitToShard(Shard shard, List<Command> commands) {
+    if (commands.stream().allMatch(command -> command.getObjects().getFilesCount() == 0)) {
+      return shard.submit(commands);
+    }
+    Set<String> members = shard.listFileMembers();
     try {
       // An entry that named a file which no copy has would stop the shard.
       commands.forEach(
@@ -135,7 +141,29 @@ public final class ProjectRouter {
     } catch (RefusedException e) {
       return context.refuseAll(commands.size(), e);
     }
-    return shard.submit(commands);
+    List<CommandResult> results = shard.submit(commands);
+    // A move waits only for the files of the entries that were committed before it.
+    if (!shard.listFileMembers().equals(members)) {
+      replicateCommittedFiles(shard, commands, results);
+    }
+    return results;
+  }
+
+  private static void replicateCommittedFiles(
+      Shard shard, List<Command> commands, List<CommandResult> results) {
+    try {
+      Streams.forEachPair(
+          commands.stream(),
+          results.stream(),
+          (command, result) -> {
+            if (!result.hasRefusal()) {
+              shard.replicateFiles(command.getProjectId(), command.getObjects());
+            }
+          });
+    } catch (RefusedException e) {
+      throw new OutcomeUnknownException(
+          "the members of the shard changed during the write: " + e.getMessage());
+    }
   }
 
   private static boolean isMoved(CommandResult result) {

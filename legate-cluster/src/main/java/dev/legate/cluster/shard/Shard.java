@@ -25,6 +25,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** One shard as seen from this node, which may or may not hold a copy of it. */
@@ -77,6 +78,11 @@ public final class Shard {
 
   public void replicateFiles(long projectId, ObjectPayload payload) {
     payload.getFilesList().forEach(file -> replicateFile(projectId, file));
+  }
+
+  /** Returns the members on a majority of which {@link #replicateFiles} stores a file. */
+  Set<String> listFileMembers() {
+    return fileReplicator.listMembers();
   }
 
   void replicateFile(long projectId, StoredFile file) {

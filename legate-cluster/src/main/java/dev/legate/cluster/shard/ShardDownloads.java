@@ -9,6 +9,7 @@ import dev.legate.cluster.proto.ReadLogResponse;
 import dev.legate.cluster.raft.GroupClient;
 import dev.legate.cluster.raft.SnapshotRequiredException;
 import dev.legate.cluster.rpc.RpcException;
+import dev.legate.cluster.topology.Placements;
 import dev.legate.core.RefusedException;
 import dev.legate.core.proto.StoredFile;
 import dev.legate.storage.FileStore;
@@ -90,6 +91,32 @@ final class ShardDownloads implements AutoCloseable {
     }
   }
 
+  /**
+   * Downloads a file that this copy lacks, or returns true if no holder has it. Throws if a holder
+   * does not answer, unless it is being replaced, which could otherwise never end.
+   */
+  boolean isLost(long projectId, StoredFile file) throws IOException {
+    List<String> desiredMembers =
+        Placements.listDesiredMembers(context.topology().getPlacement(shardId));
+    List<String> sources =
+        listSources(Optional.empty()).stream()
+            .filter(node ->
+                desiredMembers.contains(node) || context.consensus().health().isConnected(node))
+            .toList();
+    try {
+      downloadFile(createFileRequest(shardId, projectId, file), sources);
+      return false;
+    } catch (SnapshotRequiredException e) {
+      if (e.getCause() != null) {
+        throw e;
+      }
+      logger.error(
+          "No node has an LFS object: projectId={}, sha256={}", projectId, file.getSha256());
+      store.objects(projectId).files().startRepair();
+      return true;
+    }
+  }
+
   boolean isBlockingApplier() {
     return blockingApplier;
   }
@@ -101,7 +128,7 @@ final class ShardDownloads implements AutoCloseable {
         _ ->
             executor.submit(() -> {
               try {
-                downloadFile(request, preferredSource);
+                downloadFile(request, listSources(preferredSource));
                 return null;
               } finally {
                 fileDownloads.remove(request);
@@ -193,14 +220,13 @@ final class ShardDownloads implements AutoCloseable {
     }
   }
 
-  private void downloadFile(DownloadRequest request, Optional<String> preferredSource)
-      throws IOException {
+  private void downloadFile(DownloadRequest request, List<String> sources) throws IOException {
     StoredFile file = request.getFile();
     FileStore files = store.objects(request.getProjectId()).files();
     files.linkFromOtherShard(file);
     IOException failure = null;
     boolean goneAtLeader = false;
-    for (String source : listSources(preferredSource)) {
+    for (String source : sources) {
       if (files.has(file)) {
         return;
       }

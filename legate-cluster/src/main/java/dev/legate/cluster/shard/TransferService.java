@@ -100,10 +100,12 @@ public final class TransferService {
     if (!request.hasFile()) {
       requireLineage(copy, request.getLineage());
     }
-    if (!copy.applier()
-        .waitUntil(
-            applied -> applied.index() >= request.getMinimumIndex(),
-            Deadline.after(SILENCE_TIMEOUT))) {
+    // A copy that has applied nothing can still tell that it lacks a file.
+    if (!request.hasFile()
+        && !copy.applier()
+            .waitUntil(
+                applied -> applied.index() >= request.getMinimumIndex(),
+                Deadline.after(SILENCE_TIMEOUT))) {
       throw new RefusedException(
           Refusal.Code.UNAVAILABLE,
           "the source has not applied entry " + request.getMinimumIndex());
@@ -141,6 +143,9 @@ public final class TransferService {
 
   private static void writeFile(ProjectObjects objects, StoredFile file, OutputStream output)
       throws IOException {
+    if (objects.files().isMissing(file)) {
+      throw new RefusedException(Refusal.Code.NOT_FOUND, "no file " + file.getSha256());
+    }
     try (InputStream input = objects.files().open(file, 0)) {
       input.transferTo(output);
     } catch (NoSuchFileException e) {
@@ -162,7 +167,7 @@ public final class TransferService {
       ShardCopy copy, List<SnapshotFrame.File> receivedFiles, OutputStream output)
       throws IOException {
     try (ShardSnapshot snapshot = copy.store().openSnapshot()) {
-      snapshot.writeTo(output, receivedFiles);
+      snapshot.writeTo(output, receivedFiles, copy.downloads()::isLost);
     }
   }
 
