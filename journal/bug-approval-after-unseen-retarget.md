@@ -8,3 +8,5 @@
 - **Open:** Without a draft, an approval of the old diff and one of the new diff are the same bytes in GitHub's API, so no rule separates
   them. Refusing both would leave such clients unable to approve a retargeted review. The review's page names the revision.
 - **Test:** `ClientAnswersTest.pendingApprovalKeepsItsRevisionThroughARetarget`.
+- **Regression:** The first fix ignored `commit_id` if there was no draft and it named the current head, so a concurrent push got the
+  approval. A new tester showed this. It is corrected; only that tester's script covers the race.

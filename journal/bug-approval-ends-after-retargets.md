@@ -7,3 +7,5 @@
 - **Fix:** It follows each merge's commit to the next merge. A branch's last merge also counts if its head contains the tip.
 - **Test:** `ReviewTargetTest.approvalSurvivesTwoAutomaticRetargets` and `approvalSurvivesTheMergeOfAParentThatWasOpenedLater`.
 - **Cost:** One history walk for each such merge, whenever the approval of a retargeted review is counted.
+- **Regression:** A new tester showed that the merge of an earlier branch with the same name then counted too. It must now follow the
+  approved revision: `approvalEndsIfOnlyAnEarlierBranchWithItsTargetsNameWasMerged`.

@@ -8,3 +8,5 @@
   asked for the merge, and answers that the outcome is unknown. A plain refusal would have left no way to undo a mistaken request in a cut.
 - **Test:** `ReviewThroughCutTest.cancellationIsNotAcknowledgedWhileTheOwnerMayHaveAnotherRequest`.
 - **Cost:** A cancellation on another site's review always takes a round trip, and gets 504 instead of 204 in a cut.
+- **Regression:** A new tester showed that a repeat with the same key withdrew a colleague's later request. The withdrawal's ID now
+  depends only on the key: `ReviewThroughCutTest.repeatedCancellationLeavesALaterRequestActive`.

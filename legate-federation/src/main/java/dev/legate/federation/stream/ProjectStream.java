@@ -183,8 +183,9 @@ final class ProjectStream {
 
   /** Returns a delivery of new records that need not wait while the stream does. */
   Optional<Request> takeEarlyRequest() {
-    return context.isPeerPrimary() && !planned.isEmpty()
-        ? overtaker.takeRequest(planned.element().batch().after())
+    return context.isPeerPrimary()
+            && (!planned.isEmpty() || context.recordBudget().isWaiting(projectId))
+        ? overtaker.takeRequest(planned.isEmpty() ? plannedEnd : planned.element().batch().after())
         : Optional.empty();
   }
 

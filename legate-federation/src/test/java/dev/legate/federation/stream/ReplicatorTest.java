@@ -106,6 +106,19 @@ class ReplicatorTest {
   }
 
   @Example
+  void largeRecordDelaysNoOrdinaryBatchOfAnotherProject() {
+    Link link = new Link();
+    link.replicator.updateLink(1 << 20, /* queueing= */ false);
+    link.site.addLargeRecord(1, 17 << 20);
+    link.runRoundTrips(2, _ -> true);
+
+    link.site.addLargeRecord(2, 300_000);
+    link.runRoundTrips(15, _ -> true);
+
+    assertThat(link.listPendingProjects()).containsExactly(1L);
+  }
+
+  @Example
   void backlogContinuesAfterPollWithoutCredit() {
     Link link = new Link();
     link.addFile(1, 1_000_000, /* live= */ false);

@@ -230,7 +230,7 @@ public final class MergeService {
       }
       ReviewCommand.Builder command = ReviewCommand.newBuilder().setNumber(number);
       command.getCancelAutoMergeBuilder().setStamp(request.get().getStamp());
-      store.execute(access, command, requestId + "/" + request.get().getStamp().getSequence());
+      store.execute(access, command, requestId.isEmpty() ? "" : requestId + "/withdrawal");
       return true;
     } catch (RefusedException e) {
       // This refusal must not replace an unknown outcome of the cancellation at the owner.

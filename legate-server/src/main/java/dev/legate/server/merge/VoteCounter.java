@@ -111,12 +111,18 @@ final class VoteCounter {
     List<String> currentNames = List.of(current.getTargetBranch(), review.getTargetBranch());
     return approvedTarget.equals(review.getTargetBranch())
         || wasMergedInto(
-            snapshot, approvedTarget, approved.getTargetTipId(), currentNames, new HashSet<>());
+            snapshot,
+            approved,
+            approvedTarget,
+            approved.getTargetTipId(),
+            currentNames,
+            new HashSet<>());
   }
 
   /** Follows the merges that carried {@code tipId} of {@code branch} to one of {@code targets}. */
   private static boolean wasMergedInto(
       ReviewSnapshot snapshot,
+      Revision approved,
       String branch,
       String tipId,
       List<String> targets,
@@ -130,10 +136,14 @@ final class VoteCounter {
           && parent.getSourceBranch().equals(branch)
           && visitedNumbers.size() < ReviewLimits.MAX_STACK_SIZE
           && visitedNumbers.add(parent.getNumber())
-          && (reviewsOfTip.contains(parent) || containsCommit(snapshot, parent, tipId))
+          // An earlier merge may be that of another branch with the same name.
+          && (reviewsOfTip.contains(parent)
+              || (parent.getClosed().getLogicalTime() > approved.getCreated().getLogicalTime()
+                  && containsCommit(snapshot, parent, tipId)))
           && (targets.contains(parent.getTargetBranch())
               || wasMergedInto(
                   snapshot,
+                  approved,
                   parent.getTargetBranch(),
                   parent.getMergeCommitId(),
                   targets,

@@ -148,16 +148,12 @@ public final class VoteRoutes {
                       .map(VoteRoutes::parseVerdict)
                       .ifPresent(draft::setVerdict);
                   Review review = snapshot.reviews().getReview(number);
-                  // A retarget adds a revision with the same head, which the user may not have
-                  // seen.
-                  if (input.commitId() != null
-                      && !input
-                          .commitId()
-                          .equalsIgnoreCase(
-                              snapshot
-                                  .reviews()
-                                  .getRevision(review, draft.getRevision())
-                                  .getHeadId())) {
+                  String draftHeadId =
+                      draft.getRevision() == 0
+                          ? null
+                          : snapshot.reviews().getRevision(review, draft.getRevision()).getHeadId();
+                  // The user may not have seen a retarget, whose revision has the same head.
+                  if (input.commitId() != null && !input.commitId().equalsIgnoreCase(draftHeadId)) {
                     draft.setRevision(
                         CommentInput.findRevision(snapshot.reviews(), review, input.commitId())
                             .getNumber());

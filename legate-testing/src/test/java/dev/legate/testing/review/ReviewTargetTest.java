@@ -117,6 +117,20 @@ class ReviewTargetTest {
   }
 
   @Test
+  void approvalEndsIfOnlyAnEarlierBranchWithItsTargetsNameWasMerged() {
+    git.run("branch", "bangalore/sandbox");
+    mergeAnotherCommitOf("bangalore/sandbox");
+    fixture.cluster.awaitConvergence();
+    git.run("switch", "main");
+    fixture.push(replica, "HEAD:refs/heads/bangalore/sandbox");
+    int child = openChildReview(replica, "child", "bangalore/sandbox");
+
+    replica.api(fixture.asha).patch(fixture.formatPullPath(child, ""), Map.of("base", "main"));
+
+    assertThat(fixture.getReview(child, "").at("/votes/0/validity").asText()).isEqualTo("outdated");
+  }
+
+  @Test
   void integrationBranchKeepsItsReviewsAtItsFirstMerge() {
     fixture.push(replica, "main:refs/heads/bangalore/develop");
     fixture

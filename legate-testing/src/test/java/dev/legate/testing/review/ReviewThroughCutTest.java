@@ -149,6 +149,21 @@ class ReviewThroughCutTest {
   }
 
   @Test
+  void repeatedCancellationLeavesALaterRequestActive() {
+    int number = fixture.openReview(primary, "work", "a.txt", "a\n");
+    String path = fixture.formatReviewPath(number, "/auto-merge");
+    Map<String, String> headers = Map.of("Idempotency-Key", "cancel");
+    fixture.cluster.awaitConvergence();
+    fixture.cluster.cutLinkAndAwaitDetection();
+
+    for (int expectedCount = 0; expectedCount < 2; expectedCount++) {
+      ben.put(path, null);
+      assertThat(ben.send("DELETE", path, null, headers).status()).isEqualTo(504);
+      assertThat(fixture.getReview(number, "").required("auto_merges")).hasSize(expectedCount);
+    }
+  }
+
+  @Test
   void cancellationIsNotAcknowledgedWhileTheOwnerMayHaveAnotherRequest() {
     int number = fixture.openReview(primary, "work", "a.txt", "a\n");
     String path = fixture.formatReviewPath(number, "/auto-merge");
