@@ -5,6 +5,7 @@ import dev.legate.core.lease.LeaseRows;
 import dev.legate.core.lease.Scopes;
 import dev.legate.core.proto.Comment;
 import dev.legate.core.proto.CommentAnchor;
+import dev.legate.core.proto.LatestVote;
 import dev.legate.core.proto.ProjectRecord;
 import dev.legate.core.proto.Review;
 import dev.legate.core.proto.ReviewChange;
@@ -41,7 +42,10 @@ final class ReviewRescue {
 
   void rescueChange(ReviewChange change) {
     switch (change.getKindCase()) {
-      case UPDATE -> rescueReview(change.getUpdate().getReview());
+      case UPDATE -> {
+        rescueReview(change.getUpdate().getReview());
+        rescueOwnerVote(change.getUpdate().getReview());
+      }
       case COMMENT -> rescueComment(change.getComment());
       case RESOLUTION, RELEASE, ASSET ->
           ReviewEmitter.emit(context, change.getNumber(), change.toBuilder());
@@ -51,14 +55,7 @@ final class ReviewRescue {
           MissedStatuses.flagRescuedStatus(context, change.getStatus());
         }
       }
-      case LATEST_VOTE -> {
-        if (change.getLatestVote().getQueued().getVerdict() == Verdict.REQUEST_CHANGES) {
-          ReviewChange.Builder veto = change.toBuilder();
-          Vote.Builder vote = veto.getLatestVoteBuilder().getQueuedBuilder();
-          vote.setRevision(findSharedRevision(change.getNumber(), vote.getRevision()));
-          ReviewEmitter.emit(context, change.getNumber(), veto);
-        }
-      }
+      case LATEST_VOTE -> rescueVeto(change.getNumber(), change.getLatestVote().toBuilder());
       case ATTENTION,
           AUTO_MERGE,
           QUEUE_ENTRY,
@@ -66,6 +63,41 @@ final class ReviewRescue {
           MERGE_PREVIEW_ID,
           EVENT,
           KIND_NOT_SET -> {}
+    }
+  }
+
+  private void rescueVeto(int number, LatestVote.Builder latest) {
+    if (latest.getQueued().getVerdict() == Verdict.REQUEST_CHANGES) {
+      Vote.Builder vote = latest.getQueuedBuilder();
+      vote.setRevision(findSharedRevision(number, vote.getRevision()));
+      ReviewEmitter.emitVote(context, number, latest);
+    }
+  }
+
+  /** The site had lost its lease, so the vote that this record cast counts as a queued one. */
+  private void rescueOwnerVote(Review late) {
+    if (context.command().getFormatVersion() < 5) {
+      return;
+    }
+    for (Vote vote : late.getVotesList()) {
+      WriteStamp cast =
+          QueuedVotes.getSummaryStamp(context.view().tables(), late.getNumber(), vote);
+      if (cast.getSite().equals(retiredSite) && cast.getSequence() == record.getSequence()) {
+        // A forwarded vote has its sender's time, and a record of format 4 has no LatestVote.
+        long logicalTime =
+            record.getChangesList().stream()
+                .map(change -> change.getReview().getLatestVote())
+                .filter(latest -> latest.getUserId() == vote.getUser().getId())
+                .mapToLong(LatestVote::getLogicalTime)
+                .findFirst()
+                .orElse(cast.getLogicalTime());
+        rescueVeto(
+            late.getNumber(),
+            LatestVote.newBuilder()
+                .setUserId(vote.getUser().getId())
+                .setLogicalTime(logicalTime)
+                .setQueued(vote));
+      }
     }
   }
 

@@ -67,7 +67,7 @@ public final class Retirement {
 
   /** A primary that retired the site during a recovery lacks the reviews since its backup. */
   private static boolean concernsLostReview(ProjectView view, ReviewChange change) {
-    return (change.hasComment() || change.hasResolution())
+    return (change.hasComment() || change.hasResolution() || change.hasLatestVote())
         && new ReviewView(view).findReview(change.getNumber()).isEmpty();
   }
 

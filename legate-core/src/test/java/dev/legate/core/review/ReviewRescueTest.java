@@ -59,6 +59,38 @@ class ReviewRescueTest extends TwoSiteFixture {
   }
 
   @Test
+  void rescuedVetoOfTheOwnerReplacesADeliveredApproval() {
+    int number = bangalore.accept(buildRevision(2)).getReviews(0).getNumber();
+    bangalore.accept(buildVote(number, 77, Verdict.APPROVE));
+    bangalore.deliverTo(frankfurt);
+    bangalore.accept(buildVote(number, 77, Verdict.REQUEST_CHANGES));
+    bangalore.accept(buildVote(number, 78, Verdict.APPROVE));
+    frankfurt.accept(Command.newBuilder().setRetireSite("bangalore"));
+
+    bangalore.buildDeliveries(frankfurt).forEach(frankfurt::accept);
+
+    assertThat(new ReviewView(frankfurt.view()).getReview(number).getVotesList())
+        .extracting(Vote::getVerdict)
+        .containsExactly(Verdict.REQUEST_CHANGES);
+  }
+
+  @Test
+  void rescuedVetoDoesNotReplaceALaterVote() {
+    int number = bangalore.accept(buildRevision(2)).getReviews(0).getNumber();
+    bangalore.deliverTo(frankfurt);
+    bangalore.accept(buildVote(number, 77, Verdict.REQUEST_CHANGES));
+    frankfurt.accept(Command.newBuilder().setRetireSite("bangalore"));
+    frankfurt.timeMillis = bangalore.timeMillis + 60_000;
+    frankfurt.accept(buildVote(number, 77, Verdict.APPROVE));
+
+    bangalore.buildDeliveries(frankfurt).forEach(frankfurt::accept);
+
+    assertThat(new ReviewView(frankfurt.view()).getReview(number).getVotesList())
+        .extracting(Vote::getVerdict)
+        .containsExactly(Verdict.APPROVE);
+  }
+
+  @Test
   void divergedHistoryKeepsItsRevisionAndVetoOnce() {
     int number = bangalore.accept(buildRevision(2)).getReviews(0).getNumber();
     bangalore.deliverTo(frankfurt);
@@ -91,6 +123,18 @@ class ReviewRescueTest extends TwoSiteFixture {
     Vote vote = Reviews.findVote(view.getReview(number), 77).orElseThrow();
     assertThat(vote.getVerdict()).isEqualTo(Verdict.REQUEST_CHANGES);
     assertThat(view.getComment(vote.getSummaryId()).getBody()).endsWith("No");
+  }
+
+  private static Command.Builder buildVote(int number, long userId, Verdict verdict) {
+    Command.Builder vote =
+        Command.newBuilder()
+            .setActor(TestSite.ADMIN.toBuilder().setUserId(userId).setLogin("user" + userId));
+    vote.getReviewBuilder()
+        .setNumber(number)
+        .getPublishBuilder()
+        .setBody("Text")
+        .setVerdict(verdict);
+    return vote;
   }
 
   private Command.Builder buildRevision(int commit) {
