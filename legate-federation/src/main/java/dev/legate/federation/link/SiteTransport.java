@@ -85,6 +85,7 @@ public final class SiteTransport {
         .setBody(request.toByteString())
         .setSender(site.name())
         .setSenderIncarnation(site.getIncarnation(site.name()))
+        .setSenderRetired(site.isRetired())
         .build();
   }
 
@@ -100,17 +101,21 @@ public final class SiteTransport {
   }
 
   private void requireAuthorized(String sender, SiteRequest request) {
+    // Only a primary that has lost the retirement in a restore calls a retired site.
+    if (site.isRetired()) {
+      throw new RefusedException(
+          Code.FORBIDDEN,
+          "%1$s was retired, and %2$s has lost that record; once `legate site list` at %2$s shows every current replica, run `legate site retire %1$s` there again"
+              .formatted(site.name(), sender));
+    }
     Topology topology = site.loadTopology();
-    boolean peer = topology.listPeers().contains(sender);
+    boolean peer = topology.listPeers().contains(sender) && !request.getSenderRetired();
     boolean current = request.getSenderIncarnation() >= site.getIncarnation(sender);
     boolean authorized =
         switch (callersByMethod.getOrDefault(request.getMethod(), Callers.PEERS)) {
           case LOCAL_NODES -> false;
           case PEERS -> peer && current;
-          case PEERS_AND_RETIRED_SITES ->
-              current
-                  && (peer
-                      || (topology.isPrimary() && topology.listRetiredSites().contains(sender)));
+          case PEERS_AND_RETIRED_SITES -> current && (peer || canRescue(topology, sender));
           case PEERS_OF_ANY_INCARNATION -> peer;
         };
     if (!authorized) {
@@ -119,6 +124,13 @@ public final class SiteTransport {
           "%s does not accept %s from incarnation %d of site %s"
               .formatted(site.name(), request.getMethod(), request.getSenderIncarnation(), sender));
     }
+  }
+
+  /** During a recovery, the catalog has a retirement before the projects do. */
+  private boolean canRescue(Topology topology, String sender) {
+    return topology.isPrimary()
+        && topology.listRetiredSites().contains(sender)
+        && !site.isRecovering();
   }
 
   private SiteResponse dispatch(SiteRequest request) {

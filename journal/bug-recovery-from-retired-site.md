@@ -1,0 +1,17 @@
+# A restored primary recovered from a retired site
+
+**Found by** an independent tester, a model.
+
+**Symptom.** A primary was restored from before a replica's replacement. It finished its recovery with the retired site alone, and
+stopped its catalog and projects when the new replica called.
+
+**Cause.** The backup lists the retired site as active, and that site answered and delivered as a current peer.
+
+**Fix.** A site that knows of its retirement refuses the primary's calls, and marks its own. The primary accepts those only for a rescue,
+and only after its recovery. `legate site status` tells the administrator to retire the site again.
+
+**Cost.** That command is now needed. The primary's own records are not recovered if only the retired site has them; they stay readable there.
+
+**Limit.** A retired site that first returns during the recovery does not know of its retirement, and still counts as a peer.
+
+**Test.** `RestoreAfterRetirementTest`.
