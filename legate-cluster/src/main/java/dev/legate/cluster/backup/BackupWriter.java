@@ -34,6 +34,7 @@ public final class BackupWriter {
   /** Another node has other packs, so changing the source costs a full copy of the shard. */
   private static final int ATTEMPTS_PER_NODE = 3;
 
+  private static final int MAX_PASS_COUNT = 50;
   private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
   private static final Duration HOLD_INTERVAL = Duration.ofSeconds(5);
 
@@ -91,7 +92,13 @@ public final class BackupWriter {
           "The directory has backups of site %s; use another one for site %s"
               .formatted(previous.getSite(), plan.site()));
     }
-    for (List<ShardNodes> outdated = plan.shards(); !outdated.isEmpty(); ) {
+    int passCount = 0;
+    for (List<ShardNodes> outdated = plan.shards(); !outdated.isEmpty(); passCount++) {
+      if (passCount == MAX_PASS_COUNT) {
+        throw new IOException(
+            "Projects were moved, archived, deleted or given a default branch during each of %d passes; pause those changes and repeat the backup"
+                .formatted(passCount));
+      }
       copyShards(outdated, plan, previous);
       Plan next = renewPlan();
       outdated = listOutdatedShards(plan, next);
@@ -120,12 +127,18 @@ public final class BackupWriter {
       return current.shards();
     }
     // Otherwise the catalog could have a default branch whose protection its shard lacks.
-    return current.shards().stream()
-        .filter(shard ->
-            copied.shards().stream()
-                .anyMatch(earlier ->
-                    earlier.id() == shard.id() && earlier.settingsHash() != shard.settingsHash()))
-        .toList();
+    List<ShardNodes> outdated =
+        current.shards().stream()
+            .filter(shard ->
+                copied.shards().stream()
+                    .anyMatch(earlier ->
+                        earlier.id() == shard.id()
+                            && earlier.settingsHash() != shard.settingsHash()))
+            .toList();
+    if (!outdated.isEmpty()) {
+      retryListener.accept("Settings of projects changed during the backup");
+    }
+    return outdated;
   }
 
   private void copyShards(List<ShardNodes> outdated, Plan plan, BackupManifest previous)

@@ -71,14 +71,18 @@ public final class SiteBackupSource implements BackupSource {
     return getShard(shardId).downloadFile(node, file.getProjectId(), FileStore.toStoredFile(file));
   }
 
-  /** Omits the projects with default settings, so that creating one does not prolong a backup. */
+  /**
+   * Omits the projects whose first record protects their default branch, so that creating one does
+   * not prolong a backup. A restored primary writes that record if it is missing.
+   */
   private Map<Integer, Integer> hashSettings() {
     Map<Integer, Integer> hashesByShard = new HashMap<>();
     new CatalogView(catalog)
         .streamProjectsById(0)
         .filter(project ->
             project.getLifecycle() != Project.Lifecycle.ACTIVE
-                || !project.getDefaultBranch().equals(Protection.DEFAULT_RULE.getPattern()))
+                || (project.getUpdatedAtMillis() != project.getCreatedAtMillis()
+                    && !project.getDefaultBranch().equals(Protection.DEFAULT_RULE.getPattern())))
         .forEach(project ->
             hashesByShard.merge(
                 router.getShardOf(project.getId()).id(),

@@ -35,7 +35,7 @@ public final class ProjectInitializer {
       new SiteMethod<>("InitializeProject", Empty.parser(), Empty.parser());
 
   // The cursor of format 4, under another key, skipped deleted projects.
-  private static final String CURSOR_KEY = "federation/site-list-cursor";
+  private static final String CURSOR_PREFIX = "federation/site-list-cursor/";
   private static final Duration SCAN_INTERVAL = Duration.ofMillis(500);
   private static final int PROJECTS_PER_BATCH = 250;
   private static final double RETRIES_PER_SECOND = 0.1;
@@ -69,7 +69,7 @@ public final class ProjectInitializer {
     if (!topology.isPrimary()) {
       return 0;
     }
-    MembershipCursor cursor = readCursor(topology);
+    MembershipCursor cursor = readCursor(topology, site.getIncarnation(site.name()));
     return cursor.getFailedProjectIdsCount()
         + site.catalog().streamProjectsById(cursor.getLastProjectId()).count();
   }
@@ -100,7 +100,8 @@ public final class ProjectInitializer {
       initializeAtPrimary(CATALOG_ID);
     }
     Topology topology = site.loadTopology();
-    MembershipCursor cursor = readCursor(topology);
+    int incarnation = site.getIncarnation(site.name());
+    MembershipCursor cursor = readCursor(topology, incarnation);
     MembershipCursor.Builder next = cursor.toBuilder();
     List<Project> projects =
         site.catalog()
@@ -127,7 +128,8 @@ public final class ProjectInitializer {
             .flatMap(project -> createCommands(project, topology, cursor.getSites()).stream())
             .toList();
     next.addAllFailedProjectIds(site.evaluateAll(commands));
-    site.writeLocal(CATALOG_ID, LocalEntries.putMessage(CURSOR_KEY, next.build()));
+    site.writeLocal(
+        CATALOG_ID, LocalEntries.putMessage(formatCursorKey(incarnation), next.build()));
     return true;
   }
 
@@ -142,11 +144,17 @@ public final class ProjectInitializer {
     return sites.build();
   }
 
+  /** A backup copies the catalog last, so a restored cursor can be ahead of the projects. */
+  private static String formatCursorKey(int incarnation) {
+    return CURSOR_PREFIX + incarnation;
+  }
+
   /** Returns the stored cursor, or a new one if the sites have changed since it was stored. */
-  private MembershipCursor readCursor(Topology topology) {
+  private MembershipCursor readCursor(Topology topology, int incarnation) {
     JoinSites sites = createJoinSites(topology);
     MembershipCursor cursor =
-        Messages.readLocal(cluster.catalog(), CURSOR_KEY, MembershipCursor.parser());
+        Messages.readLocal(
+            cluster.catalog(), formatCursorKey(incarnation), MembershipCursor.parser());
     return cursor.getSites().equals(sites)
         ? cursor
         : MembershipCursor.newBuilder().setSites(sites).build();

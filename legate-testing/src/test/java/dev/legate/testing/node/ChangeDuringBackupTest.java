@@ -1,6 +1,7 @@
 package dev.legate.testing.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.legate.cli.client.RestClient;
 import dev.legate.cli.cluster.RestBackupSource;
@@ -10,6 +11,7 @@ import dev.legate.cluster.backup.BackupSource;
 import dev.legate.cluster.backup.BackupWriter;
 import dev.legate.cluster.backup.KnownChunks;
 import dev.legate.storage.proto.SnapshotFrame;
+import dev.legate.testing.benchmark.federation.TrackedBranch;
 import dev.legate.testing.cluster.TestCluster;
 import dev.legate.testing.cluster.TestProject;
 import dev.legate.testing.cluster.TestSite;
@@ -17,6 +19,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Path;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.awaitility.Awaitility;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -46,6 +49,93 @@ class ChangeDuringBackupTest {
           .as("protected")
           .isTrue();
     }
+  }
+
+  @Test
+  void restoreCompletesARetirementAndAProjectCreation(@TempDir Path directory) throws IOException {
+    try (TestCluster cluster = TestCluster.builder().nodesPerSite(1).start()) {
+      TestSite site = cluster.primary();
+      RestClient api = site.api(cluster.admin());
+      TrackedBranch branch =
+          new TrackedBranch(
+              cluster.admin(), cluster.createProjectWithMain(cluster.admin()), "bangalore/topic");
+      branch.push(cluster.replica());
+      cluster.awaitConvergence();
+      cluster.killSite(cluster.replica());
+      BackupSource source =
+          new InterruptedSource(
+              new RestBackupSource(api),
+              () -> {
+                createProject(cluster, "new");
+                site.runCli(cluster.admin(), "site", "retire", "bangalore", "--confirm=bangalore")
+                    .requireSuccess();
+              });
+
+      var _ = new BackupWriter(source, new BackupDirectory(directory), 2, _ -> {}).writeBackup();
+
+      cluster.restoreSite(site, directory);
+      cluster.startNode(site.node(0));
+      Awaitility.await().atMost(TestCluster.TIMEOUT).until(() -> api.isAvailable("/api/v3/user"));
+      site.runCli(cluster.admin(), "site", "recover", "--restores-since-backup=0").requireSuccess();
+      site.runCli(cluster.admin(), "site", "retire", "bangalore", "--confirm=bangalore")
+          .requireSuccess();
+      branch.push(site);
+      assertThat(
+              api.get(
+                      "/api/legate/v1/repos/%s/new/protection-rules"
+                          .formatted(cluster.admin().login()))
+                  .findValuesAsText("pattern"))
+          .contains("master");
+    }
+  }
+
+  @Test
+  void projectCreationDoesNotRepeatTheCopy(@TempDir Path directory) throws IOException {
+    try (TestCluster cluster = TestCluster.builder().sites("frankfurt").nodesPerSite(1).start()) {
+      AtomicInteger copyCount = new AtomicInteger();
+      BackupSource source =
+          new InterruptedSource(
+              new RestBackupSource(cluster.primary().api(cluster.admin())),
+              () -> {
+                if (copyCount.incrementAndGet() < 3) {
+                  createProject(cluster, "new" + copyCount.get());
+                }
+              });
+
+      var _ = new BackupWriter(source, new BackupDirectory(directory), 2, _ -> {}).writeBackup();
+
+      assertThat(copyCount).as("copies of the catalog").hasValue(1);
+    }
+  }
+
+  @Test
+  void failsIfSettingsChangeDuringEveryPass(@TempDir Path directory) {
+    try (TestCluster cluster = TestCluster.builder().sites("frankfurt").nodesPerSite(1).start()) {
+      RestClient api = cluster.primary().api(cluster.admin());
+      String path = cluster.createProject(cluster.admin()).apiPath("");
+      AtomicInteger copyCount = new AtomicInteger();
+      BackupSource source =
+          new InterruptedSource(
+              new RestBackupSource(api),
+              () -> {
+                if (copyCount.incrementAndGet() < 60) {
+                  api.patch(path, Map.of("default_branch", "next" + (copyCount.get() % 2)));
+                }
+              });
+
+      assertThatThrownBy(() ->
+              new BackupWriter(source, new BackupDirectory(directory), 2, _ -> {}).writeBackup())
+          .hasMessageContaining("each of 50 passes");
+    }
+  }
+
+  private static void createProject(TestCluster cluster, String name) {
+    cluster
+        .primary()
+        .api(cluster.admin())
+        .post(
+            "/api/legate/v1/repos",
+            Map.of("owner", cluster.admin().login(), "name", name, "default_branch", "master"));
   }
 
   /** Runs {@code change} after the project shards are copied, and before the catalog is. */
