@@ -7,6 +7,7 @@ import dev.legate.core.kv.Table;
 import dev.legate.core.proto.Change;
 import dev.legate.core.proto.LocalMutation;
 import dev.legate.core.proto.SiteSetting;
+import dev.legate.core.proto.SiteState;
 import dev.legate.core.proto.StreamHead;
 import java.util.List;
 import java.util.Map;
@@ -89,6 +90,16 @@ public final class SiteSettings {
   }
 
   static void apply(ChangeContext context, SiteSetting setting) {
+    // A retired site cannot delete its settings, so the primary's deletion covers them.
+    if (setting.getValue().isEmpty()
+        && context.record().getFormatVersion() >= 5
+        && context.record().getOrigin().equals(context.view().state().getPrimary())) {
+      context.view().state().getSitesList().stream()
+          .filter(SiteState::getRetired)
+          .map(site -> Key.of(site.getName() + "/" + setting.getKey()))
+          .filter(key -> context.tables().find(SETTINGS, key).isPresent())
+          .forEach(key -> context.tables().put(SETTINGS, key, setting));
+    }
     context
         .tables()
         .put(SETTINGS, Key.of(context.record().getOrigin() + "/" + setting.getKey()), setting);

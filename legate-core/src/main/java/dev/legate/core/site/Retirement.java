@@ -4,6 +4,7 @@ import dev.legate.core.CommandContext;
 import dev.legate.core.ProjectView;
 import dev.legate.core.RefusedException;
 import dev.legate.core.ShardView;
+import dev.legate.core.SiteSettings;
 import dev.legate.core.kv.Key;
 import dev.legate.core.kv.MutableTables;
 import dev.legate.core.proto.Change;
@@ -59,10 +60,17 @@ public final class Retirement {
         saveRef(tables, context, record, change.getRef(), name);
       } else if (change.hasReview() && !concernsLostReview(context.view(), change.getReview())) {
         ReviewStateMachine.rescue(context, record, change.getReview());
-      } else if (change.hasLfsObject()) {
+      } else if (change.hasLfsObject() || requestsPurge(context, change)) {
         context.emit(change);
       }
     }
+  }
+
+  /** Unlike the other settings of a site, a purge applies to every site. */
+  private static boolean requestsPurge(CommandContext context, Change change) {
+    return context.command().getFormatVersion() >= 5
+        && !change.getSetting().getValue().isEmpty()
+        && SiteSettings.getFeature(change.getSetting()).equals("purge");
   }
 
   /** A primary that retired the site during a recovery lacks the reviews since its backup. */

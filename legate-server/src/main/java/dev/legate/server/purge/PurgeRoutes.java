@@ -92,14 +92,27 @@ public final class PurgeRoutes {
   }
 
   private void deletePurge(RequestContext request) {
-    String key = PurgeList.formatKey(request.access().projectId(), parseObjectId(request).name());
-    if (catalog.syncSettings().find(key).isEmpty() && !catalog.isApplied(request.requestId())) {
+    long projectId = request.access().projectId();
+    String objectId = parseObjectId(request).name();
+    String key = PurgeList.formatKey(projectId, objectId);
+    if (catalog.syncSettings().find(key).isEmpty()
+        && !inheritsPurge(projectId, objectId)
+        && !catalog.isApplied(request.requestId())) {
       throw new RefusedException(
           Code.NOT_FOUND, "no purge of this object was requested at " + federation.site());
     }
     catalog.writeSetting(
         request.principal().toActor(), LocalEntries.deleteKey(key), request.requestId());
     request.respondNoContent();
+  }
+
+  /** Returns whether this site is the primary, and a retired site requested the purge. */
+  private boolean inheritsPurge(long projectId, String objectId) {
+    return federation.site().equals(federation.primary())
+        && purges.listPurges(projectId).stream()
+            .anyMatch(purge ->
+                purge.getObjectId().equals(objectId)
+                    && !federation.sites().contains(purge.getSite()));
   }
 
   private void requirePurgeable(long projectId, ObjectId id) throws IOException {
