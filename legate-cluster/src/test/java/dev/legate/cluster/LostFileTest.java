@@ -5,12 +5,17 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.ForwardingList;
 import com.google.common.hash.Hashing;
+import dev.legate.cluster.admin.BackupRestorer;
+import dev.legate.cluster.backup.Backup;
+import dev.legate.cluster.backup.BackupDirectory;
+import dev.legate.cluster.backup.BackupWriter;
 import dev.legate.core.OutcomeUnknownException;
 import dev.legate.core.RefusedException;
 import dev.legate.core.proto.Command;
 import dev.legate.core.proto.ObjectPayload;
 import dev.legate.core.proto.StoredFile;
 import dev.legate.storage.FileStore;
+import dev.legate.storage.NodeStore;
 import java.io.ByteArrayInputStream;
 import java.io.File;
 import java.io.IOException;
@@ -20,6 +25,8 @@ import java.util.List;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class LostFileTest {
   private static final long PROJECT_ID = 1;
@@ -77,6 +84,40 @@ class LostFileTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void backupLacksALostLfsObjectUnlessAnEarlierOneHasIt(
+      boolean hasEarlierBackup, @TempDir Path directory) throws IOException {
+    Path root = directory.resolve("backups");
+    BackupDirectory backups = new BackupDirectory(root);
+    int expectedLostCount = hasEarlierBackup ? 0 : 1;
+    try (TestSite site = TestSite.create(directory.resolve("original"), "a")) {
+      ClusterNode node = site.getNode("a");
+      RefusedException.requireAccepted(node.submit(prepareUpload(node)));
+      if (hasEarlierBackup) {
+        assertThat(writeBackup(node, backups).lostHashes()).isEmpty();
+      }
+      deleteLfsFiles(directory);
+
+      assertThat(writeBackup(node, backups).lostHashes()).hasSize(expectedLostCount);
+    }
+    backups.deleteOldBackups(1);
+    assertThat(backups.verifyBackups()).isEmpty();
+
+    try (TestSite site =
+            new TestSite(directory.resolve("restored"), ClusterConfig.defaults(), "a");
+        Backup backup = Backup.open(root)) {
+      try (NodeStore store = site.openStore("a")) {
+        var _ = BackupRestorer.restore(backup, site.getSettings("a"), store, "marker");
+      }
+      site.start("a");
+      site.awaitReady("a");
+      TestSite.waitUntil(() -> site.getNode("a").isLocal(PROJECT_ID));
+      assertThat(site.getNode("a").getObjects(PROJECT_ID).describeMissingContent())
+          .hasSize(expectedLostCount);
+    }
+  }
+
   @Test
   void writeIsNotAcknowledgedIfNewMembersCannotGetItsFile(@TempDir Path directory)
       throws IOException {
@@ -124,6 +165,11 @@ class LostFileTest {
         .setAddLfsObjects(true)
         .setObjects(ObjectPayload.newBuilder().addFiles(file))
         .build();
+  }
+
+  private static BackupWriter.Result writeBackup(ClusterNode node, BackupDirectory backups)
+      throws IOException {
+    return new BackupWriter(node.createBackupSource(), backups, 2, _ -> {}).writeBackup();
   }
 
   private static void deleteLfsFiles(Path directory) {

@@ -84,6 +84,11 @@ public final class BackupCommand {
           "Wrote a backup of site %s to %s (%d bytes, of which %d were downloaded)"
               .formatted(
                   result.site(), result.manifestFile(), result.totalBytes(), result.addedBytes()));
+      if (!result.lostHashes().isEmpty()) {
+        throw new CommandException(
+            "The backup can be restored, but lacks these LFS objects or assets, which no node has. Upload them again:\n"
+                + String.join("\n", result.lostHashes()));
+      }
     }
   }
 

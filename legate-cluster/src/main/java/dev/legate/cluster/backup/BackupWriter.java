@@ -23,6 +23,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
@@ -38,8 +39,12 @@ public final class BackupWriter {
   private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
   private static final Duration HOLD_INTERVAL = Duration.ofSeconds(5);
 
-  /** A finished backup of {@code totalBytes}, of which {@code addedBytes} were downloaded. */
-  public record Result(Path manifestFile, String site, long totalBytes, long addedBytes) {}
+  /**
+   * A finished backup of {@code totalBytes}, of which {@code addedBytes} were downloaded. It lacks
+   * the LFS objects of {@code lostHashes}, which no node has.
+   */
+  public record Result(
+      Path manifestFile, String site, long totalBytes, long addedBytes, List<String> lostHashes) {}
 
   private final BackupSource source;
   private final BackupDirectory directory;
@@ -49,6 +54,7 @@ public final class BackupWriter {
   private final Map<Integer, BackupManifest.Shard> copiedShards = new ConcurrentHashMap<>();
   private final Map<Integer, List<String>> latestNodes = new ConcurrentHashMap<>();
   private final Map<Integer, Long> bytesByShard = new ConcurrentHashMap<>();
+  private final Set<String> lostHashes = ConcurrentHashMap.newKeySet();
   private final AtomicLong addedBytes = new AtomicLong();
 
   public BackupWriter(
@@ -118,7 +124,8 @@ public final class BackupWriter {
         file,
         plan.site(),
         bytesByShard.values().stream().mapToLong(Long::longValue).sum(),
-        addedBytes.get());
+        addedBytes.get(),
+        lostHashes.stream().sorted().toList());
   }
 
   private List<ShardNodes> listOutdatedShards(Plan copied, Plan current) {
@@ -219,7 +226,8 @@ public final class BackupWriter {
   private Map<Blob, SnapshotFrame.File> listFiles(List<Blob> chunks) throws IOException {
     Map<Blob, SnapshotFrame.File> files = new LinkedHashMap<>();
     for (Blob chunk : chunks) {
-      for (SnapshotFrame frame : StateChunks.readFrames(blobs, chunk)) {
+      for (SnapshotFrame frame :
+          StateChunks.readFrames(blobs, chunk, lost -> lostHashes.add(lost.getSha256()))) {
         if (frame.hasFile()) {
           files.put(BlobStore.toBlob(frame.getFile()), frame.getFile());
         } else if (frame.hasEnd()) {

@@ -15,6 +15,7 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 
 /**
  * Splits a shard's snapshot into chunks of whole frames, and joins them again. The keys choose the
@@ -26,11 +27,15 @@ public final class StateChunks {
   private StateChunks() {}
 
   /** Writes a {@link BackupChunk} for each chunk, with content unless the client has that. */
-  public static void split(ShardSnapshot snapshot, KnownChunks known, OutputStream output)
+  public static void split(
+      ShardSnapshot snapshot,
+      ShardSnapshot.LossCheck lossCheck,
+      KnownChunks known,
+      OutputStream output)
       throws IOException {
     ByteString.Output buffer = ByteString.newOutput(AVERAGE_CHUNK_BYTES);
     snapshot.visitFrames(
-        (_, _) -> false,
+        lossCheck,
         frame -> {
           frame.writeDelimitedTo(buffer);
           if (frame.hasEnd() || isBoundary(frame)) {
@@ -93,11 +98,23 @@ public final class StateChunks {
     };
   }
 
-  static List<SnapshotFrame> readFrames(BlobStore blobs, Blob chunk) throws IOException {
+  private static List<SnapshotFrame> readFrames(BlobStore blobs, Blob chunk) throws IOException {
+    return readFrames(blobs, chunk, _ -> {});
+  }
+
+  /** Omits the lost files, except those that an earlier backup has saved. */
+  static List<SnapshotFrame> readFrames(
+      BlobStore blobs, Blob chunk, Consumer<SnapshotFrame.File> omissionListener)
+      throws IOException {
     ByteArrayInputStream input = new ByteArrayInputStream(blobs.get(chunk).read());
     List<SnapshotFrame> frames = new ArrayList<>();
     while (input.available() > 0) {
-      frames.add(SnapshotFrame.parseDelimitedFrom(input));
+      SnapshotFrame frame = SnapshotFrame.parseDelimitedFrom(input);
+      if (!frame.getFile().getLost() || blobs.contains(BlobStore.toBlob(frame.getFile()))) {
+        frames.add(frame);
+      } else {
+        omissionListener.accept(frame.getFile());
+      }
     }
     return frames;
   }

@@ -119,7 +119,7 @@ public final class TransferService {
       case STATE -> {
         var known = new KnownChunks(receiveRemainder(request, stream).getKnownChunks());
         try (ShardSnapshot snapshot = copy.store().openSnapshot()) {
-          StateChunks.split(snapshot, known, output);
+          StateChunks.split(snapshot, copy.downloads()::isLost, known, output);
         }
       }
       case ALL_OBJECTS -> copy.store().objects(request.getProjectId()).writeAllObjects(output);

@@ -17,11 +17,13 @@ import dev.legate.core.proto.HistoryPart;
 import dev.legate.core.proto.LogState;
 import dev.legate.core.proto.ProjectSnapshotChunk;
 import dev.legate.core.proto.Refusal.Code;
+import dev.legate.core.proto.RowRange;
 import dev.legate.core.proto.SnapshotEntry;
 import dev.legate.core.proto.VersionVector;
 import dev.legate.core.review.ReviewFeed;
 import dev.legate.core.review.ReviewStateMachine;
 import java.util.Arrays;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
@@ -57,7 +59,7 @@ public final class ProjectSnapshots {
     byte[] startKey =
         previous == null || previous.getHistoryCount() > 0
             ? Table.encodeBound(view.projectId(), 0)
-            : Bytes.concat(previous.getEntriesList().getLast().getKey().toByteArray(), new byte[1]);
+            : previous.getRange().getEndKey().toByteArray();
     AtomicLong byteCount = new AtomicLong();
     view.tables()
         .reader()
@@ -77,6 +79,14 @@ public final class ProjectSnapshots {
                       .setValue(ByteString.copyFrom(value)));
               return true;
             });
+    byte[] endKey =
+        chunk.getLast()
+            ? Table.encodeBound(view.projectId(), Table.FIRST_LOCAL_ID)
+            : Bytes.concat(chunk.getEntriesList().getLast().getKey().toByteArray(), new byte[1]);
+    chunk
+        .getRangeBuilder()
+        .setStartKey(ByteString.copyFrom(startKey))
+        .setEndKey(ByteString.copyFrom(endKey));
     return chunk.build();
   }
 
@@ -101,7 +111,7 @@ public final class ProjectSnapshots {
       }
       SnapshotHistory.removeParts(tables);
       buffer.delete(Table.encodeBound(projectId, Table.FIRST_LOCAL_ID - 1));
-      while (!buffer.deleteRangeStart(startKey, endKey)) {
+      while (!chunk.getKeepsRows() && !buffer.deleteRangeStart(startKey, endKey)) {
         if (!chunk.getLast()) {
           // The next chunk is refused, so the sender starts again until all old rows are gone.
           tables.put(
@@ -123,6 +133,15 @@ public final class ProjectSnapshots {
     }
     chunk.getHistoryList().forEach(part -> SnapshotHistory.installPart(tables, site, part));
     log = new LogView(tables).state();
+    if (chunk.getKeepsRows() && chunk.hasRange()) {
+      RowRange range = chunk.getRange();
+      checkInvariant(
+          Arrays.compareUnsigned(range.getStartKey().toByteArray(), startKey) >= 0
+              && Arrays.compareUnsigned(range.getEndKey().toByteArray(), endKey) <= 0,
+          "a snapshot of project %d has a range outside its shared tables",
+          projectId);
+      reuseOrDeleteRows(buffer, tables, site, range);
+    }
     for (SnapshotEntry entry : chunk.getEntriesList()) {
       byte[] key = entry.getKey().toByteArray();
       checkInvariant(
@@ -162,5 +181,19 @@ public final class ProjectSnapshots {
     new LogWriter(tables, site)
         .acknowledge(
             Acknowledge.newBuilder().setPeer(primary).setApplied(chunk.getApplied()).build());
+  }
+
+  private static void reuseOrDeleteRows(
+      WriteBuffer buffer, MutableTables tables, String site, RowRange range) {
+    List<SnapshotEntry> rows = SnapshotRows.readRows(buffer, range);
+    if (range.getHash().isEmpty()) {
+      rows.forEach(row -> buffer.delete(row.getKey().toByteArray()));
+    } else if (range.getHash().equals(SnapshotRows.hashRows(rows))) {
+      rows.forEach(
+          row -> ReviewStateMachine.indexSnapshotRow(tables, site, row.getKey().toByteArray()));
+    } else {
+      throw new RefusedException(
+          Code.STREAM_GAP, "%s lacks rows that the snapshot omits".formatted(site));
+    }
   }
 }

@@ -7,10 +7,13 @@ import dev.legate.core.TestSite;
 import dev.legate.core.TwoSiteFixture;
 import dev.legate.core.proto.Command;
 import dev.legate.core.proto.CommandResult;
+import dev.legate.core.proto.LogState;
 import dev.legate.core.proto.ProjectRecord;
 import dev.legate.core.proto.ProjectSnapshotChunk;
 import dev.legate.core.proto.Refusal.Code;
-import dev.legate.testsupport.ExpectedFailure;
+import dev.legate.core.proto.RowRange;
+import dev.legate.core.proto.SnapshotEntry;
+import dev.legate.core.proto.VersionVector;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -47,17 +50,47 @@ class ProjectSnapshotsTest extends TwoSiteFixture {
   }
 
   @Test
-  @ExpectedFailure(journal = "bug-snapshot-restarts.md", message = "installed chunks")
   void keepsItsProgressWhenAnotherSenderTakesOver() {
+    for (int index = 0; index < 10; index++) {
+      frankfurt.accept(frankfurt.buildPush("topic" + index, 2));
+    }
+    List<ProjectSnapshotChunk> interrupted = listChunks();
+    interrupted.removeLast();
+    interrupted.forEach(this::installChunk);
+
+    assertThat(resumeSnapshot()).as("chunks with content").isEqualTo(1);
+  }
+
+  @Test
+  void replacesKeptRowsThatTheNextSenderHasChangedOrLacks() {
     frankfurt.accept(frankfurt.buildPush("topic", 2));
-    List<ProjectSnapshotChunk> chunks = listChunks();
-    chunks.subList(0, 2).forEach(this::installChunk);
+    List<ProjectSnapshotChunk> interrupted = listChunks();
+    interrupted.removeLast();
+    ProjectSnapshotChunk.Builder extended = interrupted.removeLast().toBuilder();
+    extended.addEntriesBuilder().setKey(extended.getRange().getEndKey());
+    interrupted.add(extended.build());
+    interrupted.forEach(this::installChunk);
+    frankfurt.accept(frankfurt.buildPush("topic", 3));
 
-    installChunk(chunks.getFirst().toBuilder().setTransferId(2).build());
+    assertThat(resumeSnapshot()).as("chunks with content").isGreaterThan(1);
+  }
 
-    assertThat(bangalore.view().log().state().getNextSnapshotChunk())
-        .as("installed chunks")
-        .isEqualTo(2);
+  @Test
+  void refusesAChunkThatOmitsRowsWhichItLacks() {
+    frankfurt.accept(frankfurt.buildPush("topic", 2));
+    ProjectSnapshotChunk chunk =
+        ProjectSnapshots.readChunk(
+            frankfurt.view(), frankfurt.view().log().getApplied(), null, 1 << 20);
+    Command.Builder command =
+        Command.newBuilder()
+            .setInstallSnapshot(
+                chunk.toBuilder()
+                    .setKeepsRows(true)
+                    .clearEntries()
+                    .setRange(SnapshotRows.computeDigest(chunk)));
+
+    assertThat(bangalore.expectRefusal(command, Code.STREAM_GAP).getMessage())
+        .contains("lacks rows");
   }
 
   @Test
@@ -73,6 +106,32 @@ class ProjectSnapshotsTest extends TwoSiteFixture {
 
     assertThat(frankfurt.expectRefusal(join, Code.CONFLICT).getMessage())
         .contains("only a part of the project");
+  }
+
+  /** Sends what the receiver lacks, checks the result, and counts the chunks with content. */
+  private int resumeSnapshot() {
+    LogState log = bangalore.view().log().state();
+    VersionVector logged = VersionVectors.merge(log.getApplied(), log.getSnapshotHistory());
+    int contentChunkCount = 0;
+    ProjectSnapshotChunk chunk = null;
+    while (chunk == null || !chunk.getLast()) {
+      chunk = ProjectSnapshots.readChunk(frankfurt.view(), logged, chunk, CHUNK_BYTES);
+      RowRange digest = SnapshotRows.computeDigest(chunk);
+      if (chunk.hasRange() && SnapshotRows.matchesDigest(bangalore.store, digest)) {
+        chunk = chunk.toBuilder().clearEntries().setRange(digest).build();
+      } else {
+        contentChunkCount++;
+      }
+      installChunk(chunk.toBuilder().setTransferId(2).setKeepsRows(true).build());
+    }
+    assertThat(listRows(bangalore)).isEqualTo(listRows(frankfurt));
+    assertThat(listRecords(bangalore)).isEqualTo(listRecords(frankfurt));
+    return contentChunkCount;
+  }
+
+  private static List<SnapshotEntry> listRows(TestSite site) {
+    return ProjectSnapshots.readChunk(site.view(), site.view().log().getApplied(), null, 1 << 20)
+        .getEntriesList();
   }
 
   private static List<ProjectRecord> listRecords(TestSite site) {

@@ -3,6 +3,7 @@ package dev.legate.federation.stream;
 import dev.legate.core.ProjectView;
 import dev.legate.core.proto.Command;
 import dev.legate.core.proto.CommandResult;
+import dev.legate.core.proto.LogState;
 import dev.legate.core.proto.ObjectPayload;
 import dev.legate.core.proto.StoredFile;
 import dev.legate.core.site.Retirement;
@@ -38,10 +39,15 @@ public sealed interface ReceiverEffect {
   record ReadPosition(long projectId, CompletableFuture<DeliveryResult> result)
       implements ReceiverEffect {
     public static DeliveryResult describePosition(ProjectView view) {
-      return DeliveryResult.newBuilder()
-          .setApplied(Retirement.getReceived(view))
-          .setSnapshotIncomplete(view.log().state().getNextSnapshotChunk() > 0)
-          .build();
+      LogState log = view.log().state();
+      DeliveryResult.Builder result =
+          DeliveryResult.newBuilder()
+              .setApplied(Retirement.getReceived(view))
+              .setSnapshotIncomplete(log.getNextSnapshotChunk() > 0);
+      if (log.hasSnapshotVector()) {
+        result.setSnapshotHistory(log.getSnapshotHistory());
+      }
+      return result.build();
     }
   }
 }

@@ -17,8 +17,7 @@ import java.util.zip.DeflaterOutputStream;
 import java.util.zip.InflaterInputStream;
 
 /**
- * Consecutive chunks of a project's snapshot, compressed into one request. A snapshot starts again
- * whenever its sender's leader changes, so it must need few round trips.
+ * Consecutive chunks of a project's snapshot, compressed into one request. This saves round trips.
  *
  * @param files those that the receiver needs first
  */

@@ -60,7 +60,7 @@ final class SnapshotSender {
         throw new RefusedException(
             Code.STREAM_GAP, key.peer() + " has records that the snapshot lacks");
       }
-      snapshot.send(route, applied, window, progress);
+      snapshot.send(route, result, window, progress);
       applied = snapshot.getApplied();
       logger.info("Sent a snapshot of project {} to site {}", key.projectId(), key.peer());
     }

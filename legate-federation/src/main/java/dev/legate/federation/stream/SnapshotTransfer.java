@@ -9,13 +9,18 @@ import dev.legate.core.proto.ObjectPayload;
 import dev.legate.core.proto.ProjectSnapshotChunk;
 import dev.legate.core.proto.RefState;
 import dev.legate.core.proto.Refusal.Code;
+import dev.legate.core.proto.RowRange;
 import dev.legate.core.proto.SnapshotEntry;
 import dev.legate.core.proto.VersionVector;
 import dev.legate.core.review.ReviewRoots;
 import dev.legate.core.stream.ProjectSnapshots;
 import dev.legate.core.stream.Records;
+import dev.legate.core.stream.SnapshotRows;
+import dev.legate.core.stream.VersionVectors;
 import dev.legate.federation.link.Route;
 import dev.legate.federation.link.SendWindow.Permit;
+import dev.legate.federation.proto.DeliveryResult;
+import dev.legate.federation.proto.RowRanges;
 import dev.legate.federation.proto.SnapshotDelivery;
 import dev.legate.federation.site.Blocking;
 import dev.legate.storage.Closures;
@@ -24,6 +29,7 @@ import dev.legate.storage.pack.RawIds;
 import dev.legate.storage.scheduler.Scheduler;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -37,16 +43,21 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Sends a project's state to a peer that lacks records which the log no longer has. It keeps its
- * consistent view and its pack until it is closed, so it resumes after a failure.
+ * consistent view and its pack until it is closed, so it resumes after a failure. It omits the
+ * records and rows that the peer has from another sender.
  */
 final class SnapshotTransfer implements AutoCloseable {
   private static final int MAX_CHUNK_BYTES = 256 << 10;
+  private static final int DIGESTS_PER_REQUEST = 32;
 
   private final SiteLog cluster;
   private final Scheduler scheduler;
   private final ProjectHandle project;
   private final Supplier<ObjectPayload> gitObjects = Suppliers.memoize(this::buildClosure);
-  private final long transferId = ThreadLocalRandom.current().nextLong();
+  private final Set<RowRange> peerRanges = new HashSet<>();
+  private VersionVector peerHistory = VersionVector.getDefaultInstance();
+  private boolean keepsRows;
+  private long transferId;
   private @Nullable ProjectSnapshotChunk installedChunk;
   private VersionVector peerApplied = VersionVector.getDefaultInstance();
 
@@ -62,10 +73,13 @@ final class SnapshotTransfer implements AutoCloseable {
 
   void send(
       Route route,
-      VersionVector peerApplied,
+      DeliveryResult peerPosition,
       LongFunction<Permit> window,
       ProgressListener progress) {
-    this.peerApplied = peerApplied;
+    peerApplied = peerPosition.getApplied();
+    if (installedChunk == null) {
+      planChunks(route, peerPosition);
+    }
     while (installedChunk == null || !installedChunk.getLast()) {
       SnapshotBatch batch =
           SnapshotBatch.encode(
@@ -92,11 +106,44 @@ final class SnapshotTransfer implements AutoCloseable {
     project.close();
   }
 
+  private void planChunks(Route route, DeliveryResult peerPosition) {
+    // A delayed chunk of an earlier plan can have the same index and other content.
+    transferId = ThreadLocalRandom.current().nextLong();
+    keepsRows = peerPosition.hasSnapshotHistory();
+    peerHistory = VersionVectors.merge(peerApplied, peerPosition.getSnapshotHistory());
+    peerRanges.clear();
+    if (keepsRows) {
+      findPeerRanges(route);
+    }
+  }
+
+  /** Rows are installed in order, so a request without any match ends the search. */
+  private void findPeerRanges(Route route) {
+    RowRanges.Builder digests = RowRanges.newBuilder();
+    ProjectSnapshotChunk chunk =
+        ProjectSnapshots.readChunk(project.view(), getApplied(), null, MAX_CHUNK_BYTES);
+    while (!chunk.getLast()) {
+      digests.addRanges(SnapshotRows.computeDigest(chunk));
+      chunk = ProjectSnapshots.readChunk(project.view(), getApplied(), chunk, MAX_CHUNK_BYTES);
+      if (chunk.getLast() || digests.getRangesCount() == DIGESTS_PER_REQUEST) {
+        if (!peerRanges.addAll(
+            route.send(StreamReceiver.MATCH_ROWS, digests.build()).getRangesList())) {
+          return;
+        }
+        digests.clear();
+      }
+    }
+  }
+
   private SnapshotDelivery readDelivery(@Nullable ProjectSnapshotChunk previous) {
     ProjectSnapshotChunk chunk =
-        ProjectSnapshots.readChunk(project.view(), peerApplied, previous, MAX_CHUNK_BYTES);
+        ProjectSnapshots.readChunk(project.view(), peerHistory, previous, MAX_CHUNK_BYTES);
+    RowRange digest = SnapshotRows.computeDigest(chunk);
+    if (peerRanges.contains(digest)) {
+      chunk = chunk.toBuilder().clearEntries().setRange(digest).build();
+    }
     return SnapshotDelivery.newBuilder()
-        .setChunk(chunk.toBuilder().setTransferId(transferId))
+        .setChunk(chunk.toBuilder().setTransferId(transferId).setKeepsRows(keepsRows))
         .setObjects(selectObjects(chunk))
         .build();
   }

@@ -19,8 +19,10 @@ import dev.legate.core.RefusedException;
 import dev.legate.core.proto.Command;
 import dev.legate.core.proto.RecordPart;
 import dev.legate.core.proto.Refusal.Code;
+import dev.legate.core.proto.RowRange;
 import dev.legate.core.stream.LoggedRecord;
 import dev.legate.core.stream.RecordParts;
+import dev.legate.core.stream.SnapshotRows;
 import dev.legate.federation.FederationConfig;
 import dev.legate.federation.SiteMethod;
 import dev.legate.federation.link.SiteTransport;
@@ -29,6 +31,7 @@ import dev.legate.federation.proto.BundleResult;
 import dev.legate.federation.proto.Delivery;
 import dev.legate.federation.proto.DeliveryBundle;
 import dev.legate.federation.proto.DeliveryResult;
+import dev.legate.federation.proto.RowRanges;
 import dev.legate.federation.proto.SnapshotDelivery;
 import dev.legate.federation.site.Blocking;
 import dev.legate.federation.site.LocalSite;
@@ -55,6 +58,10 @@ public final class StreamReceiver implements RecordListener {
   /** Takes a {@link SnapshotBatch}. */
   static final SiteMethod<BytesValue, Empty> INSTALL_SNAPSHOT =
       new SiteMethod<>("InstallSnapshot", BytesValue.parser(), Empty.parser());
+
+  /** Answers with the ranges whose hashes match the receiver's rows. */
+  static final SiteMethod<RowRanges, RowRanges> MATCH_ROWS =
+      new SiteMethod<>("MatchSnapshotRows", RowRanges.parser(), RowRanges.parser());
 
   /** The longest that one delivery of a bundle withholds the answers to the others. */
   private static final Duration BUNDLE_TIMEOUT = Duration.ofMillis(250);
@@ -104,6 +111,8 @@ public final class StreamReceiver implements RecordListener {
         Callers.PEERS_AND_RETIRED_SITES,
         (sender, _, bundle) -> receiveBundle(sender, bundle));
     transport.register(INSTALL_SNAPSHOT, Callers.PEERS, this::installSnapshotBatch);
+    transport.register(
+        MATCH_ROWS, Callers.PEERS, (_, projectId, digests) -> matchRows(projectId, digests));
   }
 
   @Override
@@ -180,6 +189,17 @@ public final class StreamReceiver implements RecordListener {
     }
     return Int32Value.of(
         cluster.readStale(projectId, view -> RecordParts.findNextMissingIndex(view, part)));
+  }
+
+  private RowRanges matchRows(long projectId, RowRanges digests) {
+    List<RowRange> matches =
+        cluster.read(
+            projectId,
+            view ->
+                digests.getRangesList().stream()
+                    .filter(digest -> SnapshotRows.matchesDigest(view.tables().reader(), digest))
+                    .toList());
+    return RowRanges.newBuilder().addAllRanges(matches).build();
   }
 
   private Empty installSnapshotBatch(String sender, long projectId, BytesValue batch) {

@@ -11,7 +11,11 @@ import dev.legate.testing.cluster.TestProject;
 import dev.legate.testing.cluster.TestSite;
 import dev.legate.testing.cluster.TestUser;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Base64;
+import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -19,6 +23,8 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** Restores of backups that are older than {@code cluster.payloadRetention}. */
 class RestoreOfOldBackupTest {
+  private static final String SENT_BYTES_METRIC = "legate_stream_sent_bytes_total";
+
   private final TestCluster cluster =
       TestCluster.builder()
           .nodesPerSite(1)
@@ -97,6 +103,57 @@ class RestoreOfOldBackupTest {
     cluster.awaitConvergence();
     small.verifyContent(frankfurt);
     large.verifyContent(bangalore);
+  }
+
+  @Test
+  void snapshotOmitsTheInstalledRowsAfterItsSenderRestarts() {
+    Path backup = createBackup(bangalore);
+    TrackedBranch topic = main.fork("frankfurt/topic");
+    int number = topic.push(frankfurt, "review.create").reviewNumbers().getFirst();
+    topic.tryPush(frankfurt, 2 << 20).requireAcknowledged();
+    String commentsPath = project.apiPath("/issues/" + number + "/comments");
+    List<String> bodies = new ArrayList<>();
+    for (int index = 0; index < 60; index++) {
+      byte[] content = new byte[45_000];
+      new Random(index).nextBytes(content);
+      bodies.add(Base64.getEncoder().encodeToString(content));
+      frankfurt.api(admin).post(commentsPath, Map.of("body", bodies.getLast()));
+    }
+    cluster.awaitConvergence();
+    waitUntil(
+        "the trimming of the log",
+        () ->
+            frankfurt
+                    .api(admin)
+                    .get(project.legateApiPath("/outbox"))
+                    .path("retainedRecords")
+                    .asLong(-1)
+                == 0);
+    cluster.restoreSite(bangalore, backup);
+    cluster.setBandwidth(4_000_000);
+    double earlierBytes = cluster.sumMetric(frankfurt, SENT_BYTES_METRIC);
+    cluster.startNode(bangalore.node(0));
+    waitUntil(
+        "the transfer of the rows",
+        () -> cluster.sumMetric(frankfurt, SENT_BYTES_METRIC) > earlierBytes + 3e6);
+
+    cluster.killSite(frankfurt);
+    cluster.setBandwidth(1_000_000_000);
+    cluster.startSite(frankfurt);
+    cluster.awaitReady(bangalore.node(0));
+    cluster.awaitConvergence();
+
+    // The pack has 2.1 MB, and the compressed rows 2.7 MB.
+    assertThat(cluster.sumMetric(frankfurt, SENT_BYTES_METRIC)).isLessThan(4e6);
+    for (int page = 1; page <= bodies.size() / 10; page++) {
+      assertThat(
+              bangalore
+                  .api(admin)
+                  .get(commentsPath + "?per_page=10&page=" + page)
+                  .findValuesAsText("body"))
+          .isEqualTo(bodies.subList(10 * (page - 1), 10 * page));
+    }
+    topic.verifyContent(bangalore);
   }
 
   @Test
