@@ -162,13 +162,6 @@ paths:
             schema:
               type: object
               properties:
-                usePrimaryCatalog:
-                  type: boolean
-                  description: At a replica whose catalog has another history, replaces it with the primary's.
-                discardProjects:
-                  type: array
-                  items: {type: string}
-                  description: With usePrimaryCatalog, the full names of all projects that the primary's catalog lacks. They are erased.
                 restoresSinceBackup:
                   type: integer
                   description: Earlier restores and recoveries since the backup was taken. A recovering site without peers requires it.

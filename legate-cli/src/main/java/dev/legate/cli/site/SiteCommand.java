@@ -264,33 +264,9 @@ public final class SiteCommand {
       name = "recover",
       description =
           "Make this site writable after a rollback of all its disks, or after a restore that no peer outlasted.")
-  void recoverSite(
-      @Mixin ClientOptions options,
-      @Mixin RestoreCountOption restoreCount,
-      @Option(
-              names = "--use-primary-catalog",
-              description =
-                  "At a replica whose catalog has another history, replace it with the primary's.")
-          boolean usePrimaryCatalog,
-      @Option(
-              names = "--discard-project",
-              paramLabel = "OWNER/NAME",
-              description =
-                  "With --use-primary-catalog, erase a project that the primary's catalog lacks. Export it first.")
-          @Nullable List<String> discardedProjects)
+  void recoverSite(@Mixin ClientOptions options, @Mixin RestoreCountOption restoreCount)
       throws InterruptedException {
-    ObjectNode body = restoreCount.toBody().put("usePrimaryCatalog", usePrimaryCatalog);
-    if (discardedProjects != null) {
-      discardedProjects.forEach(body.putArray("discardProjects")::add);
-    }
-    JsonNode started = options.createClient().post("/api/legate/v1/recovery", body);
-    if (usePrimaryCatalog) {
-      // The site knows no token until the catalog has arrived, so the status cannot be polled.
-      options.printResult(
-          started,
-          "The site is unavailable, and may refuse tokens, until it has the primary's catalog. Run `legate site verify` once /readyz passes.");
-      return;
-    }
+    options.createClient().post("/api/legate/v1/recovery", restoreCount.toBody());
     options.getErr().println("The site is unavailable until it has the records of all its peers.");
     Stopwatch disconnected = Stopwatch.createStarted();
     JsonNode result =

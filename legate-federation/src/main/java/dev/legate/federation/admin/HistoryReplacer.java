@@ -71,7 +71,7 @@ public final class HistoryReplacer {
     if (!pairs.getFirst().getStreamFault().isEmpty()) {
       throw new RefusedException(
           Code.CONFLICT,
-          "the catalog is stopped, so project %d may be another project at the primary; run `legate site recover --use-primary-catalog` first: %s"
+          "the catalog is stopped, so project %d may be another project at the primary: %s"
               .formatted(projectId, pairs.getFirst().getStreamFault()));
     }
     if (pairs.getLast().getStreamFault().isEmpty()) {
@@ -81,22 +81,9 @@ public final class HistoryReplacer {
     requireAccepted(cluster.submit(site.newCommand(projectId).setFreezeHistory(true).build()));
     try (ProjectHandle project = cluster.read(projectId)) {
       uploader.uploadHistory(project);
-      markForDiscard(projectId, project.view().log().getApplied());
-    }
-  }
-
-  /** Makes the next recovery erase the frozen copy that has the records of {@code applied}. */
-  void markForDiscard(long projectId, VersionVector applied) {
-    site.writeLocal(CATALOG_ID, LocalEntries.putMessage(RESCUED_PREFIX + projectId, applied));
-  }
-
-  /** Erases this site's copy, unless it has other records than those of {@code applied}. */
-  void discardHistory(long projectId, VersionVector applied) {
-    Command command = site.newCommand(projectId).setDiscardHistory(applied).build();
-    for (CommandResult result = cluster.submit(command);
-        result.getRefusal().getCode() != Code.CONFLICT;
-        result = cluster.submit(command)) {
-      requireAccepted(result);
+      site.writeLocal(
+          CATALOG_ID,
+          LocalEntries.putMessage(RESCUED_PREFIX + projectId, project.view().log().getApplied()));
     }
   }
 
@@ -112,7 +99,15 @@ public final class HistoryReplacer {
         .list(RESCUED_PREFIX)
         .forEach((key, value) -> {
           long projectId = Long.parseLong(key.substring(key.lastIndexOf('/') + 1));
-          discardHistory(projectId, Messages.parse(VersionVector.parser(), value));
+          Command step =
+              site.newCommand(projectId)
+                  .setDiscardHistory(Messages.parse(VersionVector.parser(), value))
+                  .build();
+          for (CommandResult result = cluster.submit(step);
+              result.getRefusal().getCode() != Code.CONFLICT;
+              result = cluster.submit(step)) {
+            requireAccepted(result);
+          }
           transport
               .openRoute(site.topology().getPrimary(), projectId)
               .send(RESUME, Empty.getDefaultInstance());

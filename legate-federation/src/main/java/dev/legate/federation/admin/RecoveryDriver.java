@@ -41,7 +41,6 @@ final class RecoveryDriver implements Recovery.Environment {
   private final SiteTransport transport;
   private final DigestExchange digests;
   private final HistoryReplacer replacer;
-  private final CatalogReplacer catalogReplacer;
   private final Recovery recovery = new Recovery(this);
 
   RecoveryDriver(
@@ -49,9 +48,7 @@ final class RecoveryDriver implements Recovery.Environment {
       SiteLog log,
       SiteTransport transport,
       DigestExchange digests,
-      HistoryReplacer replacer,
-      CatalogReplacer catalogReplacer) {
-    this.catalogReplacer = catalogReplacer;
+      HistoryReplacer replacer) {
     this.replacer = replacer;
     this.site = site;
     this.log = log;
@@ -158,13 +155,8 @@ final class RecoveryDriver implements Recovery.Environment {
             .completion()
             .accept(digests.exchange(exchange.peer(), exchange.projectIds(), options));
       }
-      case RecoveryEffect.Commit(List<Long> projectIds, Command command) -> {
-        // A frozen catalog is replaced before its streams get another chance.
-        if (command.hasClearStreamFault() && projectIds.contains(CATALOG_ID)) {
-          catalogReplacer.replaceIfPrepared();
-        }
-        commitInProjects(projectIds, command);
-      }
+      case RecoveryEffect.Commit(List<Long> projectIds, Command command) ->
+          commitInProjects(projectIds, command);
       case RecoveryEffect.Pause(List<Map.Entry<String, Long>> incomplete) -> {
         storeWaitReason(describeProjects(incomplete));
         Blocking.sleep(PAUSE_TIME);

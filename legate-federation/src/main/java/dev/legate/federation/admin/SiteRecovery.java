@@ -10,7 +10,6 @@ import com.google.protobuf.StringValue;
 import dev.legate.cluster.SiteCluster;
 import dev.legate.cluster.rpc.RpcMethod;
 import dev.legate.core.LocalEntries;
-import dev.legate.core.ProjectView;
 import dev.legate.core.RefusedException;
 import dev.legate.core.number.ReviewNumbers;
 import dev.legate.core.proto.LocalMutation;
@@ -52,7 +51,6 @@ public final class SiteRecovery {
   private final LocalSite site;
   private final SiteCluster cluster;
   private final Scheduler scheduler;
-  private final CatalogReplacer catalogReplacer;
   private final RecoveryDriver driver;
   private volatile boolean readOnly;
 
@@ -67,8 +65,7 @@ public final class SiteRecovery {
     this.site = site;
     this.cluster = cluster;
     this.scheduler = scheduler;
-    this.catalogReplacer = new CatalogReplacer(site, cluster, transport, digests, replacer);
-    this.driver = new RecoveryDriver(site, cluster, transport, digests, replacer, catalogReplacer);
+    this.driver = new RecoveryDriver(site, cluster, transport, digests, replacer);
     Gauge.builder("legate.site.recovering", () -> readOnly ? 1 : 0).register(meters);
     cluster
         .rpcServer()
@@ -129,13 +126,6 @@ public final class SiteRecovery {
     }
   }
 
-  /** Starts a recovery that replaces this replica's catalog; see {@link CatalogReplacer}. */
-  public void replaceCatalog(List<String> discardedNames) {
-    Membership.requireUsableIncarnation(site.name(), site.getIncarnation(site.name()) + 1);
-    catalogReplacer.prepareReplacement(discardedNames);
-    announceRestore(Optional.empty());
-  }
-
   /** Returns what the recovery in progress waits for, or the empty string. */
   public String getWaitReason() {
     return site.isRecovering() ? driver.getWaitReason() : "";
@@ -175,15 +165,6 @@ public final class SiteRecovery {
       mutations.add(marker.planReplacement(RestoreMarker.ANNOUNCED));
     }
     site.writeLocal(CATALOG_ID, mutations.toArray(LocalMutation.Builder[]::new));
-  }
-
-  /** Refuses if the catalog shows a rollback that {@link #announceRollback} has yet to handle. */
-  static void requireRollbackAnnounced(ProjectView catalog, String peer) {
-    if (catalog.log().state().getRolledBack()
-        && catalog.local().find(ROLLBACK_PREFIX + peer + "/" + CATALOG_ID).isEmpty()) {
-      throw new RefusedException(
-          Code.UNAVAILABLE, catalog.site() + " was rolled back and has yet to recover; try again");
-    }
   }
 
   /** An erasure during the handshake also removes acknowledged records. */

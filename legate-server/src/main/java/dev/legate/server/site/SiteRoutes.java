@@ -22,7 +22,6 @@ import dev.legate.server.http.Json;
 import dev.legate.server.http.RequestContext;
 import dev.legate.server.http.Routes;
 import java.time.Duration;
-import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
@@ -38,8 +37,6 @@ final class SiteRoutes {
       @JsonProperty("restoresSinceBackup") @Nullable Integer restoresSinceBackup) {}
 
   private record RecoveryBody(
-      @JsonProperty("usePrimaryCatalog") @Nullable Boolean usePrimaryCatalog,
-      @JsonProperty("discardProjects") @Nullable List<String> discardProjects,
       @JsonProperty("restoresSinceBackup") @Nullable Integer restoresSinceBackup) {}
 
   private final FederationNode federation;
@@ -206,19 +203,10 @@ final class SiteRoutes {
   }
 
   private void startRecovery(RequestContext request) {
-    RecoveryBody body = request.readBody(RecoveryBody.class);
-    List<String> discardedNames = requireNonNullElse(body.discardProjects(), List.of());
-    if (discardedNames.stream().anyMatch(Objects::isNull)) {
-      throw HttpError.invalid("each item of discardProjects must be OWNER/NAME");
-    }
-    if (Boolean.TRUE.equals(body.usePrimaryCatalog())) {
-      federation.recovery().replaceCatalog(discardedNames);
-    } else if (!discardedNames.isEmpty()) {
-      throw HttpError.invalid(
-          "--discard-project (discardProjects) requires --use-primary-catalog (usePrimaryCatalog)");
-    } else {
-      federation.recovery().announceRestore(Optional.ofNullable(body.restoresSinceBackup()));
-    }
+    federation
+        .recovery()
+        .announceRestore(
+            Optional.ofNullable(request.readBody(RecoveryBody.class).restoresSinceBackup()));
     request.respond(202, Json.object().put("recovering", true));
   }
 

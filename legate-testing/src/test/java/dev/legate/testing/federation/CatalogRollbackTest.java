@@ -21,7 +21,7 @@ class CatalogRollbackTest {
   private static final String USERS_PATH = "/api/v3/admin/users";
 
   @Test
-  void replicaAdoptsTheCatalogOfARolledBackPrimary() {
+  void rolledBackPrimaryFinishesItsRecoveryWithAStoppedCatalog() {
     try (TestCluster cluster = TestCluster.builder().nodesPerSite(1).start()) {
       TestSite primary = cluster.primary();
       TestSite replica = cluster.replica();
@@ -47,48 +47,9 @@ class CatalogRollbackTest {
       assertThat(primary.api(admin).get(keptPath).path("id").asLong()).isEqualTo(reusedId);
       TrackedBranch pending = new TrackedBranch(admin, shared, "bangalore/pending");
       pending.push(replica);
-      addHook(replica, admin, shared);
-      addHook(replica, admin, lost);
       healAndAwaitRecovery(cluster, primary);
-      pending.push(replica);
-
-      var refused = replica.runCli(admin, "site", "recover", "--use-primary-catalog");
-      assertThat(refused.exitCode()).isNotZero();
-      assertThat(refused.stderr()).contains(lost.fullName());
-      replaceCatalog(
-          cluster,
-          "site",
-          "recover",
-          "--use-primary-catalog",
-          "--discard-project=" + lost.fullName());
 
       pending.verifyContent(primary);
-      assertThat(replica.api(admin).get(shared.apiPath("/hooks"))).hasSize(1);
-      assertThat(replica.api(admin).get(keptPath + "/hooks")).isEmpty();
-      for (TestSite site : cluster.sites()) {
-        assertThat(site.api(admin).get(keptPath + "/branches")).isEmpty();
-      }
-    }
-  }
-
-  @Test
-  void rolledBackReplicaKeepsItsSettings() {
-    try (TestCluster cluster = TestCluster.builder().nodesPerSite(1).start()) {
-      TestSite replica = cluster.replica();
-      TestUser admin = cluster.admin();
-      TestProject first = cluster.createProject(admin);
-      TestProject second = cluster.createProject(admin);
-      saveDisk(cluster, replica);
-      addHook(replica, admin, first);
-      cluster.awaitConvergence();
-      rollBackDuringCut(cluster, replica);
-      addHook(replica, admin, second);
-      healAndAwaitRecovery(cluster, replica);
-
-      replaceCatalog(cluster, "site", "recover", "--use-primary-catalog");
-
-      assertThat(replica.api(admin).get(first.apiPath("/hooks"))).hasSize(1);
-      assertThat(replica.api(admin).get(second.apiPath("/hooks"))).hasSize(1);
     }
   }
 
@@ -103,13 +64,6 @@ class CatalogRollbackTest {
     cluster.cutLinkAndAwaitDetection();
     cluster.rollBackDisk(site.node(0));
     cluster.startSite(site);
-  }
-
-  private static void addHook(TestSite site, TestUser user, TestProject project) {
-    site.api(user)
-        .post(
-            project.apiPath("/hooks"),
-            Map.of("active", false, "config", Map.of("url", site.url().toString())));
   }
 
   private static void healAndAwaitRecovery(TestCluster cluster, TestSite site) {
@@ -137,15 +91,5 @@ class CatalogRollbackTest {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-  }
-
-  private static void replaceCatalog(TestCluster cluster, String... command) {
-    TestSite replica = cluster.replica();
-    TestUser admin = cluster.admin();
-    replica.runCli(admin, command).requireSuccess();
-    waitUntil("the replacement", () -> replica.node(0).isReady());
-    replica.api(admin).post(USERS_PATH, Map.of("login", "later"));
-    cluster.awaitConvergence();
-    replica.runCli(admin, "site", "verify").requireSuccess();
   }
 }
