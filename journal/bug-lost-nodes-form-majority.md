@@ -11,7 +11,8 @@ again, they served their own history beside it.
 and stops if it has recovered. Two nodes that cannot reach the survivor cannot learn of the recovery.
 
 A later tester, also a model, showed that `node remove` undid this: the survivor then refused the lost nodes, which counted as silence.
-It now still answers the status requests of the lineage that it abandoned.
+It now still answers the status requests of the lineage that it abandoned. The next tester showed that the lost nodes forgot this
+while the survivor restarted, and acknowledged a push. Each member now stores it in `abandoned-by`.
 
 **Cost:** None.
 

@@ -141,6 +141,14 @@ class LineageTest {
       await().atMost(Duration.ofSeconds(30)).untilAsserted(() -> assertReadIsRefused(site, "a"));
       assertReadIsRefused(site, "b");
       assertReadIsRefused(site, "a");
+
+      site.stop(NODES);
+      site.start("a", "b");
+
+      // Each refusal takes 4 s, so these outlast the wait for the excluded survivor.
+      for (String node : List.of("a", "b", "a")) {
+        assertReadIsRefused(site, node);
+      }
     }
   }
 

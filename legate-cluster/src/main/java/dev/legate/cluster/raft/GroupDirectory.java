@@ -18,6 +18,7 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.List;
+import java.util.Optional;
 import java.util.Properties;
 import java.util.Set;
 import java.util.UUID;
@@ -47,6 +48,7 @@ public final class GroupDirectory {
   private static final String MEMBERSHIP_FILE = TERM_FILE + ".conf";
   private static final String ORIGIN_FILE = "lineage-origin";
   private static final String LOST_MEMBERS_FILE = "lost-members";
+  private static final String SURVIVOR_FILE = "abandoned-by";
   private static final String HISTORY_MARKER = "has-history";
 
   private final int groupId;
@@ -178,6 +180,16 @@ public final class GroupDirectory {
         new LogSegments(resolveLogDirectory(root, readLineage()), this::clearHistory);
     segments.prepare(applied);
     return segments;
+  }
+
+  /** Returns the node whose forced recovery is known to have abandoned this member's lineage. */
+  Optional<String> readSurvivor() throws IOException {
+    Path file = root.resolve(SURVIVOR_FILE);
+    return Files.notExists(file) ? Optional.empty() : Optional.of(Files.readString(file));
+  }
+
+  void writeSurvivor(String node) throws IOException {
+    DurableFiles.write(root.resolve(SURVIVOR_FILE), node.getBytes(UTF_8));
   }
 
   int groupId() {

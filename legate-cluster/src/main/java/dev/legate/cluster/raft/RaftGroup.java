@@ -67,6 +67,7 @@ final class RaftGroup implements ConsensusGroup, MemberRunner.Listener {
     LogPosition applied = applier.getAppliedPosition();
     Set<String> lostMembers = directory.readLostMembers();
     guard = new RecoveryGuard(consensus.nodeName(), lostMembers, applied.index());
+    directory.readSurvivor().ifPresent(guard::markAbandoned);
     LogSegments segments = directory.prepareLog(applied);
     hadHistory = directory.hasHistory();
     if (applier.getMembership().getMembersCount() == 0) {
@@ -370,14 +371,28 @@ final class RaftGroup implements ConsensusGroup, MemberRunner.Listener {
   }
 
   private void recordStatus(MemberStatus status) {
-    if (status.getOrigin().getAbandonedLineage() == lineage && guard.findTermFloor().isPresent()) {
-      runner.stop(new IOException(RecoveryGuard.describeSeparation(Set.of(status.getNode()))));
+    if (status.getOrigin().getAbandonedLineage() == lineage) {
+      recordAbandonment(status.getNode());
     }
     if (status.getLineage() != 0 && status.getLineage() != lineage) {
       return;
     }
     consensus.generations().recordStatus(groupId, status);
     exclusionProposer.recordAnswer(status);
+  }
+
+  /** Is durable, because the lost members could form a majority whenever the survivor is down. */
+  private void recordAbandonment(String survivor) {
+    try {
+      if (guard.markAbandoned(survivor)) {
+        consensus.getDirectory(groupId).writeSurvivor(survivor);
+      }
+    } catch (IOException e) {
+      runner.stop(e);
+    }
+    if (guard.findTermFloor().isPresent()) {
+      runner.stop(new IOException(RecoveryGuard.describeSeparation(Set.of(survivor))));
+    }
   }
 
   private void awaitLeaderChange(

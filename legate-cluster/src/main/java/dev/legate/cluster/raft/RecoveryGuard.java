@@ -2,6 +2,7 @@ package dev.legate.cluster.raft;
 
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.legate.cluster.proto.MemberStatus;
 import dev.legate.storage.LogPosition;
 import java.util.Collections;
@@ -12,6 +13,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -29,6 +31,7 @@ final class RecoveryGuard {
 
   private final String self;
   private final Set<String> lostMembers;
+  private final AtomicBoolean abandonedEarlier = new AtomicBoolean();
   private volatile @Nullable Floor floor;
   private volatile boolean recovered;
   private volatile long inheritedIndex;
@@ -54,7 +57,7 @@ final class RecoveryGuard {
    */
   boolean compareLogs(Map<String, MemberStatus> statuses, boolean maySkipExcluded) {
     MemberStatus own = statuses.get(self);
-    if (own == null) {
+    if (own == null || abandonedEarlier.get()) {
       return false;
     }
     Map<String, MemberStatus> related =
@@ -72,6 +75,13 @@ final class RecoveryGuard {
       waitReason = describeSeparation(Sets.difference(statuses.keySet(), related.keySet()));
     }
     return sufficient;
+  }
+
+  /** Makes all later comparisons fail, and returns false if an earlier call has done so. */
+  @CanIgnoreReturnValue
+  boolean markAbandoned(String survivor) {
+    waitReason = describeSeparation(Set.of(survivor));
+    return !abandonedEarlier.getAndSet(true);
   }
 
   static String describeSeparation(Set<String> nodes) {
