@@ -7,32 +7,34 @@ models. Each `bug-*.md` file here gives one bug's state.
 
 ### With a test that is expected to fail
 
-- [A catalog with two histories stays stopped](bug-rollback-reuses-numbers.md)
-- [A stacked branch shows the files of its squashed parent](bug-squashed-parent-stays-in-child.md)
-- [A direct push with a deletion closes a review as unmerged](bug-review-open-after-direct-push.md)
-- [A purge can empty a merged review whose target was deleted](bug-pruning-changes-reviews.md)
-- [A restore loses the drafts from after the backup](bug-restore-loses-drafts.md)
-- [A snapshot starts again when its sender's leader changes](bug-snapshot-restarts.md)
-- [Partly open: archives differ from those of `git archive`](bug-archive-has-ignored-files.md)
-- [A proxied write fails with the node that serves it (partly open)](bug-proxied-write-fails.md)
-- [Purged bytes stay on the disks after the purge reports `removed`](bug-purged-bytes-stay-on-disk.md)
-- [A copy of a push applied twice, and two equal deletions were both acknowledged](bug-push-copies.md)
-- [Four pushes that were run again in order never succeeded](bug-reruns-never-succeed.md)
+- [A site that is rolled back during a cut reuses numbers](bug-rollback-reuses-numbers.md)
+- [A stacked branch shows the files of its squashed parent](bug-squashed-parent-stays-in-child.md); no fix was tried
+- [A restore loses an undelivered queued vote](bug-restore-loses-drafts.md)
+- [Inexact upgrades](bug-inexact-upgrade.md)
+- [Archives ignore `export-subst`](bug-archive-has-ignored-files.md)
+- [Two equal creations are both acknowledged, and a late copy of a push applies](bug-push-copies.md)
+- [An equal push that is run again can fail once](bug-reruns-never-succeed.md)
 
 ### Without a test
 
-- [Inexact upgrades](bug-inexact-upgrade.md), and [retiring a lost peer without a token from the backup](bug-recover-admin-after-restore.md).
-- A concurrent change stops a stack merge partway. A site that is rolled back during a cut reuses numbers.
-- A review whose indexing fails stays outdated in search until its next change. Text after a review's first MiB is not searched.
-- [A keyed request of several commands](bug-unchanged-write-applies-later.md), of which only some changed nothing, can apply those later.
+- [An approval that names only a commit covers an unseen retarget](bug-approval-after-unseen-retarget.md).
+- [A retired site that first returns during the primary's recovery counts as a peer](bug-recovery-from-retired-site.md) (read).
+- [Replacing a catalog](bug-rollback-reuses-numbers.md) discards the changes that the primary lost, including revocations, and a reused
+  user ID inherits comments. With two replicas the catalog stays stopped, and
+  [resuming a project can make the primary recover again](bug-resume-starts-recoveries.md).
+- [A snapshot's Git pack can start again](bug-snapshot-restarts.md) after an election.
+  [An LFS object that no node has](bug-lost-lfs-object-blocks-copies.md) blocks a snapshot for another site (read).
+- A wrong clock can [hide an audit flag](bug-fast-clock-drops-events.md), and
+  [delete history at a site of one node](bug-wrong-clock-deletes-history.md).
+- A node that pauses while it changes the default branch [can add its rule late](bug-unchanged-write-applies-later.md).
+- Some [proxied writes](bug-proxied-write-fails.md) get no second attempt. A merge or a site administrator's write that gets no memory
+  [is unknown](bug-memory-refusal-unknown.md).
+- A blocked RPC port takes about 5 s to detect. While two of three nodes are being replaced, the third passes `/readyz` with a failed disk.
 - A site that was added but never started blocks merges to protected branches until it is retired.
-- [Blame's alignment of equal lines](bug-blame-misses-rename.md), [ignored fields](bug-ignored-fields.md), and
-  [a viewed mark after a rename](bug-pages-state-untrue-things.md).
-- Partly fixed: [a wrong clock](bug-wrong-clock-deletes-history.md) and [a file on one disk](bug-move-leaves-one-file-copy.md).
-- Earlier damage that the upgrade does not undo: a shard whose pack was deleted on every node stays stopped. An LFS object that no node
-  has blocks backups until it is uploaded again. A project with a revision that no clone has is never pruned or purged.
-- `/readyz` passes while a data shard is unavailable.
-- An unknown SSH key can block an I/O thread. A REST write that gets no memory answers 504.
+- [Blame's alignment of equal lines](bug-blame-misses-rename.md), and [a viewed mark after a rename](bug-pages-state-untrue-things.md).
+  Text after a review's first MiB is not searched.
+- Earlier damage that the upgrade does not undo: a shard whose pack was deleted on every node stays stopped. A project with a revision
+  that no clone has is never pruned or purged. A purge can [empty a review that merged earlier](bug-pruning-changes-reviews.md).
 
 ### Leads
 
@@ -42,26 +44,32 @@ models. Each `bug-*.md` file here gives one bug's state.
   upgraded replica answered 422. An approval that format 4 queued counted after its voter's later veto was dismissed.
 - Seen once: a revoked token read the primary's flagged audit list as the link returned. Import missed an LFS object when a branch was
   named `refs/notes/x`.
-- Read: canceling merge when ready at a cut replica can succeed while the primary's own request stays active. A repair that races a
-  project's drop can leave an outdated manifest. An LFS file that no node has may block a shard's snapshots.
-- Seen once: with linear history, a stack that is merged by rebase stops at a merge commit. An approval ends after two automatic
-  retargets. A clean rebase is refused when the target already has part of a colleague's edit.
-- Seen once: after both sites publish `v1` in a cut, `releases/tags/v1` and `releases/latest` return different releases.
+- Read: a repair that races a project's drop can leave an outdated manifest.
+- Seen once: a clean rebase is refused when the target already has part of a colleague's edit.
 - Read: a rename expires old copies of the catalog only at the site that took it. Merges that wait can fill `AutoMergeWorker`.
 - The handshake at a site's start took 6.4 s for 3,000 projects, and its pages are sequential. Requests get 503 after 20 s.
-- Read: a NUL byte in a commit's message is accepted, and may fail a fetch with `transfer.fsckObjects`.
 - Seen once: a purge stayed `pending`.
 - Read: a redirect of format 4 can lose its guard.
 - Seen once: a primary that was restored from before a third site joined was not ready after 90 s. A restore lost an organization's hook
-  of format 3. A cut of one node's RPC port slowed the other nodes' pushes.
-- Read: a project's creation or `site retire` during a backup may be split too. Some review webhooks look users up when they render.
+  of format 3.
+- Read: `site add` or unarchiving during a backup may be split. Some review webhooks look users up when they render.
+- Seen again: a revoked token read the flagged audit list as the link returned, and a restore lost hooks of format 3.
+- Seen once: a revoked token's queued approval completed another user's merge when ready, and was flagged. For a branch name with a C1
+  character, Git prints only "remote failed to report status". `review show --json` prints C1 characters raw.
+- Seen once: 10 of 87 local writes failed while one of three nodes was isolated. With five nodes, a push was refused for another node's
+  full disk, and a large push ended as unknown in a stall of 10 s. A non-voter is ready although its copies have an old lineage.
+- Seen once: with two replicas, revisions that a resume rescued read as pending. `/pulls?head=OWNER:PROJECT:BRANCH` finds nothing.
+- Read: `Handoff` and `MergeQueue` compare wall clocks. `HistoryUploader` may fail on a purged target tip. `protection.update` audit
+  events omit status reporters. Renaming a review's target sends no `pull_request` event.
+- Not tested: a forced recovery of five nodes, more than five nodes, power loss that drops directory entries, project snapshots with large
+  records, and a proxied write whose first attempt is forced to commit.
 
 ### Checks
 
 - [A node exited once during the fault test](bug-node-exited-during-fault-test.md). Undiagnosed.
 - No long run has used [short retention](short-retention-checker.md).
 - Seen in three runs with a retention of 12 s, at a load average near 200: a recovery took 52 and 107 s, and one had not ended after 95 s,
-  while the link was cut every 15 s or so. Each cut made the recovery task fail and retry. Undiagnosed.
+  while the link was cut every 15 s or so. [Three possible causes](bug-snapshot-restarts.md) are fixed.
 - With 120 readers of a 7 MiB file on a 160 MiB heap, a busy machine refused six after `git.queueTimeout`. `NodeLifecycleTest` therefore
   requires success only of 24, and of 120 that none is refused earlier.
 - The cost of all fixes together, from `scripts/benchmark latency --cores 3 --servers legate --warm-up 1000 --pushes 150 --link-pushes 10`
@@ -77,7 +85,8 @@ models. Each `bug-*.md` file here gives one bug's state.
   accepts [a rerun that fails once](bug-reruns-never-succeed.md).
 - The cluster test of a refused atomic push has no cut.
 - Other statements became narrower: the bound on a request excludes its wait for memory, a rollback is detected only through a peer that
-  has a lost write, `status_missed` omits merges that arrive in a snapshot, and a delegation precedes a pin during a cut.
+  has a lost write, `status_missed` omits merges that arrive in a snapshot, a delegation precedes a pin during a cut, and
+  the bound on a proxied write starts again once if its node fails.
 - One promise became weaker, which is not a fix: copies of a push shared one outcome, and now a copy whose effect is gone, or a
   repeated deletion, is unknown.
 
@@ -119,7 +128,7 @@ No checker run lost an acknowledged write. [Testing](../docs/testing.md) lists t
 
 ### Restores and replication
 
-- A restore loses the drafts, sessions and unsent queued votes from after the backup.
+- A restore loses the sessions and unsent queued votes from after the backup.
 - A forwarded push waits for all earlier LFS objects.
   Pushes over 512 KiB, LFS objects and cancellations wait for the backlog. Nothing overtakes records of format 3.
 - Each kind of change that brings objects must be listed in `Records.listTipIds`. No test enforces that, and an omission once made a
@@ -128,7 +137,7 @@ No checker run lost an acknowledged write. [Testing](../docs/testing.md) lists t
 ### Leases and repeats
 
 - A copy of a push is recognized for 30 minutes, and until four of that user's pushes to the project are refused or reverted.
-  JGit, libgit2 and a custom `User-Agent` are assumed never to repeat. Unanswered attempts of format 3 are not migrated.
+  JGit, libgit2 and a custom `User-Agent` are assumed never to repeat.
 - Delegations move only while all sites are connected without a backlog.
 - The short command after a refusal needs the usual branch name and the remote `origin`. The second printed command always works.
 
@@ -136,8 +145,7 @@ No checker run lost an acknowledged write. [Testing](../docs/testing.md) lists t
 
 - [A push that was pruned before its review opened](bug-pruning-changes-reviews.md) makes its pusher a contributor.
 - Of two edits of one field within a replication delay the later one wins, except for protection rules.
-- A concurrent change can [stop a stack merge partway](bug-stack-merges-partly.md). Without a named reporter, an author can report success before CI reports anything.
-- Replies that a resolution hid before the upgrade stay hidden. Reviews detached before it cannot be reopened.
+- Without a named reporter, an author can report success before CI reports anything.
 - `/commits/SHA/pulls` can miss a commit dated over seven days ahead. `sparse:oid=` is refused.
 - An open page does not show new comments. Text search has no index and was not timed.
 - Every site stores all webhook secrets in plaintext.
