@@ -26,7 +26,8 @@ project's commits to the readers of another. The command refuses.
 primary's. A new tester, a model, found three faults within 30 minutes. A discarded project's objects were served under its reused ID,
 because `ObjectMutation` ignores `DISCARD_HISTORY`. Old settings overwrote delivered ones. In two of five runs
 `SiteVerifier.checkRolledBackProjects` started another recovery of the primary, and both sites waited for each other. That is worse than a
-stopped catalog. Another attempt must take no evidence of a rollback from a peer that is recovering or whose copy is frozen.
+stopped catalog. Another attempt must take no evidence of a rollback from a peer that is recovering or whose copy is frozen. Dropping the
+objects, and rewriting only the settings from after the fork, fixed the first two faults in a trial.
 
 One fix of that commit stays: a rolled-back primary with a stopped catalog waited forever for the catalog versions of the replica's
 records (`CatalogRollbackTest`).

@@ -7,7 +7,8 @@ models. Each `bug-*.md` file here gives one bug's state.
 
 ### With a test that is expected to fail
 
-- [A site that is rolled back during a cut reuses numbers](bug-rollback-reuses-numbers.md)
+- [A site that is rolled back during a cut reuses numbers](bug-rollback-reuses-numbers.md), and a catalog with two histories stays stopped;
+  a fix for the latter was undone
 - [A stacked branch shows the files of its squashed parent](bug-squashed-parent-stays-in-child.md); no fix was tried
 - [A restore loses an undelivered queued vote](bug-restore-loses-drafts.md)
 - [Inexact upgrades](bug-inexact-upgrade.md)
@@ -19,9 +20,7 @@ models. Each `bug-*.md` file here gives one bug's state.
 
 - [An approval that names only a commit covers an unseen retarget](bug-approval-after-unseen-retarget.md).
 - [A retired site that first returns during the primary's recovery counts as a peer](bug-recovery-from-retired-site.md) (read).
-- [Replacing a catalog](bug-rollback-reuses-numbers.md) discards the changes that the primary lost, including revocations, and a reused
-  user ID inherits comments. With two replicas the catalog stays stopped, and
-  [resuming a project can make the primary recover again](bug-resume-starts-recoveries.md).
+- With two replicas, [resuming a project can make the primary recover again](bug-resume-starts-recoveries.md).
 - [A snapshot's Git pack can start again](bug-snapshot-restarts.md) after an election.
   [An LFS object that no node has](bug-lost-lfs-object-blocks-copies.md) blocks a snapshot for another site (read).
 - A wrong clock can [hide an audit flag](bug-fast-clock-drops-events.md), and
