@@ -80,16 +80,24 @@ public final class SiteBackupSource implements BackupSource {
     new CatalogView(catalog)
         .streamProjectsById(0)
         .filter(project ->
-            project.getLifecycle() != Project.Lifecycle.ACTIVE
+            isArchived(project)
                 || (project.getUpdatedAtMillis() != project.getCreatedAtMillis()
                     && !project.getDefaultBranch().equals(Protection.DEFAULT_RULE.getPattern())))
         .forEach(project ->
             hashesByShard.merge(
                 router.getShardOf(project.getId()).id(),
                 Objects.hash(
-                    project.getId(), project.getLifecycleValue(), project.getDefaultBranch()),
+                    project.getId(),
+                    isArchived(project) ? project.getLifecycleValue() : 0,
+                    project.getDefaultBranch()),
                 (hash, next) -> 31 * hash + next));
     return hashesByShard;
+  }
+
+  /** A deletion does not count: the catalog hides the project, and restoring it closes it. */
+  private static boolean isArchived(Project project) {
+    return project.getLifecycle() == Project.Lifecycle.ARCHIVING
+        || project.getLifecycle() == Project.Lifecycle.ARCHIVED;
   }
 
   private Shard getShard(int shardId) {

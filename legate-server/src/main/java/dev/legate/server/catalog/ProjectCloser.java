@@ -68,6 +68,13 @@ final class ProjectCloser {
     return catalog.syncView().requireProject(project.getId());
   }
 
+  /** Closes a deleted project, which is open in a backup that overlapped its deletion. */
+  void closeDeletedProject(long projectId) {
+    var _ =
+        federation.call(
+            federation.primary(), projectId, ADVANCE_CLOSING, Empty.getDefaultInstance());
+  }
+
   /** Reopens the project of {@code command}, unless it was archived or deleted again. */
   CommandResult reopenProject(Command.Builder command) {
     ProjectVersion current = readProject(command.getProjectId());
@@ -145,6 +152,9 @@ final class ProjectCloser {
   private boolean advanceClosing(long projectId) {
     ProjectVersion current = readProject(projectId);
     Project project = current.project();
+    if (project.getLifecycle() == Project.Lifecycle.DELETED && !project.getPurged()) {
+      closeIfOpen(current);
+    }
     boolean deleting = project.getLifecycle() == Project.Lifecycle.DELETING;
     if (!deleting && project.getLifecycle() != Project.Lifecycle.ARCHIVING) {
       return true;
@@ -179,5 +189,18 @@ final class ProjectCloser {
         CatalogCommand.newBuilder().setUpdateProject(update),
         requestId);
     return true;
+  }
+
+  private void closeIfOpen(ProjectVersion current) {
+    long projectId = current.project().getId();
+    if (cluster.read(projectId, view -> view.exists() && !view.isClosed())) {
+      requireAccepted(
+          federation.execute(
+              Command.newBuilder()
+                  .setProjectId(projectId)
+                  .setLifecycleVersion(current.catalogVersion())
+                  .setSetClosed(true)
+                  .build()));
+    }
   }
 }

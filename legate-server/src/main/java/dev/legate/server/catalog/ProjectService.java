@@ -145,6 +145,9 @@ public final class ProjectService {
     if (project.getLifecycle() != Project.Lifecycle.DELETED) {
       throw new RefusedException(Code.CONFLICT, "project %d is not deleted".formatted(projectId));
     }
+    if (!project.getPurged()) {
+      closer.closeDeletedProject(projectId);
+    }
     return setLifecycle(
         new ProjectAccess(project, caller, Permission.ADMIN, catalog.view().getVersion()),
         Project.Lifecycle.ARCHIVED,

@@ -1,0 +1,20 @@
+# Deletions of projects prolonged a backup, which held project moves
+
+**Found by** the history checker, in a one-hour run on `e0b37580`. A model read its logs.
+
+**Symptom.** Two moves of one project did not end within 180 s each. No project of that site moved from 08:17:56 to 08:26:11.
+
+**Cause.** A backup holds all moves, and one backup ran from 08:18:13 until after 08:25:44. Its first pass took about 40 s, but the nodes logged
+"admin is backing up shard 0", which ends a pass, 17 times. The two sites acknowledged 65 deletions of projects meanwhile, and each changed
+the [hash of its shard's settings](bug-backup-splits-settings.md).
+
+**Fix.** The hash treats a deleted project as an active one. A backup can therefore have a project that is deleted in the catalog and open in its shard, so bringing
+a deleted project back first closes it, if it is open.
+
+**Cost.** Bringing a project back needs its shard at the primary.
+
+**Open.** Archiving still repeats a pass. So does deleting an archived project, or one with another default branch than `main` that was
+never updated. From reading: a project that is created and deleted after its shard's copy has no rows to close,
+so it may accept a push if it is brought back after a restore without peers.
+
+**Test.** `ChangeDuringBackupTest.projectDeletionDoesNotRepeatTheCopy`.
