@@ -18,6 +18,13 @@ models. Each `bug-*.md` file here gives one bug's state.
 
 ### Without a test
 
+- **Old nodes can serve beside a site that was restored without them,** and acknowledge pushes that are then lost. The restored node had
+  been excluded by the two old ones. Unlike [a forced recovery](bug-lost-nodes-form-majority.md), a restore names no abandoned lineage.
+  No fix was tried.
+- Under repeated cuts, [a recovery can exceed three minutes](bug-recovery-exceeds-timeout.md).
+  [A move can force a snapshot](bug-move-forces-snapshot.md), during which one more fault stops the shard.
+  [A large push timed out](bug-large-push-times-out.md). [Archiving prolongs a backup](bug-deletions-prolong-backup.md), which holds moves.
+- `backup verify` calls a backup intact that omits a lost LFS object.
 - [An approval that names only a commit covers an unseen retarget](bug-approval-after-unseen-retarget.md).
 - [A retired site that first returns during the primary's recovery counts as a peer](bug-recovery-from-retired-site.md) (read).
 - With two replicas, [resuming a project can make the primary recover again](bug-resume-starts-recoveries.md).
@@ -66,7 +73,6 @@ models. Each `bug-*.md` file here gives one bug's state.
 ### Checks
 
 - [A node exited once during the fault test](bug-node-exited-during-fault-test.md). Undiagnosed.
-- No long run has used [short retention](short-retention-checker.md).
 - Seen in three runs with a retention of 12 s, at a load average near 200: a recovery took 52 and 107 s, and one had not ended after 95 s,
   while the link was cut every 15 s or so. [Three possible causes](bug-snapshot-restarts.md) are fixed.
 - With 120 readers of a 7 MiB file on a 160 MiB heap, a busy machine refused six after `git.queueTimeout`. `NodeLifecycleTest` therefore
@@ -74,9 +80,16 @@ models. Each `bug-*.md` file here gives one bug's state.
 - The cost of all fixes together, from `scripts/benchmark latency --cores 3 --servers legate --warm-up 1000 --pushes 150 --link-pushes 10`
   in three alternating runs: a push's median was 37.4, 40.7 and 42.6 ms on `ebfcabeb`, against 40.6, 44.0 and 43.5 ms on `9f4fdfa5`.
   With the link, of ten pushes each, it was 65, 78 and 82 ms against 57, 73 and 73.
-- The history checker ran for 14 minutes with all kinds of fault, at a load average of up to 190: 72,493 operations, 194 faults and four
-  violations, all of [one bug](bug-refusal-after-commit.md). It has not been repeated since the fix. No one-hour run was made, and none
-  with three sites or five nodes.
+- **No long run of the history checker has passed.** Each violation concerned availability or the time of a recovery; aborted runs had
+  no final comparison. The long runs shared the machine, at load averages of up to 330.
+
+  | Commit | Cluster | Minutes | Operations | Faults | Violations |
+  |---|---|---|---|---|---|
+  | `e0b37580` | Default | 57 of 60 | 256,550 | 599 | 8: a recovery of 263 s, five failed writes, two moves that a backup held |
+  | `e63c6661` | [Short retention](short-retention-checker.md) | 20, aborted | 89,513 | 261 | 1: a recovery of 197 s |
+  | `e63c6661` | Three sites | 20 | 81,772 | 344 | 2, undiagnosed: a push failed while a node was rolled back, and a move did not end |
+  | Before `d5ee5c08` | Five nodes | 4 | 23,188 | 39 | 0 |
+
 - Testers' own checkers found no violation in 69,121 pushes under 103 faults inside a site, or in 15,774 ref updates under 58 faults
   and cuts with pruning confirmed on every node. Both ran on `827079dc`.
 - Many tests of the fixes for restores, clients and merge rules were written with their fixes, and never seen to fail.
