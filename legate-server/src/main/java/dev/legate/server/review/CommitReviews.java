@@ -29,9 +29,6 @@ import org.eclipse.jgit.revwalk.RevWalk;
 public final class CommitReviews {
   private static final Duration TIMEOUT = Duration.ofSeconds(20);
 
-  /** How far a committer's clock may be ahead of the sites' clocks. */
-  private static final Duration MAX_CLOCK_SKEW = Duration.ofDays(7);
-
   private final ReviewSnapshot snapshot;
   private final RevWalk walk;
   private final RevCommit commit;
@@ -75,11 +72,9 @@ public final class CommitReviews {
   }
 
   /** Returns the reviews that have changed since the commit was made. */
-  private List<Integer> listCandidateNumbers() {
+  private List<Integer> listCandidateNumbers() throws IOException {
     ReviewView reviews = snapshot.reviews();
-    Instant commitTime = CommitInfo.from(commit).committer().time();
-    long minUpdateMillis =
-        commitTime.isAfter(Instant.now()) ? 0 : commitTime.minus(MAX_CLOCK_SKEW).toEpochMilli();
+    long minUpdateMillis = CommitTimes.findLowerBound(snapshot.reader(), commit).toEpochMilli();
     List<Integer> numbers = new ArrayList<>();
     reviews.scanByUpdateTime(
         ScanOrder.DESCENDING,

@@ -1,5 +1,10 @@
 package dev.legate.testing.review;
 
+import java.nio.file.StandardOpenOption;
+import java.nio.file.Files;
+import java.io.IOException;
+import java.util.Map;
+import dev.legate.testsupport.ExpectedFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Lists;
@@ -44,6 +49,34 @@ class ReviewCommandTest {
     runCommand(fixture.ben, "approve", number).requireSuccess();
     assertThat(runCommand(fixture.asha, "merge", number, "--method", "rebase").output())
         .contains("Merged review #" + number + " as " + head);
+  }
+
+  @Test
+  @ExpectedFailure(journal = "bug-c1-characters.md", message = "to contain")
+  void escapesControlCharactersInJson() {
+    int number = fixture.openReview(fixture.replica, "json", "a.txt", "a");
+    fixture
+        .replica
+        .api(fixture.asha)
+        .patch(fixture.project.apiPath("/pulls/" + number), Map.of("body", "\u009b2J"));
+
+    assertThat(runCommand(fixture.asha, "show", Integer.toString(number), "--json").stdout())
+        .contains("\\u009B2J")
+        .doesNotContain("\u009b");
+  }
+
+  @Test
+  @ExpectedFailure(journal = "bug-c1-characters.md", message = "failed to report status")
+  void reportsRefusalOfBranchNameWithControlCharacter() throws IOException {
+    // The configuration file keeps the name independent of the locale.
+    Files.writeString(
+        fixture.git.directory().resolve(".git/config"),
+        "[remote \"origin\"]\npush = HEAD:refs/heads/a\u009bb\n",
+        StandardOpenOption.APPEND);
+
+    assertThat(fixture.git.tryRun("push", "origin").stderr())
+        .doesNotContain("failed to report status")
+        .contains("[remote rejected]");
   }
 
   private ProcessResult runCommand(TestUser user, String... arguments) {
