@@ -2,7 +2,6 @@ package dev.legate.server.review;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.legate.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
@@ -30,7 +29,6 @@ class CommitTimesTest {
   @AutoClose private final ObjectReader reader = inserter.newReader();
 
   @Test
-  @ExpectedFailure(journal = "bug-commit-pulls-misses-review.md", message = "to be between")
   void checksFastClockAgainstAnotherCommitter() throws IOException {
     ObjectId base = insertCommit("ben", TRUE_TIME, insertCommit("ben", Instant.EPOCH));
     ObjectId head = insertCommit("asha", WRONG_TIME, insertCommit("asha", WRONG_TIME, base));
@@ -40,7 +38,6 @@ class CommitTimesTest {
   }
 
   @Test
-  @ExpectedFailure(journal = "bug-commit-pulls-misses-review.md", message = "1970")
   void hasNoBoundForHistoryOfOneCommitter() throws IOException {
     ObjectId head = insertCommit("asha", WRONG_TIME, insertCommit("asha", WRONG_TIME));
 
