@@ -7,6 +7,7 @@ import dev.legate.testing.client.ProcessResult;
 import dev.legate.testing.client.StockGit;
 import dev.legate.testing.cluster.TestCluster;
 import dev.legate.testing.cluster.TestUser;
+import dev.legate.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -78,6 +79,12 @@ class FetchComparisonTest {
     }
     actual.run("fsck", "--strict");
     actualV0.run("fsck", "--strict");
+  }
+
+  @Test
+  @ExpectedFailure(journal = "bug-shallow-boundary-differs.md", message = "fetch --shallow-since")
+  void shortensHistoryBehindMergeAsGitDoes() throws IOException {
+    receivesWhatGitItselfSends("clone; fetch --shallow-since=1600002000 origin main");
   }
 
   @Test
