@@ -13,6 +13,8 @@ import java.io.IOException;
 import java.nio.file.attribute.FileTime;
 import java.time.Instant;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.IntConsumer;
 import java.util.zip.GZIPOutputStream;
@@ -161,7 +163,15 @@ final class ArchiveRoutes {
   }
 
   private static void startResponse(
-      RepositoryRequest request, RevCommit commit, String mediaType, String extension) {
+      RepositoryRequest request, RevCommit commit, String mediaType, String extension)
+      throws IOException {
+    Set<String> conversions = listConversions(request, commit);
+    if (!conversions.isEmpty()) {
+      request
+          .context()
+          .http()
+          .header("X-Legate-Unapplied-Attributes", String.join(", ", conversions));
+    }
     request
         .context()
         .http()
@@ -169,6 +179,21 @@ final class ArchiveRoutes {
         .header(
             "Content-Disposition",
             "attachment; filename=" + formatName(request, commit) + extension);
+  }
+
+  private static Set<String> listConversions(RepositoryRequest request, RevCommit commit)
+      throws IOException {
+    Set<String> conversions = new TreeSet<>();
+    try (TreeWalk walk = new TreeWalk(request.repository())) {
+      var filter = new ExportFilter(walk.getObjectReader(), commit.getTree());
+      walk.addTree(commit.getTree());
+      walk.setFilter(filter);
+      walk.setRecursive(true);
+      while (walk.next()) {
+        conversions.addAll(filter.listConversions(walk));
+      }
+    }
+    return conversions;
   }
 
   private static String formatName(RepositoryRequest request, ObjectId commitId) {

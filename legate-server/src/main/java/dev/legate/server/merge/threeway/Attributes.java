@@ -49,6 +49,10 @@ final class Attributes {
    * directory ends with a slash.
    */
   String getValue(String path, String attribute) throws IOException {
+    return getValues(path).getOrDefault(attribute, UNSPECIFIED);
+  }
+
+  Map<String, String> getValues(String path) throws IOException {
     // Only the root directory can define macros.
     Map<String, List<Assignment>> macros = new HashMap<>(BUILT_IN_MACROS);
     macros.putAll(readDirectory(root).attributes().macros());
@@ -60,7 +64,7 @@ final class Attributes {
         pending.addAll(macros.getOrDefault(last.name(), List.of()));
       }
     }
-    return values.getOrDefault(attribute, UNSPECIFIED);
+    return values;
   }
 
   /** Returns the assignments of all rules that match {@code path}; a later one takes precedence. */
