@@ -109,6 +109,8 @@ public final class ClientOptions {
   }
 
   private void printJson(JsonNode response) {
-    getOut().println(response.isMissingNode() ? "{}" : response.toPrettyString());
+    getOut()
+        .println(
+            response.isMissingNode() ? "{}" : TerminalText.escapeJson(response.toPrettyString()));
   }
 }

@@ -39,8 +39,11 @@ final class PacketLines {
 
   /** Makes {@code text} one line that cannot control the user's terminal. */
   static String sanitize(String text) {
-    return CharMatcher.javaIsoControl()
-        .replaceFrom(Ascii.truncate(text, MAX_MESSAGE_LENGTH, "..."), ' ');
+    return CharMatcher.javaIsoControl().replaceFrom(truncateText(text), ' ');
+  }
+
+  static String truncateText(String text) {
+    return Ascii.truncate(text, MAX_MESSAGE_LENGTH, "...");
   }
 
   /** Refuses a client whose repository does not use SHA-1. */

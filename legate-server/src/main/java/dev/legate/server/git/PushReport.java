@@ -143,7 +143,8 @@ final class PushReport {
     PacketLineOut packets = PacketLines.newWriter(output);
     packets.writeString("unpack ok\n");
     for (RefCommand command : request.commands()) {
-      String name = sanitize(command.name());
+      // Git finds the ref by the name that it sent, even if that has control characters.
+      String name = PacketLines.truncateText(command.name());
       Rejection rejection = rejectionsByName.get(command.name());
       packets.writeString(
           rejection == null

@@ -1,10 +1,5 @@
 package dev.legate.testing.review;
 
-import java.nio.file.StandardOpenOption;
-import java.nio.file.Files;
-import java.io.IOException;
-import java.util.Map;
-import dev.legate.testsupport.ExpectedFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Lists;
@@ -12,7 +7,11 @@ import dev.legate.testing.client.ProcessResult;
 import dev.legate.testing.client.PushReport;
 import dev.legate.testing.cluster.ClusterClient;
 import dev.legate.testing.cluster.TestUser;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -52,7 +51,6 @@ class ReviewCommandTest {
   }
 
   @Test
-  @ExpectedFailure(journal = "bug-c1-characters.md", message = "to contain")
   void escapesControlCharactersInJson() {
     int number = fixture.openReview(fixture.replica, "json", "a.txt", "a");
     fixture
@@ -66,7 +64,6 @@ class ReviewCommandTest {
   }
 
   @Test
-  @ExpectedFailure(journal = "bug-c1-characters.md", message = "failed to report status")
   void reportsRefusalOfBranchNameWithControlCharacter() throws IOException {
     // The configuration file keeps the name independent of the locale.
     Files.writeString(
