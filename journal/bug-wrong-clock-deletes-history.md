@@ -1,4 +1,4 @@
-# One node's wrong clock deleted history on all nodes
+# A wrong clock deleted history
 
 **Found by:** an independent tester, a model.
 
@@ -7,12 +7,22 @@ gone.
 
 **Cause:** The cutoffs came from the leader's clock alone.
 
-**Fix:** Pings carry the wall clock. Trims, the expiry of requests and the erasure of deleted projects use the latest time
+**First fix:** Pings carry the wall clock. Trims, the expiry of requests and the erasure of deleted projects use the latest time
 that most connected nodes have reached. A node stamps its writes at most a minute before that time, so that a slow clock
-cannot make them expire early.
+cannot make them expire early. That left a site of one node, and a site whose clocks all follow one wrong time server.
 
-**Not covered:** a site of one node. It has no second clock, and after a restart it cannot tell a wrong time from a long stop.
+**Second fix:** `RetentionClock` stores the node's total monotonic running time, and the offsets of the site's time from it. A retention
+uses the lowest offset within that much running time. So neither a jump forward nor the correction of a slow clock adds age.
+The ages of webhook deliveries and emails use it too. A site of one node deletes nothing before it has run for the retention,
+because after a restore or an upgrade it has no earlier offsets.
 
-**Cost:** None.
+**Rejected:** A bound on the rate at which the time catches up, and a waiting period after a jump. Both still delete early if the
+clock stays wrong.
 
-**Test:** `HealthMonitorTest` and `MajorityClockTest`, which cover the times but not their callers.
+**Not covered:** A record carries the time of the site that wrote it. If that whole site's clock is behind by more than the retention,
+another site trims the record as soon as all earlier ones have expired. Fixing that needs the time of arrival in each log entry.
+
+**Cost:** A node's downtime delays deletions by as long. After a clock was set far back, they can pause for one retention. So they do at
+a site of one node after its upgrade or restore. Each node writes one small file a minute.
+
+**Test:** `RetentionTest`, which failed before the second fix, `RetentionClockTest`, `HealthMonitorTest` and `MajorityClockTest`.

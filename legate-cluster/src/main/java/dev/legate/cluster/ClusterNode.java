@@ -1,5 +1,6 @@
 package dev.legate.cluster;
 
+import com.google.common.base.Ticker;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.legate.cluster.admin.DataLossMarker;
 import dev.legate.cluster.admin.NodeAdministration;
@@ -65,6 +66,7 @@ public final class ClusterNode implements SiteCluster, AutoCloseable {
   private final PurgedObjectEraser eraser;
   private final ClusterTasks tasks;
   private final NodeReadiness readiness;
+  private final RetentionClock retentionClock;
   private volatile BooleanSupplier serverStarted = () -> true;
 
   private ClusterNode(
@@ -110,6 +112,9 @@ public final class ClusterNode implements SiteCluster, AutoCloseable {
         new PlacementRepair(this, shards, projectDirectory, settings.dataDirectory());
     repair.register(rpcServer);
     tasks.addPlacementTasks(runningRequests, moves, repair);
+    retentionClock =
+        new RetentionClock(settings.dataDirectory(), this::getMajorityTime, Ticker.systemTicker());
+    tasks.addTask("clock-history", RetentionClock.SAMPLE_INTERVAL, this::updateClockHistory);
     tasks.addRetentionTasks();
     eraser = new PurgedObjectEraser(context, shards);
     eraser.register(rpcServer);
@@ -320,6 +325,14 @@ public final class ClusterNode implements SiteCluster, AutoCloseable {
   }
 
   @Override
+  public Instant getRetentionTime(Duration retention) {
+    // Only other nodes' clocks can confirm an age that exceeds this node's running time.
+    return listNodes().size() > 1 || retentionClock.getRunningTime().compareTo(retention) >= 0
+        ? retentionClock.getTime(retention)
+        : Instant.EPOCH;
+  }
+
+  @Override
   public boolean eraseObject(long projectId, ObjectId id) {
     return eraser.eraseOnAllNodes(
         projectId, id, read(projectId, view -> view.log().state().getPurgedPosition()));
@@ -373,6 +386,13 @@ public final class ClusterNode implements SiteCluster, AutoCloseable {
   @Override
   public RpcChannel getChannel(String nodeName, String purpose) {
     return context.getChannel(nodeName, purpose);
+  }
+
+  private void updateClockHistory() throws IOException {
+    // Until the node has contact with its peers, the majority time is its own clock.
+    if (readiness.canServe()) {
+      retentionClock.updateHistory();
+    }
   }
 
   private void drainIfCorrupt() {

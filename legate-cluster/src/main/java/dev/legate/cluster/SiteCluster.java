@@ -2,6 +2,7 @@ package dev.legate.cluster;
 
 import dev.legate.cluster.admin.DataLossMarker;
 import dev.legate.core.stream.RecordParts;
+import java.time.Duration;
 import java.time.Instant;
 import org.eclipse.jgit.lib.ObjectId;
 
@@ -36,8 +37,14 @@ public interface SiteCluster extends SiteLog, SitePlacement, SiteRpc {
    */
   boolean eraseObject(long projectId, ObjectId id);
 
-  /** Returns a time that one wrong clock cannot advance, for deciding what has expired. */
+  /** Returns a time that one wrong clock cannot advance. */
   Instant getMajorityTime();
+
+  /**
+   * Returns the time for deciding what is older than {@code retention}. No clock jump advances it,
+   * and it is the epoch while nothing proves such an age.
+   */
+  Instant getRetentionTime(Duration retention);
 
   /** Returns whether the node answers pings, even if it is slow. */
   boolean isConnected(String nodeName);

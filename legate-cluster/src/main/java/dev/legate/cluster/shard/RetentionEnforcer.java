@@ -19,6 +19,7 @@ import dev.legate.core.proto.LogState;
 import dev.legate.core.proto.PruneObjects;
 import dev.legate.core.proto.RequestExpiry;
 import dev.legate.core.proto.TrimLog;
+import dev.legate.core.request.PushCopies;
 import dev.legate.storage.ProjectObjects;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
@@ -66,8 +67,8 @@ public final class RetentionEnforcer {
     Instant now = cluster.getMajorityTime();
     TrimLog trim =
         TrimLog.newBuilder()
-            .setPayloadsBeforeMillis(now.minus(config.payloadRetention()).toEpochMilli())
-            .setRecordsBeforeMillis(now.minus(config.recordRetention()).toEpochMilli())
+            .setPayloadsBeforeMillis(computeCutoffMillis(config.payloadRetention()))
+            .setRecordsBeforeMillis(computeCutoffMillis(config.recordRetention()))
             .setMaxValidMillis(now.plus(MAX_CLOCK_SKEW).toEpochMilli())
             .build();
     listLedShards()
@@ -76,7 +77,9 @@ public final class RetentionEnforcer {
 
   /** Deletes the expired rows of the request tables. */
   public void expireRequests() {
-    long nowMillis = cluster.getMajorityTime().toEpochMilli();
+    // A repeat is promised to be safe for payloadRetention, although some rows last longer.
+    Duration retention = Comparators.max(config.payloadRetention(), PushCopies.RETENTION);
+    long nowMillis = cluster.getRetentionTime(retention).toEpochMilli();
     for (int shardId : listLedShards()) {
       while (deleteExpiredRequests(shardId, nowMillis)) {}
     }
@@ -90,6 +93,10 @@ public final class RetentionEnforcer {
         isolator.runTask("project " + projectId, () -> pruneProject(projectId));
       }
     }
+  }
+
+  private long computeCutoffMillis(Duration retention) {
+    return Math.max(0, cluster.getRetentionTime(retention).minus(retention).toEpochMilli());
   }
 
   private List<Integer> listLedShards() {

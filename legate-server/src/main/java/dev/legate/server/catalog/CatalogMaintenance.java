@@ -102,7 +102,8 @@ final class CatalogMaintenance implements AutoCloseable {
     if (project.getPurged()) {
       eraseData(project.getId());
     } else if (isCoordinator()
-        && cluster.getMajorityTime().toEpochMilli() - project.getUpdatedAtMillis()
+        && cluster.getRetentionTime(config.deletedProjectRetention()).toEpochMilli()
+                - project.getUpdatedAtMillis()
             >= config.deletedProjectRetention().toMillis()) {
       UpdateProject.Builder update =
           UpdateProject.newBuilder().setId(project.getId()).setPurge(true);

@@ -159,7 +159,7 @@ public final class EmailWorker implements AutoCloseable {
     private boolean sendMessages(LoggedRecord logged) {
       ProjectRecord record = logged.record();
       if (record.getTimeMillis()
-          > Math.min(clock.millis(), cluster.getMajorityTime().toEpochMilli())
+          > Math.min(clock.millis(), cluster.getRetentionTime(MAX_EVENT_AGE).toEpochMilli())
               - MAX_EVENT_AGE.toMillis()) {
         homeSites.assignIfUnset(record);
         int firstIndex = logged.position() == stored.position() ? stored.changeIndex() : 0;

@@ -13,7 +13,7 @@ final class RetryPolicy {
   private static final Duration FIRST_DELAY = Duration.ofMillis(500);
   private static final Duration MAX_DELAY = Duration.ofMinutes(1);
   private static final Duration MAX_OVERTAKEN_DELAY = Duration.ofHours(1);
-  private static final Duration MAX_DELIVERY_AGE = Duration.ofDays(3);
+  static final Duration MAX_DELIVERY_AGE = Duration.ofDays(3);
 
   /** No response, or one that says that the receiver is down or busy. */
   private static final ImmutableSet<Integer> OUTAGE_STATUSES =

@@ -32,7 +32,9 @@ public final class WebhookModule implements AutoCloseable {
     EventEnqueuer enqueuer =
         new EventEnqueuer(
             cluster, catalog, hooks, List.of(new RefEvents(), reviewEvents), isolator, clock);
-    sender = new WebhookSender(allowList, meters, clock, cluster::getMajorityTime);
+    sender =
+        new WebhookSender(
+            allowList, meters, clock, () -> cluster.getRetentionTime(RetryPolicy.MAX_DELIVERY_AGE));
     dispatcher =
         new WebhookDispatcher(
             cluster, catalog, hooks, enqueuer, sender, isolator, admission, clock);
