@@ -1,6 +1,8 @@
 package dev.legate.testing.federation;
 
-import static dev.legate.testing.federation.Conditions.waitUntil;
+import static dev.legate.testing.federation.Rollbacks.healAndAwaitRecovery;
+import static dev.legate.testing.federation.Rollbacks.rollBackDuringCut;
+import static dev.legate.testing.federation.Rollbacks.saveDisk;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.legate.testing.benchmark.federation.TrackedBranch;
@@ -8,11 +10,6 @@ import dev.legate.testing.cluster.TestCluster;
 import dev.legate.testing.cluster.TestProject;
 import dev.legate.testing.cluster.TestSite;
 import dev.legate.testing.cluster.TestUser;
-import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
@@ -50,46 +47,6 @@ class CatalogRollbackTest {
       healAndAwaitRecovery(cluster, primary);
 
       pending.verifyContent(primary);
-    }
-  }
-
-  private static void saveDisk(TestCluster cluster, TestSite site) {
-    cluster.awaitConvergence();
-    cluster.killSite(site);
-    cluster.saveDisk(site.node(0));
-    cluster.startSite(site);
-  }
-
-  private static void rollBackDuringCut(TestCluster cluster, TestSite site) {
-    cluster.cutLinkAndAwaitDetection();
-    cluster.rollBackDisk(site.node(0));
-    cluster.startSite(site);
-  }
-
-  private static void healAndAwaitRecovery(TestCluster cluster, TestSite site) {
-    TestUser admin = cluster.admin();
-    cluster.healLink();
-    // A stopped catalog does not show the new incarnation.
-    Path log =
-        cluster.local().getDirectory().nodeDirectory(site.node(0).name()).resolve("output.log");
-    waitUntil(
-        "the recovery", () -> readLog(log).contains("has recovered, and accepts writes again"));
-    waitUntil(
-        "the link",
-        () ->
-            cluster
-                .replica()
-                .api(admin)
-                .get("/api/legate/v1/status")
-                .findValue("connected")
-                .asBoolean());
-  }
-
-  private static String readLog(Path file) {
-    try {
-      return Files.readString(file, StandardCharsets.ISO_8859_1);
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
     }
   }
 }
