@@ -139,6 +139,10 @@ public final class DivergedReviews {
             .setUpdated(WriteStamps.create(context))
             .clearPreviousUpdate();
     review.getCurrentRevisionBuilder().setNumber(1).clearParentReview();
+    assignToRescue(context, review.getCurrentRevisionBuilder().getCreatedBuilder());
+    if (review.hasClosed()) {
+      assignToRescue(context, review.getClosedBuilder());
+    }
     LeaseRows.setRow(context, Scopes.ofReview(number), context.site());
     ReviewEmitter.emit(
         context,
@@ -159,6 +163,10 @@ public final class DivergedReviews {
         .setRevision(review.getCurrentRevision().getNumber())
         .setOwnerSite(context.site())
         .clearDraftKey();
+    assignToRescue(context, copy.getCreatedBuilder());
+    if (copy.hasEdited()) {
+      assignToRescue(context, copy.getEditedBuilder());
+    }
     tables.put(COPIES, createKey(late), copy.getId());
     if (item.getCurrentVeto()) {
       copy.setKind(Comment.Kind.SUMMARY).setVerdict(Verdict.REQUEST_CHANGES);
@@ -178,6 +186,11 @@ public final class DivergedReviews {
                       .setRevision(copy.getRevision())
                       .setSummaryId(copy.getId())));
     }
+  }
+
+  /** The record that {@code stamp} names is discarded, so the copy would read as pending. */
+  private static void assignToRescue(CommandContext context, WriteStamp.Builder stamp) {
+    stamp.setSite(context.site()).setSequence(context.sequence());
   }
 
   private static Key createKey(Review review) {

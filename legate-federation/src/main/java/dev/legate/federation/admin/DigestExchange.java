@@ -204,7 +204,16 @@ public final class DigestExchange {
     if (request.getNewIncarnation() > 0 && site.topology().isPrimary()) {
       grantNumbers(request);
     }
-    readProjects(request, (_, view) -> response.addDigests(computeDigest(view, request)));
+    readProjects(
+        request,
+        (peerDigest, view) -> {
+          ProjectDigest digest = computeDigest(view, request);
+          // Another replica may have stopped the project, while this one has the same history.
+          response.addDigests(
+              digest.toBuilder()
+                  .setRolledBack(
+                      digest.getRolledBack() && Handshake.provesRollback(view, peerDigest)));
+        });
     return response.build();
   }
 

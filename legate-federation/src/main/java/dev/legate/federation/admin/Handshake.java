@@ -14,6 +14,7 @@ import dev.legate.core.proto.SiteState;
 import dev.legate.core.proto.VersionVector;
 import dev.legate.core.ref.RefView;
 import dev.legate.core.stream.Divergence;
+import dev.legate.core.stream.LogRetention;
 import dev.legate.core.stream.VersionVectors;
 import dev.legate.federation.proto.DigestRequest;
 import dev.legate.federation.proto.ProjectDigest;
@@ -46,6 +47,10 @@ public final class Handshake {
   /** Returns the command that stops a divergent project, or requeues records that the peer lost. */
   public static Optional<Acknowledge> planCheck(
       ProjectView view, DigestRequest request, ProjectDigest peerDigest, boolean recovering) {
+    // A frozen copy exchanges no records, and its digest can arrive after the copy was replaced.
+    if (peerDigest.getStreamFault().equals(LogRetention.FROZEN_FAULT)) {
+      return Optional.empty();
+    }
     OutboxState outbox = view.log().getOutbox(request.getPeer());
     // Before format 5, an outbox could be empty although the peer lacked records.
     VersionVector acknowledged =
@@ -63,6 +68,15 @@ public final class Handshake {
                 .build())
         .filter(acknowledge ->
             acknowledge.getRewind() || Divergence.find(view, acknowledge).isPresent());
+  }
+
+  /** Returns whether {@code peerDigest} has a record of this site that {@code view} lacks. */
+  static boolean provesRollback(ProjectView view, ProjectDigest peerDigest) {
+    Acknowledge.Builder ownStream = Acknowledge.newBuilder();
+    ownStream
+        .getAppliedBuilder()
+        .putHeads(view.site(), VersionVectors.getHead(peerDigest.getApplied(), view.site()));
+    return Divergence.find(view, ownStream.build()).isPresent();
   }
 
   public static ProjectDigest computeDigest(ProjectView view, DigestRequest request) {

@@ -9,6 +9,7 @@ import dev.legate.cluster.SiteLog;
 import dev.legate.core.LocalEntries;
 import dev.legate.core.Messages;
 import dev.legate.core.RefusedException;
+import dev.legate.core.proto.Acknowledge;
 import dev.legate.core.proto.Command;
 import dev.legate.core.proto.CommandResult;
 import dev.legate.core.proto.Refusal.Code;
@@ -49,11 +50,18 @@ public final class HistoryReplacer {
     transport.register(
         RESUME,
         SiteTransport.Callers.PEERS,
-        (_, projectId, request) -> {
+        (replica, projectId, request) -> {
           // A rolled-back primary must take its new incarnation before it writes the project.
           site.requireWritable();
-          requireAccepted(
-              cluster.submit(site.newCommand(projectId).setClearStreamFault(true).build()));
+          // Together, because another replica can stop the project before the recovery rewinds it.
+          cluster
+              .submitAll(
+                  List.of(
+                      site.newCommand(projectId).setClearStreamFault(true).build(),
+                      site.newCommand(projectId)
+                          .setAcknowledge(Acknowledge.newBuilder().setPeer(replica).setRewind(true))
+                          .build()))
+              .forEach(RefusedException::requireAccepted);
           return request;
         });
   }

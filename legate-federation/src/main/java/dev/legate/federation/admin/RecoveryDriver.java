@@ -12,6 +12,7 @@ import dev.legate.core.Messages;
 import dev.legate.core.catalog.CatalogNames;
 import dev.legate.core.proto.Command;
 import dev.legate.core.proto.LocalMutation;
+import dev.legate.core.stream.VersionVectors;
 import dev.legate.federation.SiteMethod;
 import dev.legate.federation.link.SiteTransport;
 import dev.legate.federation.proto.DigestRequest;
@@ -151,9 +152,9 @@ final class RecoveryDriver implements Recovery.Environment {
             exchange.options().toBuilder()
                 .setKnownIncarnation(site.getIncarnation(exchange.peer()))
                 .build();
-        exchange
-            .completion()
-            .accept(digests.exchange(exchange.peer(), exchange.projectIds(), options));
+        List<DigestPair> pairs = digests.exchange(exchange.peer(), exchange.projectIds(), options);
+        storeKnownRollbacks(exchange.peer(), pairs);
+        exchange.completion().accept(pairs);
       }
       case RecoveryEffect.Commit(List<Long> projectIds, Command command) ->
           commitInProjects(projectIds, command);
@@ -162,6 +163,25 @@ final class RecoveryDriver implements Recovery.Environment {
         Blocking.sleep(PAUSE_TIME);
       }
       case RecoveryEffect.Finish(boolean writable) -> finishRecovery(writable);
+    }
+  }
+
+  /** The handshake that started this recovery may not have reached every peer and project. */
+  private void storeKnownRollbacks(String peer, List<DigestPair> pairs) {
+    LocalMutation.Builder[] mutations =
+        pairs.stream()
+            .filter(pair -> !pair.getStreamFault().isEmpty())
+            .flatMap(pair ->
+                KnownRollbacks.planUpdate(
+                    log.catalog(),
+                    peer,
+                    pair.getProjectId(),
+                    VersionVectors.getHead(pair.remote().getApplied(), site.name()))
+                    .stream())
+            .map(LocalMutation.Builder::clearExpectedValue)
+            .toArray(LocalMutation.Builder[]::new);
+    if (mutations.length > 0) {
+      site.writeLocal(CATALOG_ID, mutations);
     }
   }
 

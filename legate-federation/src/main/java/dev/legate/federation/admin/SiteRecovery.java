@@ -3,13 +3,11 @@ package dev.legate.federation.admin;
 import static dev.legate.core.ProjectView.CATALOG_ID;
 
 import com.google.protobuf.BoolValue;
-import com.google.protobuf.ByteString;
 import com.google.protobuf.Empty;
 import com.google.protobuf.Int32Value;
 import com.google.protobuf.StringValue;
 import dev.legate.cluster.SiteCluster;
 import dev.legate.cluster.rpc.RpcMethod;
-import dev.legate.core.LocalEntries;
 import dev.legate.core.RefusedException;
 import dev.legate.core.number.ReviewNumbers;
 import dev.legate.core.proto.LocalMutation;
@@ -46,7 +44,6 @@ public final class SiteRecovery {
           Empty.getDefaultInstance());
 
   private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
-  private static final String ROLLBACK_PREFIX = "federation/rollback/";
 
   private final LocalSite site;
   private final SiteCluster cluster;
@@ -140,22 +137,16 @@ public final class SiteRecovery {
     driver.abandonPeer(peer);
   }
 
-  /**
-   * Starts a recovery, because all projects may have lost writes that no peer has. A project with
-   * two histories stays stopped afterwards, and must not start another one.
-   */
+  /** Starts a recovery, because all projects may have lost writes that no peer has. */
   void announceRollback(String peer, List<DigestPair> pairs) {
     List<LocalMutation.Builder> mutations = new ArrayList<>();
     for (DigestPair pair : pairs) {
       pair.findRollbackEvidence(site.name(), peer)
           .filter(_ -> !isErased(pair.getProjectId()))
-          .ifPresent(head -> {
-            String key = ROLLBACK_PREFIX + peer + "/" + pair.getProjectId();
-            ByteString stored = cluster.catalog().local().find(key).orElse(ByteString.EMPTY);
-            if (!stored.equals(head.toByteString())) {
-              mutations.add(LocalEntries.putMessage(key, head).setExpectedValue(stored));
-            }
-          });
+          .filter(_ -> !isMissingFromPrimaryCatalog(pair.getProjectId()))
+          .flatMap(
+              head -> KnownRollbacks.planUpdate(cluster.catalog(), peer, pair.getProjectId(), head))
+          .ifPresent(mutations::add);
     }
     if (mutations.isEmpty()) {
       return;
@@ -171,6 +162,13 @@ public final class SiteRecovery {
   private boolean isErased(long projectId) {
     cluster.syncCatalog();
     return site.isPurged(projectId);
+  }
+
+  /** The catalog shows such a rollback too, and no recovery covers the project. */
+  private boolean isMissingFromPrimaryCatalog(long projectId) {
+    return projectId != CATALOG_ID
+        && site.topology().isPrimary()
+        && site.catalog().findProject(projectId).isEmpty();
   }
 
   private RestoreMarker readMarker() {

@@ -8,6 +8,7 @@ import dev.legate.core.proto.Refusal;
 import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.proto.StoredFile;
 import dev.legate.core.proto.VersionVector;
+import dev.legate.core.stream.LogRetention;
 import dev.legate.core.stream.LogView;
 import dev.legate.core.stream.LoggedRecord;
 import dev.legate.core.stream.RecordParts;
@@ -291,6 +292,11 @@ final class ProjectStream {
     VersionVector applied = result.getApplied();
     Refusal refusal = result.getRefusal();
     peerFault = refusal.getCode() == Code.STREAM_FAULT ? refusal.getMessage() : "";
+    if (peerFault.equals(LogRetention.FROZEN_FAULT)) {
+      // The position of a frozen copy would stop the project for the other replicas too.
+      fail(peerFault);
+      return;
+    }
     if (refusal.getCode() == Code.STREAM_GAP && !VersionVectors.covers(applied, acknowledged)) {
       fail("the peer lost records that it had acknowledged");
       context.discardAcknowledgement(projectId);

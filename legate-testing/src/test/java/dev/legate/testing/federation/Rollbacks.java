@@ -39,7 +39,11 @@ final class Rollbacks {
       waitUntil(
           "the links of " + observer.name(),
           () ->
-              observer.api(cluster.admin()).get("/api/legate/v1/status").findValues("connected").stream()
+              observer
+                  .api(cluster.admin())
+                  .get("/api/legate/v1/status")
+                  .findValues("connected")
+                  .stream()
                   .allMatch(JsonNode::asBoolean));
     }
   }
