@@ -1,5 +1,8 @@
 package dev.legate.cluster;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import dev.legate.testsupport.ExpectedFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
@@ -152,7 +155,61 @@ class LineageTest {
     }
   }
 
-  private static void recoverFromOutdatedNodeC(TestSite site) throws IOException {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  @ExpectedFailure(journal = "bug-lost-nodes-form-majority.md", message = "raise a throwable")
+  void nodesThatRestoreOmittedFormNoMajority(boolean restoredEarlier) throws IOException {
+    try (TestSite site = TestSite.create(directory, CONFIG, 1, NODES)) {
+      writeBackup(site);
+      if (restoredEarlier) {
+        restoreBackup(site, NODES);
+      }
+      excludeNodeC(site);
+      site.setSeeds("c", List.of());
+      restoreBackup(site, "c");
+
+      site.start("a", "b");
+
+      await().atMost(Duration.ofSeconds(30)).untilAsserted(() -> assertReadIsRefused(site, "a"));
+      assertReadIsRefused(site, "b");
+      site.write("c", PROJECT_ID, "key", "current");
+
+      site.stop(NODES);
+      site.start("a", "b");
+
+      assertReadIsRefused(site, "a");
+      assertReadIsRefused(site, "b");
+    }
+  }
+
+  @Test
+  @ExpectedFailure(journal = "bug-restores-share-lineage.md", message = "readiness")
+  void nodeWithoutVoteIsNotReadyWithCopiesOfEarlierRestore() throws IOException {
+    String[] nodes = {"a", "b", "c", "d"};
+    try (TestSite site = TestSite.create(directory, CONFIG, 2, nodes)) {
+      List<String> voters = site.getNode("a").locate(ProjectView.CATALOG_ID).nodes();
+      String follower =
+          Stream.of(nodes).filter(node -> !voters.contains(node)).findAny().orElseThrow();
+      writeBackup(site);
+      site.stop(follower);
+      site.saveDisk(follower);
+      restoreBackup(site, nodes);
+
+      site.stop(follower);
+      site.rollBackDisk(follower);
+      site.start(follower);
+
+      // After 30 s, a shard without a leader no longer delays readiness.
+      await("no readiness")
+          .during(Duration.ofSeconds(33))
+          .atMost(Duration.ofSeconds(60))
+          .until(() -> !site.getNode(follower).isReady());
+      site.getNode(follower).syncCatalog();
+      assertThat(site.getNode(follower).isReady()).as("readiness").isFalse();
+    }
+  }
+
+  private static void excludeNodeC(TestSite site) {
     site.write("a", PROJECT_ID, "key", "old");
     assertThat(site.read("c", PROJECT_ID, "key")).isEqualTo("old");
     site.stop("c");
@@ -163,6 +220,10 @@ class LineageTest {
     for (int index = 0; index < 20; index++) {
       site.write("a", PROJECT_ID, "key", "abandoned");
     }
+  }
+
+  private static void recoverFromOutdatedNodeC(TestSite site) throws IOException {
+    excludeNodeC(site);
     site.stop("a", "b");
     try (NodeStore store = site.openStore("c")) {
       new ForcedRecovery(site.getSettings("c"), store, Set.of("a", "b")).execute();

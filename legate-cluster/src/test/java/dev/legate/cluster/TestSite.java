@@ -143,6 +143,11 @@ final class TestSite implements AutoCloseable {
 
   /** Takes effect at the next start of {@code node}. */
   void addSeed(String node, NodeAddress seed) {
+    setSeeds(node, Stream.concat(settings.get(node).seeds().stream(), Stream.of(seed)).toList());
+  }
+
+  /** Takes effect at the next start or restore of {@code node}. */
+  void setSeeds(String node, List<NodeAddress> seeds) {
     NodeSettings previous = settings.get(node);
     settings.put(
         node,
@@ -152,7 +157,7 @@ final class TestSite implements AutoCloseable {
             previous.bindHost(),
             previous.dataDirectory(),
             previous.tls(),
-            Stream.concat(previous.seeds().stream(), Stream.of(seed)).toList()));
+            seeds));
   }
 
   NodeSettings getSettings(String node) {
