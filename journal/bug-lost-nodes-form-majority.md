@@ -14,6 +14,8 @@ A later tester, also a model, showed that `node remove` undid this: the survivor
 It now still answers the status requests of the lineage that it abandoned. The next tester showed that the lost nodes forgot this
 while the survivor restarted, and acknowledged a push. Each member now stores it in `abandoned-by`.
 
+A restore had [the same fault](bug-old-nodes-serve-after-restore.md).
+
 **Cost:** None.
 
 **Test:** `LineageTest.nodesDeclaredLostFormNoMajorityBesideTheSurvivorThatTheyExcluded` and `lostNodesFormNoMajorityAfterTheirRemoval`.

@@ -13,6 +13,10 @@ of all is the lineage, which also sets the first term. A new shard gets a random
 reads only for a leader of the lineage that it has verified. An ID from the operator was rejected, because it would be reused
 with the command line.
 
+A later tester, also a model, saw a node without a vote become ready with such copies: to it their shards had no leader, which delays
+readiness for only 30 s. It now stays unready while a quorum confirms a leader of another lineage
+(`nodeWithoutVoteIsNotReadyWithCopiesOfEarlierRestore`).
+
 **Cost:** A single node that is restored from the backup after the others have started no longer joins them. It needs an
 empty data directory, and says so.
 

@@ -58,7 +58,10 @@ final class NodeReadiness {
 
   private boolean hasStartedUp(ShardPlacement placement) {
     Shard shard = shards.get(placement.getId());
-    if (startupDeadline.isExpired() && shard.client().isInOutage()) {
+    // A shard of another lineage works on the other nodes, so they should get the requests.
+    if (startupDeadline.isExpired()
+        && shard.client().isInOutage()
+        && !shard.client().isLedByOtherLineage()) {
       return true;
     }
     return !placement.getCreating()

@@ -1,8 +1,5 @@
 package dev.legate.cluster;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import dev.legate.testsupport.ExpectedFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
@@ -19,6 +16,7 @@ import dev.legate.core.ProjectView;
 import dev.legate.storage.NodeStore;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -26,6 +24,8 @@ import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Nodes that return with a history that a restore or a forced recovery has abandoned. */
 class LineageTest {
@@ -157,7 +157,6 @@ class LineageTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  @ExpectedFailure(journal = "bug-lost-nodes-form-majority.md", message = "raise a throwable")
   void nodesThatRestoreOmittedFormNoMajority(boolean restoredEarlier) throws IOException {
     try (TestSite site = TestSite.create(directory, CONFIG, 1, NODES)) {
       writeBackup(site);
@@ -179,11 +178,20 @@ class LineageTest {
 
       assertReadIsRefused(site, "a");
       assertReadIsRefused(site, "b");
+
+      // The restore turns out to be a rehearsal.
+      for (String node : List.of("a", "b")) {
+        site.stop(node);
+        Files.delete(site.getDataDirectory(node).resolve("replaced-by-restore"));
+      }
+      site.start("a", "b");
+      site.awaitReady("a", "b");
+
+      assertThat(site.read("a", PROJECT_ID, "key")).isEqualTo("abandoned");
     }
   }
 
   @Test
-  @ExpectedFailure(journal = "bug-restores-share-lineage.md", message = "readiness")
   void nodeWithoutVoteIsNotReadyWithCopiesOfEarlierRestore() throws IOException {
     String[] nodes = {"a", "b", "c", "d"};
     try (TestSite site = TestSite.create(directory, CONFIG, 2, nodes)) {

@@ -95,6 +95,8 @@ public final class BackupRestorer {
         Stream.concat(settings.seeds().stream(), Stream.of(settings.self())).distinct().toList();
     Topology.Builder topology =
         PlacementPlanner.planSite(settings.site(), nodes, previous.getShardsCount() - 1).toBuilder()
+            .setRestoredAtMillis(previous.getRestoredAtMillis())
+            .setRestoreTimePending(true)
             .setPlacementEpoch(previous.getPlacementEpoch())
             .setShardsPerThreeNodes(previous.getShardsPerThreeNodes());
     // Their certificates stay revoked, unless the operator has listed them again.

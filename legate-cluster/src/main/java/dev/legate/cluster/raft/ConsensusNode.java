@@ -16,6 +16,7 @@ import dev.legate.cluster.proto.LeaderNotice;
 import dev.legate.cluster.proto.LineageOrigin;
 import dev.legate.cluster.proto.MemberStatus;
 import dev.legate.cluster.proto.NodePing;
+import dev.legate.cluster.proto.NodePingReply;
 import dev.legate.cluster.proto.ProposalReply;
 import dev.legate.cluster.proto.TopologyNode;
 import dev.legate.cluster.proto.VoteRequest;
@@ -65,6 +66,7 @@ public final class ConsensusNode implements AutoCloseable {
   private final ElectionTimeout electionTimeout;
   private final Heartbeats heartbeats;
   private final DiskGenerations generations;
+  private final ReplacementMarker replacementMarker;
   private final Scheduler scheduler;
   private final PeriodicTask generationTask;
   private final Map<Integer, RaftGroup> groups = new ConcurrentHashMap<>();
@@ -89,7 +91,13 @@ public final class ConsensusNode implements AutoCloseable {
     generations = new DiskGenerations(nodeName(), settings.dataDirectory());
     SSLContext tls = settings.tls().createSslContext();
     client = new PeerClient(settings.site(), tls, executor, peers::findAddress);
-    heartbeats = new Heartbeats(nodeName(), groups, electionTimeout, this::listNodesToReport);
+    replacementMarker = new ReplacementMarker(settings.dataDirectory());
+    heartbeats =
+        new Heartbeats(
+            groups,
+            electionTimeout,
+            this::createPing,
+            node -> executor.execute(() -> recordReplacement(node)));
     health =
         new HealthMonitor(
             nodeName(),
@@ -202,6 +210,10 @@ public final class ConsensusNode implements AutoCloseable {
     return generations;
   }
 
+  ReplacementMarker replacementMarker() {
+    return replacementMarker;
+  }
+
   Scheduler scheduler() {
     return scheduler;
   }
@@ -275,6 +287,19 @@ public final class ConsensusNode implements AutoCloseable {
         });
   }
 
+  private NodePing.Builder createPing(String node) {
+    NodePing.Builder ping =
+        NodePing.newBuilder().setSender(nodeName()).addAllNodes(listNodesToReport(node));
+    peers.findRestoreTime().ifPresent(ping::setRestoredAtMillis);
+    return ping;
+  }
+
+  /** Covers every group, including those of which {@code restoredNode} was no member. */
+  private void recordReplacement(String restoredNode) {
+    String reason = replacementMarker.recordRestore(restoredNode);
+    groups.values().forEach(group -> group.abandonMember(reason));
+  }
+
   private List<TopologyNode> listNodesToReport(String node) {
     return health.getOwnHealth().getReady() && !health.isReady(node)
         ? peers.listStoredNodes()
@@ -295,6 +320,9 @@ public final class ConsensusNode implements AutoCloseable {
   private CompletableFuture<byte[]> handleRequest(String callerNode, PeerRequest request)
       throws IOException {
     if (!peers.isMember(callerNode) && !isStatusRequestOfAbandonedLineage(request)) {
+      if (isPingFromBeforeRestore(request)) {
+        return encodeReply(NodePingReply.newBuilder().setSenderReplaced(true).build());
+      }
       throw new IOException(
           "node %s was removed from site %s or never added".formatted(callerNode, settings.site()));
     }
@@ -331,6 +359,19 @@ public final class ConsensusNode implements AutoCloseable {
 
   private static CompletableFuture<byte[]> encodeReply(MessageLite reply) {
     return completedFuture(reply.toByteArray());
+  }
+
+  /**
+   * A restored node only answers. If it called the nodes that it omits, every rehearsal of a
+   * restore would stop the live site.
+   */
+  private boolean isPingFromBeforeRestore(PeerRequest request) throws IOException {
+    if (request.operation() != PeerRequest.Operation.PING) {
+      return false;
+    }
+    NodePing ping = NodePing.parseFrom(request.content());
+    return ping.hasRestoredAtMillis()
+        && ping.getRestoredAtMillis() < peers.findRestoreTime().orElse(0);
   }
 
   /** A lost node learns of a forced recovery only from a status, even after its removal. */

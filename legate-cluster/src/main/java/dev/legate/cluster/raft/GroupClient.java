@@ -41,6 +41,7 @@ public final class GroupClient {
   private volatile Optional<String> confirmedLeader = Optional.empty();
   private volatile Optional<List<String>> confirmedMembers = Optional.empty();
   private volatile Optional<String> fastestPeer = Optional.empty();
+  private volatile boolean ledByOtherLineage;
 
   /** Set while polls find no leader. Once it expires, callers wait for only one more poll. */
   private volatile Optional<Deadline> outageDeadline = Optional.empty();
@@ -61,6 +62,11 @@ public final class GroupClient {
   /** Returns whether the group has had no leader for longer than the request timeout. */
   public boolean isInOutage() {
     return outageDeadline.filter(Deadline::isExpired).isPresent();
+  }
+
+  /** Returns whether the last leader that a quorum confirmed is not of the local copy's lineage. */
+  public boolean isLedByOtherLineage() {
+    return ledByOtherLineage;
   }
 
   /**
@@ -277,9 +283,12 @@ public final class GroupClient {
   }
 
   private Optional<MemberStatus> evaluateStatuses(Map<String, MemberStatus> statuses) {
+    Optional<MemberStatus> confirmed = Quorums.findConfirmedLeader(statuses);
     Optional<MemberStatus> leader =
-        Quorums.findConfirmedLeader(statuses)
-            .filter(found -> consensus.acceptsLineage(groupId, found.getLineage()));
+        confirmed.filter(found -> consensus.acceptsLineage(groupId, found.getLineage()));
+    if (confirmed.isPresent()) {
+      ledByOtherLineage = leader.isEmpty();
+    }
     if (leader.isPresent()) {
       fastestPeer =
           statuses.values().stream()

@@ -7,13 +7,14 @@ import dev.legate.cluster.health.HealthMonitor;
 import dev.legate.cluster.proto.NodeHealth;
 import dev.legate.cluster.proto.NodePing;
 import dev.legate.cluster.proto.NodePingReply;
-import dev.legate.cluster.proto.TopologyNode;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Function;
 
 /**
@@ -26,23 +27,28 @@ final class Heartbeats {
   /** A ping does not wait for the previous one, which a lost packet may delay. */
   private static final int MAX_PENDING_PINGS = 3;
 
-  private final String self;
   private final Map<Integer, RaftGroup> groups;
   private final ElectionTimeout timeout;
-  private final Function<String, List<TopologyNode>> nodesToReport;
+  private final Function<String, NodePing.Builder> pingFactory;
+  private final Consumer<String> replacementListener;
   private final Set<String> pingedNodes = new HashSet<>();
   private final Multiset<String> pendingPings = ConcurrentHashMultiset.create();
   private Deadline nextTick = Deadline.after(Duration.ofDays(1));
   private Deadline nextWindowAdvance = Deadline.after(Duration.ZERO);
 
-  /** Serves the live view {@code groups}. */
+  /**
+   * Serves the live view {@code groups}.
+   *
+   * @param pingFactory creates the ping for a node, without the groups' heartbeats
+   * @param replacementListener takes each node that reports a restore without this one
+   */
   Heartbeats(
-      String self,
       Map<Integer, RaftGroup> groups,
       ElectionTimeout timeout,
-      Function<String, List<TopologyNode>> nodesToReport) {
-    this.nodesToReport = nodesToReport;
-    this.self = self;
+      Function<String, NodePing.Builder> pingFactory,
+      Consumer<String> replacementListener) {
+    this.pingFactory = pingFactory;
+    this.replacementListener = replacementListener;
     this.groups = groups;
     this.timeout = timeout;
   }
@@ -98,14 +104,17 @@ final class Heartbeats {
   }
 
   private PeerRequest createPing(String node) {
-    NodePing.Builder ping =
-        NodePing.newBuilder().setSender(self).addAllNodes(nodesToReport.apply(node));
+    NodePing.Builder ping = pingFactory.apply(node);
     groups.values().forEach(group -> group.createHeartbeat(node).ifPresent(ping::addGroups));
     return new PeerRequest(PeerRequest.Operation.PING, 0, ping.build().toByteArray());
   }
 
   private NodeHealth receiveReply(String node, byte[] encoded) {
     NodePingReply reply = PeerReply.parseContent(NodePingReply.parser(), encoded);
+    if (reply.getSenderReplaced()) {
+      replacementListener.accept(node);
+      throw new UncheckedIOException(new IOException(node + " was restored without this node"));
+    }
     for (NodePingReply.Group answer : reply.getGroupsList()) {
       RaftGroup group = groups.get(answer.getId());
       if (group != null) {

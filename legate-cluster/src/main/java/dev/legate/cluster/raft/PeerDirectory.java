@@ -5,6 +5,7 @@ import dev.legate.cluster.proto.TopologyNode;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 
 /** What this node believes about the other nodes of its site. It may be out of date. */
 public interface PeerDirectory {
@@ -14,6 +15,9 @@ public interface PeerDirectory {
 
   /** Returns whether {@code node} belongs to the site. Any other node's certificate is refused. */
   boolean isMember(String node);
+
+  /** Returns the topology's {@code restored_at_millis}, or empty while that is not known. */
+  OptionalLong findRestoreTime();
 
   /** Notes the members of a group that a peer named, which may have joined the site recently. */
   void addReportedMembers(Collection<String> nodes);

@@ -67,7 +67,11 @@ final class RaftGroup implements ConsensusGroup, MemberRunner.Listener {
     LogPosition applied = applier.getAppliedPosition();
     Set<String> lostMembers = directory.readLostMembers();
     guard = new RecoveryGuard(consensus.nodeName(), lostMembers, applied.index());
-    directory.readSurvivor().ifPresent(guard::markAbandoned);
+    directory
+        .readSurvivor()
+        .map(survivor -> RecoveryGuard.describeSeparation(Set.of(survivor)))
+        .or(consensus.replacementMarker()::findReason)
+        .ifPresent(guard::markAbandoned);
     LogSegments segments = directory.prepareLog(applied);
     hadHistory = directory.hasHistory();
     if (applier.getMembership().getMembersCount() == 0) {
@@ -170,6 +174,13 @@ final class RaftGroup implements ConsensusGroup, MemberRunner.Listener {
         .checkProgress(state, applier.getAppliedPosition().index())
         .ifPresent(runner::stop);
     exclusionProposer.checkMembers(state);
+  }
+
+  /** Stops this member, unless it was opened as abandoned and so cannot recover. */
+  void abandonMember(String reason) {
+    if (guard.markAbandoned(reason)) {
+      runner.stop(new IOException(reason));
+    }
   }
 
   /** Asks the other members for their generations, without waiting for the answers. */
@@ -383,15 +394,16 @@ final class RaftGroup implements ConsensusGroup, MemberRunner.Listener {
 
   /** Is durable, because the lost members could form a majority whenever the survivor is down. */
   private void recordAbandonment(String survivor) {
+    String reason = RecoveryGuard.describeSeparation(Set.of(survivor));
     try {
-      if (guard.markAbandoned(survivor)) {
+      if (guard.markAbandoned(reason)) {
         consensus.getDirectory(groupId).writeSurvivor(survivor);
       }
     } catch (IOException e) {
       runner.stop(e);
     }
     if (guard.findTermFloor().isPresent()) {
-      runner.stop(new IOException(RecoveryGuard.describeSeparation(Set.of(survivor))));
+      runner.stop(new IOException(reason));
     }
   }
 

@@ -79,8 +79,8 @@ final class RecoveryGuard {
 
   /** Makes all later comparisons fail, and returns false if an earlier call has done so. */
   @CanIgnoreReturnValue
-  boolean markAbandoned(String survivor) {
-    waitReason = describeSeparation(Set.of(survivor));
+  boolean markAbandoned(String reason) {
+    waitReason = reason;
     return !abandonedEarlier.getAndSet(true);
   }
 

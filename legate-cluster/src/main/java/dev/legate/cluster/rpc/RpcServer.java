@@ -9,6 +9,7 @@ import dev.legate.cluster.tls.NodeIdentity;
 import dev.legate.cluster.tls.TlsFiles;
 import dev.legate.core.OutcomeUnknownException;
 import dev.legate.core.RefusedException;
+import dev.legate.core.proto.Refusal;
 import io.grpc.Grpc;
 import io.grpc.HandlerRegistry;
 import io.grpc.Metadata;
@@ -21,6 +22,8 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Predicate;
@@ -58,6 +61,7 @@ public final class RpcServer implements AutoCloseable {
   private final String site;
   private final Map<String, ServerMethodDefinition<?, ?>> methods = new ConcurrentHashMap<>();
   private final List<Predicate<NodeIdentity>> membershipChecks = new CopyOnWriteArrayList<>();
+  private final Set<String> methodsForNonMembers = ConcurrentHashMap.newKeySet();
   private final Server server;
 
   public RpcServer(String site, InetSocketAddress bindAddress, TlsFiles tls) throws IOException {
@@ -78,6 +82,26 @@ public final class RpcServer implements AutoCloseable {
   public <Q extends Message, R extends Message> void register(
       RpcMethod<Q, R> method, UnaryHandler<Q, R> handler) {
     addMethod(method, (caller, call) -> startUnaryCall(handler, caller, call));
+  }
+
+  /**
+   * Like {@link #register(RpcMethod, UnaryHandler)}, but a non-member is refused only if {@code
+   * nonMemberHandler} has no answer for it.
+   */
+  public <Q extends Message, R extends Message> void register(
+      RpcMethod<Q, R> method,
+      UnaryHandler<Q, R> handler,
+      UnaryHandler<Q, Optional<R>> nonMemberHandler) {
+    register(
+        method,
+        (caller, request) ->
+            isNonMember(caller)
+                ? nonMemberHandler
+                    .handle(caller, request)
+                    .orElseThrow(() ->
+                        new RefusedException(Refusal.Code.FORBIDDEN, describeNonMember(caller)))
+                : handler.handle(caller, request));
+    methodsForNonMembers.add(method.name());
   }
 
   public <Q extends Message, R extends Message> void registerStream(
@@ -138,18 +162,23 @@ public final class RpcServer implements AutoCloseable {
     } catch (SSLPeerUnverifiedException e) {
       return rejectCall(call, Status.UNAUTHENTICATED.withDescription(e.getMessage()));
     }
-    if (membershipChecks.stream().anyMatch(isNonMember -> isNonMember.test(caller))) {
-      return rejectCall(
-          call,
-          Status.PERMISSION_DENIED.withDescription(
-              "node %s was removed from site %s or never added"
-                  .formatted(caller.node(), caller.site())));
+    if (isNonMember(caller) && !methodsForNonMembers.contains(method.name())) {
+      return rejectCall(call, Status.PERMISSION_DENIED.withDescription(describeNonMember(caller)));
     }
     if (!method.otherSitesAllowed() && !caller.site().equals(site)) {
       return rejectCall(
           call, Status.PERMISSION_DENIED.withDescription("only for nodes of site " + site));
     }
     return starter.startCall(caller, call);
+  }
+
+  private boolean isNonMember(NodeIdentity caller) {
+    return membershipChecks.stream().anyMatch(check -> check.test(caller));
+  }
+
+  private static String describeNonMember(NodeIdentity caller) {
+    return "node %s was removed from site %s or never added"
+        .formatted(caller.node(), caller.site());
   }
 
   /** The handler's thread starts with the request, so it never waits for the transport. */

@@ -22,6 +22,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.UnaryOperator;
@@ -150,6 +151,14 @@ public final class SiteTopology implements PeerDirectory {
     Topology current = topology;
     return Placements.findNode(current, node).isPresent()
         || (!isRemoved(node) && (reportedMembers.contains(node) || current.getNodesCount() == 0));
+  }
+
+  @Override
+  public OptionalLong findRestoreTime() {
+    Topology current = topology;
+    return current.getNodesCount() == 0 || current.getRestoreTimePending()
+        ? OptionalLong.empty()
+        : OptionalLong.of(current.getRestoredAtMillis());
   }
 
   @Override

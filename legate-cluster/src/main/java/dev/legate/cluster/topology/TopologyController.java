@@ -77,7 +77,7 @@ public final class TopologyController {
     if (updated.equals(current) && !planNextSteps(current, _ -> true).equals(current)) {
       updated = planNextSteps(current, this::isReachable);
     }
-    updated = assignLineages(updated);
+    updated = assignRestoreTime(assignLineages(updated));
     if (!updated.equals(current)
         && !cluster.submit(SiteTopology.createUpdate(current, updated)).hasRefusal()) {
       updated.getShardsList().stream()
@@ -107,6 +107,17 @@ public final class TopologyController {
       }
     }
     return updated.build();
+  }
+
+  private Topology assignRestoreTime(Topology current) {
+    if (!current.getRestoreTimePending()) {
+      return current;
+    }
+    return current.toBuilder()
+        .clearRestoreTimePending()
+        .setRestoredAtMillis(
+            Math.max(current.getRestoredAtMillis() + 1, System.currentTimeMillis()))
+        .build();
   }
 
   private Topology recordProgress(Topology current) {

@@ -18,6 +18,7 @@ import dev.legate.federation.FederationConfig;
 import dev.legate.federation.PeerState;
 import dev.legate.federation.proto.Heartbeat;
 import dev.legate.federation.proto.HeartbeatReply;
+import dev.legate.federation.proto.Incarnations;
 import dev.legate.federation.proto.RelayRequest;
 import dev.legate.federation.proto.RelayResponse;
 import dev.legate.federation.proto.SiteAddresses;
@@ -68,7 +69,9 @@ public final class Links {
     this.clock = clock;
     this.credits = credits;
     this.meters = meters;
-    cluster.rpcServer().register(PeerLink.HEARTBEAT, this::answerHeartbeat);
+    cluster
+        .rpcServer()
+        .register(PeerLink.HEARTBEAT, this::answerHeartbeat, this::answerReplacedNode);
     cluster.rpcServer().register(Relay.METHOD, (_, call) -> relayCall(call));
     cluster
         .rpcServer()
@@ -143,8 +146,10 @@ public final class Links {
 
   /** Opens links to sites that joined, and closes those to sites that were retired. */
   public void followTopology() {
+    site.loadIncarnations();
     adoptUnknownReplicas();
     updateLinks(cluster.catalog());
+    site.storeReportedIncarnation();
     if (list().stream().anyMatch(PeerLink::reportsRetirement) && !site.topology().isPrimary()) {
       site.markRetired();
     }
@@ -209,7 +214,7 @@ public final class Links {
   private void openLink(String peer, Map<String, String> addresses) {
     PeerLink link =
         new PeerLink(
-            cluster, config, scheduler, clock, peer, addresses, new FlowControl(sendBudget));
+            site, cluster, config, scheduler, clock, peer, addresses, new FlowControl(sendBudget));
     linksByPeer.put(peer, link);
     link.start();
     if (meteredPeers.add(peer)) {
@@ -247,6 +252,15 @@ public final class Links {
         .relayCall(call);
   }
 
+  /** A restore that omits a node also ends its membership, but the node must learn of it. */
+  private Optional<HeartbeatReply> answerReplacedNode(NodeIdentity caller, Heartbeat heartbeat) {
+    Incarnations known = site.getIncarnations(caller.site());
+    return heartbeat.hasIncarnations()
+            && heartbeat.getIncarnations().getSender() < known.getReceiver()
+        ? Optional.of(HeartbeatReply.newBuilder().setRefused(true).setIncarnations(known).build())
+        : Optional.empty();
+  }
+
   private HeartbeatReply answerHeartbeat(NodeIdentity caller, Heartbeat heartbeat) {
     if (heartbeat.hasMembership() && isUnknownReplica(caller.site())) {
       addressesByUnknownReplica.put(caller.site(), heartbeat.getMembership());
@@ -256,6 +270,7 @@ public final class Links {
             ? caller
             : new NodeIdentity(caller.site(), heartbeat.getNode());
     return HeartbeatReply.newBuilder()
+        .setIncarnations(site.getIncarnations(caller.site()))
         .setReady(cluster.isReady() && scheduler.isRunning())
         .setCreditBytesPerSecond(credits.issueCredit(sender, heartbeat.getBacklogBytesPerSecond()))
         .setWindowBytes(credits.issueWindow(sender, heartbeat.getSendingBulk()))

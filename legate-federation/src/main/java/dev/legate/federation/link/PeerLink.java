@@ -17,6 +17,7 @@ import dev.legate.federation.proto.Heartbeat;
 import dev.legate.federation.proto.HeartbeatReply;
 import dev.legate.federation.proto.SiteAddresses;
 import dev.legate.federation.site.Blocking;
+import dev.legate.federation.site.LocalSite;
 import dev.legate.storage.scheduler.Scheduler;
 import java.time.Clock;
 import java.time.Duration;
@@ -52,6 +53,7 @@ public final class PeerLink {
   /** Every node calls every node of the peer, so a large peer's nodes are called less often. */
   private static final int NODES_PER_HEARTBEAT_INTERVAL = 6;
 
+  private final LocalSite site;
   private final SiteCluster cluster;
   private final FederationConfig config;
   private final Scheduler scheduler;
@@ -82,6 +84,7 @@ public final class PeerLink {
   private volatile boolean closed;
 
   PeerLink(
+      LocalSite site,
       SiteCluster cluster,
       FederationConfig config,
       Scheduler scheduler,
@@ -89,6 +92,7 @@ public final class PeerLink {
       String peer,
       Map<String, String> addresses,
       FlowControl flowControl) {
+    this.site = site;
     this.cluster = cluster;
     this.config = config;
     this.scheduler = scheduler;
@@ -100,6 +104,7 @@ public final class PeerLink {
         addresses.entrySet().stream()
             .map(address ->
                 new PeerNode(
+                    site,
                     cluster,
                     config,
                     new NodeIdentity(peer, address.getKey()),
@@ -184,10 +189,12 @@ public final class PeerLink {
   /** Returns the same node for a project for as long as it is ready, so that transfers resume. */
   Optional<PeerNode> selectNode(long projectId) {
     String holder = holdersByProject.getIfPresent(projectId);
+    int incarnation = site.getIncarnations(peer).getReceiver();
     return nodes.stream()
         .filter(node -> node.isReachable() && !removedNodes.contains(node.name()))
         .max(
-            Comparator.comparing(PeerNode::isReady)
+            Comparator.comparing((PeerNode node) -> node.hasIncarnation(incarnation))
+                .thenComparing(PeerNode::isReady)
                 .thenComparing(PeerNode::isDirect)
                 .thenComparing(node -> node.name().equals(holder))
                 .thenComparingInt(node ->
@@ -272,6 +279,7 @@ public final class PeerLink {
   private Heartbeat createHeartbeat() {
     return heartbeatTemplate.toBuilder()
         .setNode(cluster.nodeName())
+        .setIncarnations(site.getIncarnations(peer))
         .setSendingBulk(flowControl.isSendingBulk())
         .setBacklogBytesPerSecond(flowControl.getBacklogBytesPerSecond())
         .build();

@@ -16,6 +16,7 @@ import dev.legate.federation.proto.RelayRequest;
 import dev.legate.federation.proto.RelayResponse;
 import dev.legate.federation.proto.SiteRequest;
 import dev.legate.federation.proto.SiteResponse;
+import dev.legate.federation.site.LocalSite;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -39,6 +40,7 @@ final class PeerNode {
 
   private static final Logger logger = LoggerFactory.getLogger(PeerNode.class);
 
+  private final LocalSite site;
   private final FederationConfig config;
   private final NodeIdentity identity;
   private final RpcChannel controlChannel;
@@ -48,10 +50,16 @@ final class PeerNode {
   private volatile Optional<Contact> directContact = Optional.empty();
   private volatile Optional<RelayedContact> relayedContact = Optional.empty();
 
-  PeerNode(SiteRpc cluster, FederationConfig config, NodeIdentity identity, HostAndPort address) {
+  PeerNode(
+      LocalSite site,
+      SiteRpc cluster,
+      FederationConfig config,
+      NodeIdentity identity,
+      HostAndPort address) {
     Function<String, RpcChannel> channels =
         purpose ->
             cluster.rpcClient().getChannel(identity, address.getHost(), address.getPort(), purpose);
+    this.site = site;
     this.config = config;
     this.identity = identity;
     this.controlChannel = channels.apply("control");
@@ -81,6 +89,13 @@ final class PeerNode {
 
   boolean isReady() {
     return findContact().filter(last -> last.reply().getReady()).isPresent();
+  }
+
+  /** Returns false for a node that a restore has replaced by {@code incarnation}. */
+  boolean hasIncarnation(int incarnation) {
+    return findContact()
+        .filter(last -> last.reply().getIncarnations().getSender() >= incarnation)
+        .isPresent();
   }
 
   SiteResponse sendRequest(SiteRequest request, boolean bulk) {
@@ -142,7 +157,11 @@ final class PeerNode {
   private Optional<Contact> tryContact(Supplier<HeartbeatReply> heartbeat) {
     Stopwatch stopwatch = Stopwatch.createStarted();
     try {
-      return Optional.of(new Contact(heartbeat.get(), stopwatch.elapsed()));
+      HeartbeatReply reply = heartbeat.get();
+      site.recordIncarnations(identity.site(), reply.getIncarnations());
+      return reply.getRefused()
+          ? Optional.empty()
+          : Optional.of(new Contact(reply, stopwatch.elapsed()));
     } catch (RpcException | RefusedException e) {
       logger.debug("Heartbeat to node {} of site {} failed", name(), identity.site(), e);
       return Optional.empty();

@@ -3,6 +3,7 @@ package dev.legate.federation.site;
 import static dev.legate.core.ProjectView.CATALOG_ID;
 import static dev.legate.core.RefusedException.requireAccepted;
 
+import com.google.common.collect.Maps;
 import com.google.common.collect.Streams;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
@@ -22,14 +23,18 @@ import dev.legate.core.proto.Project;
 import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.proto.SiteState;
 import dev.legate.federation.FederationConfig;
+import dev.legate.federation.proto.Incarnations;
 import java.time.Clock;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -42,6 +47,7 @@ public final class LocalSite {
 
   private static final Logger logger = LoggerFactory.getLogger(LocalSite.class);
   private static final String RETIRED_KEY = "federation/retired";
+  private static final String SUCCESSOR_KEY = "federation/successor";
   private static final String LATER_PEER_PREFIX = "federation/later-peer/";
   private static final String INCARNATION_PREFIX = "federation/incarnation/";
 
@@ -51,6 +57,8 @@ public final class LocalSite {
 
   private final Duration startupTimeout;
   private final CountDownLatch startupCheck = new CountDownLatch(1);
+  private final AtomicInteger reportedIncarnation = new AtomicInteger();
+  private volatile Map<String, Integer> loadedIncarnations = Map.of();
   private volatile Topology topology;
 
   public LocalSite(SiteCluster cluster, FederationConfig config, Clock clock) {
@@ -152,6 +160,72 @@ public final class LocalSite {
     return LocalEntries.putMessage(INCARNATION_PREFIX + site, Int32Value.of(incarnation));
   }
 
+  /** Returns what a heartbeat tells {@code peer}. It never blocks. */
+  public Incarnations getIncarnations(String peer) {
+    Map<String, Integer> incarnations = loadedIncarnations;
+    return Incarnations.newBuilder()
+        .setSender(incarnations.getOrDefault(name(), 0))
+        .setReceiver(incarnations.getOrDefault(peer, 0))
+        .build();
+  }
+
+  /** Updates the result of {@link #getIncarnations}, even without a quorum. */
+  public void loadIncarnations() {
+    ProjectView catalog = cluster.staleCatalog();
+    loadedIncarnations =
+        Maps.toMap(topology.listActiveSites(), site -> readIncarnation(catalog, site));
+  }
+
+  /** Notes the incarnation of this site that {@code peer} knows. It never blocks. */
+  public void recordIncarnations(String peer, Incarnations incarnations) {
+    if (topology.listPeers().contains(peer)) {
+      reportedIncarnation.accumulateAndGet(incarnations.getReceiver(), Math::max);
+    }
+  }
+
+  /** Makes a reported replacement of this site hold on all nodes, and after a restart in a cut. */
+  public void storeReportedIncarnation() {
+    int reported = reportedIncarnation.get();
+    if (reported > Math.max(readSuccessor(cluster.catalog()), getIncarnation(name()))) {
+      writeLocal(CATALOG_ID, LocalEntries.putMessage(SUCCESSOR_KEY, Int32Value.of(reported)));
+      describeReplacement().ifPresent(reason -> logger.error("Site {}", reason));
+    }
+  }
+
+  /** Returns why this site serves no users, if a restore on other nodes has replaced it. */
+  public Optional<String> describeReplacement() {
+    // A peer can report this site's own new incarnation before this node has applied it.
+    if (!isReplaced(cluster.catalog()) || !isReplaced(cluster.syncCatalog())) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        "%s was replaced by its incarnation %d, from a restore or recovery that these nodes lack, so they serve no users; stop them, or, if no nodes of that incarnation remain in use, run `legate site recover` here"
+            .formatted(name(), getSuccessor(cluster.catalog())));
+  }
+
+  private boolean isReplaced(ProjectView catalog) {
+    int successor = getSuccessor(catalog);
+    return successor > 0
+        && successor > readIncarnation(catalog, name())
+        && catalog.local().find(RESTORED_KEY).isEmpty();
+  }
+
+  private int getSuccessor(ProjectView catalog) {
+    return Math.max(reportedIncarnation.get(), readSuccessor(catalog));
+  }
+
+  private static int readSuccessor(ProjectView catalog) {
+    return Messages.readLocal(catalog, SUCCESSOR_KEY, Int32Value.parser()).getValue();
+  }
+
+  private void requireNotReplaced() {
+    Optional<String> reason = describeReplacement();
+    if (reason.isPresent()) {
+      storeReportedIncarnation();
+      throw new RefusedException(Code.UNAVAILABLE, reason.get());
+    }
+  }
+
   /** Makes this site refuse writes for good, after the primary has reported its retirement. */
   public void markRetired() {
     if (!isRetired()) {
@@ -166,6 +240,7 @@ public final class LocalSite {
   /** Refuses while this site lacks writes that it acknowledged and that its peers still hold. */
   public void requireReadable() {
     awaitStartupCheck();
+    requireNotReplaced();
     if (isRecovering() && !loadTopology().listPeers().isEmpty()) {
       throw new RefusedException(
           Code.UNAVAILABLE,
@@ -179,6 +254,9 @@ public final class LocalSite {
       return false;
     }
     ProjectView catalog = cluster.staleCatalog();
+    if (isReplaced(catalog)) {
+      return false;
+    }
     return (!cluster.dataLossMarker().isPresent() && catalog.local().find(RESTORED_KEY).isEmpty())
         || loadTopology(catalog).listPeers().isEmpty();
   }
@@ -186,6 +264,7 @@ public final class LocalSite {
   /** Refuses unless this site may append to its own streams. */
   public void requireWritable() {
     awaitStartupCheck();
+    requireNotReplaced();
     if (isRecovering()) {
       requireReadable();
       throw new RefusedException(

@@ -1,6 +1,5 @@
 package dev.legate.testing.federation;
 
-import static dev.legate.testing.federation.Conditions.STATUS_PATH;
 import static dev.legate.testing.federation.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -11,11 +10,12 @@ import dev.legate.testing.cluster.TestCluster;
 import dev.legate.testing.cluster.TestNode;
 import dev.legate.testing.cluster.TestSite;
 import dev.legate.testing.cluster.TestUser;
-import dev.legate.testsupport.ExpectedFailure;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Map;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -26,7 +26,6 @@ class ReplacedSiteTest {
 
   @ParameterizedTest
   @ValueSource(strings = {"frankfurt", "bangalore"})
-  @ExpectedFailure(journal = "bug-lost-nodes-form-majority.md", message = "readiness of the old")
   void oldNodeServesNoUsersUntilItIsRecovered(String siteName, @TempDir Path backup)
       throws IOException {
     try (TestCluster cluster = TestCluster.builder().nodesPerSite(1).spareNodesPerSite(1).start()) {
@@ -66,19 +65,48 @@ class ReplacedSiteTest {
     }
   }
 
-  private static void restoreAsOnlyNode(TestCluster cluster, TestNode node, Path backup)
+  @Test
+  void oldNodeThatItsPeerNoLongerListsServesNoUsers(@TempDir Path backup) throws IOException {
+    try (TestCluster cluster = TestCluster.builder().nodesPerSite(1).spareNodesPerSite(1).start()) {
+      TestNode oldNode = cluster.primary().node(0);
+      TestNode peerNode = cluster.replica().node(0);
+      TestUser admin = cluster.admin();
+      TrackedBranch branch = new TrackedBranch(admin, cluster.createProject(admin), "main");
+      cluster.awaitConvergence();
+      oldNode.runCli(admin, "backup", "create", backup.toString()).requireSuccess();
+      cluster.process(oldNode).kill();
+      cluster.process(peerNode).kill();
+      editConfig(
+          cluster,
+          peerNode,
+          config -> config.withObject("/federation/addresses/frankfurt").remove(oldNode.name()));
+      cluster.startNode(peerNode);
+      restoreAsOnlyNode(cluster, cluster.primary().node(1), backup);
+
+      cluster.startNode(oldNode);
+
+      assertRefusesUsers(oldNode, admin, branch);
+    }
+  }
+
+  private static void editConfig(TestCluster cluster, TestNode node, Consumer<ObjectNode> edit)
       throws IOException {
     File configFile = cluster.local().getDirectory().configFile(node.name()).toFile();
     YAMLMapper yaml = new YAMLMapper();
     ObjectNode config = yaml.readValue(configFile, ObjectNode.class);
-    config.withArrayProperty("nodes").remove(0);
+    edit.accept(config);
     yaml.writeValue(configFile, config);
+  }
+
+  private static void restoreAsOnlyNode(TestCluster cluster, TestNode node, Path backup)
+      throws IOException {
+    editConfig(cluster, node, config -> config.withArrayProperty("nodes").remove(0));
     node.runCli(
             cluster.admin(),
             "backup",
             "restore",
             "--config",
-            configFile.toString(),
+            cluster.local().getDirectory().configFile(node.name()).toString(),
             backup.toString())
         .requireSuccess();
     cluster.startNode(node);
@@ -87,8 +115,12 @@ class ReplacedSiteTest {
 
   private static void assertRefusesUsers(TestNode node, TestUser admin, TrackedBranch branch) {
     waitUntil(
-        "the end of the startup check",
-        () -> node.isReady() || node.api(admin).get(STATUS_PATH).toString().contains(REFUSAL));
+        "the refusal of reads",
+        () ->
+            node.api(admin)
+                .send("GET", branch.project().apiPath(""), null)
+                .toString()
+                .contains(REFUSAL));
     assertThat(node.isReady()).as("readiness of the old node").isFalse();
     var response =
         node.api(admin)
