@@ -10,6 +10,7 @@ import dev.legate.core.proto.HandoffPolicy;
 import dev.legate.core.proto.ProtectionRule;
 import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.proto.ScopeList;
+import dev.legate.testsupport.ExpectedFailure;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -136,6 +137,19 @@ class LeasesTest extends TwoSiteFixture {
 
     frankfurt.expectRefusal(buildProtect("qa").setExpectedRule(none), Code.CONFLICT);
     frankfurt.accept(buildProtect("qa").setExpectedRule(strict));
+  }
+
+  @Test
+  @ExpectedFailure(journal = "bug-fast-clock-delays-handoff.md", message = "frankfurt")
+  void movesLeaseThatAFastClockStamped() {
+    long correctMillis = frankfurt.timeMillis;
+    frankfurt.timeMillis += 86_400_000;
+    frankfurt.accept(frankfurt.buildPush("a", 2));
+    frankfurt.timeMillis = correctMillis + 10_000;
+
+    frankfurt.accept(frankfurt.buildPush("a", 3).setForwarding(FROM_BANGALORE));
+
+    assertThat(frankfurt.getOwner("a")).isEqualTo("bangalore");
   }
 
   private static Command.Builder buildProtect(String pattern) {

@@ -26,6 +26,7 @@ import dev.legate.core.proto.Review;
 import dev.legate.core.proto.ReviewEdit;
 import dev.legate.core.proto.Verdict;
 import dev.legate.core.proto.Vote;
+import dev.legate.testsupport.ExpectedFailure;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -226,16 +227,50 @@ class QueuedVotesTest extends TwoSiteFixture {
     assertThat(queueApprovalAgainstUnorderedVeto()).isEqualTo(APPROVE);
   }
 
-  /** Returns the verdict that counts at Frankfurt, which stored the veto as format 4 did. */
-  private Verdict queueApprovalAgainstUnorderedVeto() {
+  @Test
+  @ExpectedFailure(journal = "bug-dismissal-revives-queued-approval.md", message = "APPROVE")
+  void approvalOfUnknownTimeStaysReplacedByVetoThatFormat4Dismissed() {
+    castUnorderedVeto();
+    dismissVote();
+    convertVotesToFormat4();
+    Command.Builder approval = buildQueuedVote(BEN, number, APPROVE);
+    approval.getReviewBuilder().getPublishBuilder().setVoteLogicalTime(QueuedVotes.UNKNOWN_TIME);
+
+    bangalore.accept(approval);
+
+    assertVerdictsAfterDelivery();
+  }
+
+  @Test
+  @ExpectedFailure(journal = "bug-dismissal-revives-queued-approval.md", message = "APPROVE")
+  void staysReplacedWhenLaterVetoOfEarlierFormatIsDismissed() {
+    bangalore.accept(buildQueuedVote(BEN, number, APPROVE));
+    castUnorderedVeto();
+
+    dismissVote();
+
+    assertVerdictsAfterDelivery();
+  }
+
+  private void castUnorderedVeto() {
     frankfurt.accept(buildVote(BEN, number, REQUEST_CHANGES));
+    convertVotesToFormat4();
+  }
+
+  /** Removes from Frankfurt's rows the order of votes, which format 4 did not store. */
+  private void convertVotesToFormat4() {
     Review.Builder review = new ReviewView(frankfurt.view()).getReview(number).toBuilder();
-    review.getVotesBuilder(0).clearOrdered();
+    review.getVotesBuilderList().forEach(Vote.Builder::clearOrdered);
     WriteBuffer buffer = new WriteBuffer(frankfurt.store);
     MutableTables tables = new MutableTables(buffer, TestSite.PROJECT_ID);
     tables.put(ReviewTables.REVIEWS, Key.of(number), review.build());
     tables.delete(ReviewTables.LATEST_VOTES, Key.of(number).add(BEN.getId()));
     buffer.writeTo(frankfurt.store);
+  }
+
+  /** Returns the verdict that counts at Frankfurt. */
+  private Verdict queueApprovalAgainstUnorderedVeto() {
+    castUnorderedVeto();
 
     bangalore.accept(buildQueuedVote(BEN, number, APPROVE));
     bangalore.deliverTo(frankfurt);

@@ -9,6 +9,8 @@ import dev.legate.cli.client.RestResponse;
 import dev.legate.testing.cluster.TestCluster;
 import dev.legate.testing.cluster.TestProject;
 import dev.legate.testing.cluster.TestUser;
+import dev.legate.testsupport.ExpectedFailure;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
@@ -91,5 +93,47 @@ class ForwardAfterRevocationTest {
     assertThat(admin.get(project.apiPath("/tags"))).isEmpty();
     assertThat(admin.get("/api/v3/admin/users/" + member.login() + "/authorizations")).hasSize(1);
     assertThat(responses).allMatch(response -> response.resultNow().status() >= 400);
+  }
+
+  @Test
+  @ExpectedFailure(journal = "bug-read-after-revocation.md", message = "statuses of the reads")
+  void refusesForwardedReadsOfRevokedToken() {
+    TestCluster cluster = TestCluster.shared();
+    RestClient admin = cluster.primary().api(cluster.admin());
+    String login = cluster.createUser("operator").login();
+    admin.post("/api/v3/admin/organizations", Map.of("login", "org-" + login));
+    admin.put("/api/v3/users/" + login + "/site_admin", null);
+    String tokens = "/api/v3/admin/users/" + login + "/authorizations";
+    JsonNode token = admin.post(tokens, Map.of("scopes", List.of("site_admin")));
+    RestClient revoked = cluster.replica().api(new TestUser(login, token.path("token").asText()));
+    List<String> paths =
+        List.of(
+            "/api/legate/v1/audit-log?flagged=true",
+            "/api/legate/v1/orgs/org-" + login + "/lease-defaults");
+    cluster.awaitConvergence();
+    paths.forEach(revoked::get);
+
+    cluster.cutLinkAndAwaitDetection();
+    // The backlog delays the revocation beyond the first requests that cross the link.
+    for (int index = 0; index < 20; index++) {
+      admin.post(tokens, Map.of("note", "backlog " + index));
+    }
+    admin.delete(tokens + "/" + token.path("id"));
+    List<Future<Integer>> statuses;
+    try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+      statuses =
+          paths.stream().map(path -> executor.submit(() -> awaitAnswer(revoked, path))).toList();
+      cluster.healLink();
+    }
+
+    assertThat(statuses).map(Future::resultNow).as("statuses of the reads").isSubsetOf(401, 403);
+  }
+
+  /** Returns the first status of {@code path} that does not stem from the cut. */
+  private static int awaitAnswer(RestClient client, String path) {
+    return await()
+        .atMost(TestCluster.TIMEOUT)
+        .pollInterval(Duration.ofMillis(1))
+        .until(() -> client.send("GET", path, null).status(), status -> status < 503);
   }
 }

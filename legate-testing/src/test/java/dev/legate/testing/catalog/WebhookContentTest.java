@@ -9,8 +9,10 @@ import dev.legate.testing.client.StockGit;
 import dev.legate.testing.cluster.TestCluster;
 import dev.legate.testing.cluster.TestProject;
 import dev.legate.testing.cluster.TestUser;
+import dev.legate.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -117,6 +119,89 @@ class WebhookContentTest {
           .allSatisfy(push ->
               assertThat(push.getCommits()).map(PushCommit::getSha).containsExactly(commitId));
     }
+  }
+
+  @Test
+  @ExpectedFailure(journal = "bug-review-webhook-omissions.md", message = "edited")
+  void reportsRenameOfTargetButNotOfSource() throws IOException {
+    TestProject project = createProjectWithReview();
+    try (WebhookReceiver receiver = new WebhookReceiver()) {
+      createReviewHook(admin, project, receiver);
+
+      admin.post(
+          project.apiPath("/branches/frankfurt/topic/rename"),
+          Map.of("new_name", "frankfurt/work"));
+      admin.post(
+          project.apiPath("/branches/frankfurt/base/rename"), Map.of("new_name", "frankfurt/next"));
+      admin.patch(getPullPath(project), Map.of("state", "closed"));
+
+      List<GHEventPayload.PullRequest> events =
+          await()
+              .atMost(TestCluster.TIMEOUT)
+              .until(
+                  () ->
+                      receiver.awaitDeliveries(200, 1).stream()
+                          .map(delivery -> delivery.parseAs(GHEventPayload.PullRequest.class))
+                          .toList(),
+                  received -> received.getLast().getAction().equals("closed"));
+      assertThat(events).map(GHEventPayload::getAction).containsExactly("edited", "closed");
+      assertThat(events.getFirst().getChanges().getBase().getRef().getFrom())
+          .isEqualTo("frankfurt/base");
+      assertThat(events.getFirst().getPullRequest().getBase().getRef()).isEqualTo("frankfurt/next");
+    }
+  }
+
+  @Test
+  void namesReviewerWhoseAccountWasCreatedInACut() throws IOException {
+    TestProject project = createProjectWithReview();
+    cluster.awaitConvergence();
+    try (WebhookReceiver receiver = new WebhookReceiver()) {
+      createReviewHook(cluster.replica().api(user), project, receiver);
+      cluster.cutLinkAndAwaitDetection();
+      String login = "ben-" + user.login();
+      admin.post("/api/v3/admin/users", Map.of("login", login));
+      admin.put(project.apiPath("/collaborators/" + login), Map.of());
+      for (String method : List.of("POST", "DELETE")) {
+        admin
+            .send(
+                method,
+                getPullPath(project) + "/requested_reviewers",
+                Map.of("reviewers", List.of(login)))
+            .requireSuccess();
+      }
+
+      cluster.healLink();
+
+      assertThat(receiver.awaitDeliveries(200, 2))
+          .allSatisfy(delivery ->
+              assertThat(delivery.body())
+                  .doesNotContain("\"truncated\":true")
+                  .contains("\"requested_reviewer\":", login));
+    }
+  }
+
+  private TestProject createProjectWithReview() {
+    TestProject project = cluster.createProject(user);
+    StockGit git = StockGit.init(directory, cluster.primary().remoteUrl(user, project));
+    pushCommit(git, "first");
+    git.run("push", "origin", "HEAD:refs/heads/frankfurt/base");
+    git.commitFile("file", "second", "Change the file");
+    git.run("push", "origin", "HEAD:refs/heads/frankfurt/topic");
+    admin.post(
+        project.apiPath("/pulls"),
+        Map.of("title", "Topic", "head", "frankfurt/topic", "base", "frankfurt/base"));
+    return project;
+  }
+
+  private String getPullPath(TestProject project) {
+    return project.apiPath("/pulls/" + admin.get(project.apiPath("/pulls")).at("/0/number"));
+  }
+
+  private static void createReviewHook(
+      RestClient api, TestProject project, WebhookReceiver receiver) {
+    api.post(
+        project.apiPath("/hooks"),
+        Map.of("events", List.of("pull_request"), "config", Map.of("url", receiver.getUrl())));
   }
 
   @CanIgnoreReturnValue

@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.legate.cli.client.RestClient;
 import dev.legate.testing.cluster.TestProject;
+import dev.legate.testsupport.ExpectedFailure;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -41,5 +43,20 @@ class AuditLogTest {
     assertThat(entries.findValuesAsText("visibility")).containsExactly("internal", "private");
     // Users of other tests on the shared cluster must not find the review.
     api.patch(project.apiPath(""), Map.of("visibility", "private"));
+  }
+
+  @Test
+  @ExpectedFailure(journal = "bug-audit-log-omits-reporters.md", message = "status reporters")
+  void listsStatusReportersOfARule(@TempDir Path directory) {
+    ReviewFixture fixture = new ReviewFixture(directory);
+    Map<String, ?> check = Map.of("context", "ci", "reporters", List.of(fixture.ben.login()));
+
+    fixture.protectMain(Map.of("required_status_checks", Map.of("checks", List.of(check))));
+
+    JsonNode entries =
+        fixture.replica.api(fixture.asha).get(fixture.project.legateApiPath("/audit-log"));
+    assertThat(entries.findPath("status_reporters").toString())
+        .as("status reporters")
+        .isEqualTo("[{\"context\":\"ci\",\"login\":\"%s\"}]", fixture.ben.login());
   }
 }

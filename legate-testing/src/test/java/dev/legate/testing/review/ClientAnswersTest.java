@@ -386,4 +386,14 @@ class ClientAnswersTest {
     assertThat(fixture.getReview(number, "").findValuesAsText("validity"))
         .containsExactly("outdated");
   }
+
+  @Test
+  @ExpectedFailure(journal = "bug-head-filter-with-project.md", message = "size: 1")
+  void headFilterAcceptsTheProjectsName() {
+    fixture.openReview(fixture.primary, "work", "a.txt", "a\n");
+    String path = project.apiPath("/pulls?head=" + project.owner());
+
+    assertThat(api.get(path + ":" + project.name() + ":frankfurt/work")).hasSize(1);
+    assertThat(api.get(path + ":other:frankfurt/work")).isEmpty();
+  }
 }

@@ -193,6 +193,24 @@ class QueuedVoteTest {
     assertThat(listSummaries(number, "/body")).containsExactly("Fine");
   }
 
+  @Test
+  void queuedApprovalOutlastsItsTokenButNotItsVotersAccess() {
+    int number = openReviewAndCutLink();
+    RestClient api = fixture.primary.api(fixture.asha);
+    fixture.revokeTokens(fixture.chen);
+    queueVote(fixture.chen, number, "APPROVE", "After the revocation");
+    healLink();
+    awaitSummaryCount(number, 1);
+
+    assertThat(api.get(fixture.project.legateApiPath("/audit-log?flagged=true")).toString())
+        .contains("token_revoked", "review.approved");
+    assertThat(api.get(fixture.formatReviewPath(number, "")).findValuesAsText("validity"))
+        .containsExactly("current");
+
+    api.delete(fixture.project.apiPath("/collaborators/" + fixture.chen.login()));
+    assertRefused(fixture.tryMerge(fixture.primary, number, Map.of()), 405, "0 of 1");
+  }
+
   private int openReviewAndCutLink() {
     int number = openReview("change");
     fixture.cluster.awaitConvergence();

@@ -235,6 +235,48 @@ class ReviewTargetTest {
     assertThat(fixture.getReview(closed, "").path("state").asText()).isEqualTo("closed");
   }
 
+  @Test
+  @ExpectedFailure(journal = "bug-approval-after-unseen-retarget.md", message = "422")
+  void refusesApprovalOfACommitThatARetargetMadeAmbiguous() {
+    fixture.openReview(replica, "parent", "a.txt", "a\n");
+    int child = openChildReview(replica, "child", "bangalore/parent");
+    String headId = git.run("rev-parse", "HEAD").stdout().strip();
+    api.patch(fixture.formatPullPath(child, ""), Map.of("base", "main"));
+    RestClient chen = replica.api(fixture.chen);
+    String votesPath = fixture.formatPullPath(child, "/reviews");
+    String draftPath = fixture.formatReviewPath(child, "/draft/publish");
+
+    Map<String, ?> approval = Map.of("event", "APPROVE", "commit_id", headId);
+    assertRefused(chen.send("POST", votesPath, approval), 422, "revisions 1 and 2");
+    assertRefused(chen.send("POST", draftPath, approval), 422, "revisions 1 and 2");
+    assertRefused(chen.send("POST", votesPath, Map.of("commit_id", headId)), 422, "revisions 1");
+    chen.post(votesPath, Map.of("event", "REQUEST_CHANGES", "commit_id", headId));
+    chen.post(votesPath, Map.of("event", "APPROVE", "commit_id", headId, "revision", 1));
+    assertRefused(fixture.tryMerge(replica, child, Map.of()), 405, "0 of 1");
+
+    chen.post(draftPath, Map.of("event", "APPROVE", "commit_id", headId, "revision", 2));
+    fixture.tryMerge(replica, child, Map.of()).requireSuccess();
+  }
+
+  @Test
+  void acceptsApprovalOfACommitWhoseRetargetKeptItsChange() {
+    int parent = fixture.openReview(replica, "parent", "a.txt", "a\n");
+    int child = openChildReview(replica, "child", "bangalore/parent");
+    String headId = git.run("rev-parse", "HEAD").stdout().strip();
+    fixture.approveReview(replica, fixture.ben, parent);
+    fixture.tryMerge(replica, parent, Map.of()).requireSuccess();
+    awaitField(child, "target", "main");
+
+    replica
+        .api(fixture.chen)
+        .post(
+            fixture.formatPullPath(child, "/reviews"),
+            Map.of("event", "APPROVE", "commit_id", headId));
+
+    assertThat(fixture.getReview(child, "").findValuesAsText("validity"))
+        .containsExactlyInAnyOrder("carried_over", "current");
+  }
+
   private void mergeAnotherCommitOf(String branch) {
     git.run("switch", branch);
     git.commitFile("last.txt", "text\n", "Add the last file");

@@ -1,10 +1,12 @@
 package dev.legate.testing.review;
 
+import static dev.legate.testing.review.ReviewFixture.replaceLine;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.legate.cli.client.RestClient;
 import dev.legate.testing.client.StockGit;
 import dev.legate.testing.cluster.TestSite;
+import dev.legate.testsupport.ExpectedFailure;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -71,6 +73,24 @@ class StackUploadTest {
 
     assertThat(fixture.push(replica, "HEAD:refs/for/main")).hasSize(2);
     assertThat(fixture.getReview(number, "").path("revision").asInt()).isEqualTo(3);
+  }
+
+  @Test
+  @ExpectedFailure(journal = "bug-rebase-onto-partial-edit.md", message = "would replace")
+  void acceptsRebaseOntoATargetThatHasPartOfAColleaguesEdit() {
+    int number = uploadTwoRevisionsAsBen();
+    String sharedText = replaceLine(ReviewFixture.INITIAL_TEXT, 5, "shared");
+    git.commitFile("app.txt", replaceLine(sharedText, 20, "own"), "Edit two lines");
+    git.run("reset", "--soft", "HEAD^");
+    git.run("commit", "--amend", "--no-edit");
+    pushAsBen();
+    git.run("cherry-pick", "work");
+    fixture.advanceMain("app.txt", sharedText);
+
+    git.run("rebase", "main");
+
+    assertThat(fixture.push(replica, "HEAD:refs/for/main")).hasSize(2);
+    assertThat(fixture.getReview(number, "").path("revision").asInt()).isEqualTo(4);
   }
 
   /** Leaves the branch "work" on revision 1 and "fix" at revision 2, both behind main. */

@@ -1,0 +1,82 @@
+package dev.legate.server.audit;
+
+import static dev.legate.core.ProjectView.CATALOG_ID;
+import static dev.legate.core.RefusedException.requireAccepted;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import dev.legate.core.ProjectView;
+import dev.legate.core.ShardStateMachine;
+import dev.legate.core.catalog.CatalogView;
+import dev.legate.core.kv.MemoryStore;
+import dev.legate.core.kv.WriteBuffer;
+import dev.legate.core.proto.Account;
+import dev.legate.core.proto.Actor;
+import dev.legate.core.proto.CatalogCommand;
+import dev.legate.core.proto.Command;
+import dev.legate.core.proto.JoinSites;
+import dev.legate.core.proto.Project;
+import dev.legate.core.proto.ProjectRecord;
+import dev.legate.core.proto.Revocation;
+import dev.legate.core.proto.UpdateAccount;
+import dev.legate.testsupport.ExpectedFailure;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class RevokedWritesTest {
+  private static final long SUSPENSION_MILLIS = 1_000_000;
+
+  private final WriteBuffer store = new WriteBuffer(new MemoryStore());
+  private final ShardStateMachine machine = new ShardStateMachine("frankfurt", 0);
+  private final CatalogView catalog =
+      new CatalogView(new ProjectView(store, "frankfurt", CATALOG_ID));
+
+  @Test
+  void flagsWriteAfterSuspension() {
+    assertThat(listFlagsOfLaterWrite(Duration.ZERO)).containsExactly("user_suspended");
+  }
+
+  @Test
+  @ExpectedFailure(journal = "bug-fast-clock-drops-events.md", message = "user_suspended")
+  void flagsWriteAfterSuspensionThatAFastClockStamped() {
+    assertThat(listFlagsOfLaterWrite(Duration.ofMinutes(10))).containsExactly("user_suspended");
+  }
+
+  /** Returns the flags of a write that a disconnected site accepts a minute after a suspension. */
+  private List<String> listFlagsOfLaterWrite(Duration primaryClockOffset) {
+    executeCommand(
+        Command.newBuilder()
+            .setJoinSites(JoinSites.newBuilder().addSites("frankfurt").addSites("bangalore")));
+    long userId =
+        executeCommand(
+            toCommand(
+                CatalogCommand.newBuilder().setCreateUser(Account.newBuilder().setLogin("ben"))));
+    Project.Builder project = Project.newBuilder().setOwnerId(userId).setName("ledger");
+    long projectId =
+        executeCommand(toCommand(CatalogCommand.newBuilder().setCreateProject(project)));
+    ProjectRecord write =
+        ProjectRecord.newBuilder()
+            .setProjectId(projectId)
+            .setActor(Actor.newBuilder().setUserId(userId))
+            .setCatalogVersion(catalog.getVersion())
+            .setTimeMillis(SUSPENSION_MILLIS + 60_000)
+            .build();
+    UpdateAccount.Builder suspension = UpdateAccount.newBuilder().setId(userId).setSuspended(true);
+    executeCommand(
+        toCommand(CatalogCommand.newBuilder().setUpdateAccount(suspension))
+            .setTimeMillis(SUSPENSION_MILLIS + primaryClockOffset.toMillis()));
+    return new RevokedWrites(catalog)
+        .listMissedRevocations(write).stream().map(Revocation::getReason).toList();
+  }
+
+  private static Command.Builder toCommand(CatalogCommand.Builder command) {
+    return Command.newBuilder().setCatalog(command);
+  }
+
+  /** Returns the ID of the created entity, or 0. */
+  @CanIgnoreReturnValue
+  private long executeCommand(Command.Builder command) {
+    return requireAccepted(machine.apply(store, command.build()).result()).getCatalog().getId();
+  }
+}

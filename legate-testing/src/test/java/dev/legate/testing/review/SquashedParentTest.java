@@ -1,0 +1,141 @@
+package dev.legate.testing.review;
+
+import static dev.legate.testing.review.ReviewFixture.INITIAL_TEXT;
+import static dev.legate.testing.review.ReviewFixture.assertRefused;
+import static dev.legate.testing.review.ReviewFixture.listValues;
+import static dev.legate.testing.review.ReviewFixture.replaceLine;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.legate.cli.client.RestClient;
+import dev.legate.testing.client.StockGit;
+import dev.legate.testing.cluster.TestSite;
+import dev.legate.testsupport.ExpectedFailure;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A stacked branch shows and merges only its own change after its parent's commits were copied. */
+class SquashedParentTest {
+  private static final String PARENT_TEXT =
+      replaceLine(replaceLine(INITIAL_TEXT, 5, "parent"), 20, "temporary");
+
+  /** Edits one of the parent's lines, and reverts the other. */
+  private static final String CHILD_TEXT = replaceLine(INITIAL_TEXT, 5, "child");
+
+  private final ReviewFixture fixture;
+  private final TestSite replica;
+  private final StockGit git;
+  private final RestClient api;
+  private final int parent;
+  private final int child;
+
+  SquashedParentTest(@TempDir Path directory) {
+    fixture = new ReviewFixture(directory);
+    replica = fixture.replica;
+    git = fixture.git;
+    api = replica.api(fixture.asha);
+    parent = fixture.openReview(replica, "parent", "parent.txt", "text\n");
+    git.commitFile("app.txt", PARENT_TEXT, "Edit in parent");
+    fixture.push(replica, "HEAD");
+    child = openStackedReview("child", "parent", "app.txt", CHILD_TEXT);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"squash, merge", "squash, rebase", "rebase, squash"})
+  @ExpectedFailure(journal = "bug-squashed-parent-stays-in-child.md", message = "parent\\.txt")
+  void childKeepsItsApprovalAndMergesOnlyItsOwnCommit(String parentMethod, String childMethod) {
+    fixture.advanceMain("main.txt", "text\n");
+    mergeParent(parentMethod);
+    String oldTipId = fixture.fetchAndRun("rev-parse", "origin/main").strip();
+
+    assertThat(listFiles(child)).containsExactly("app.txt");
+    assertThat(api.get(fixture.formatPullPath(child, "/commits"))).hasSize(1);
+    mergeReview(child, childMethod);
+
+    assertThat(fixture.fetchAndRun("show", "origin/main:app.txt")).isEqualTo(CHILD_TEXT);
+    assertThat(fixture.fetchAndRun("log", "--no-merges", "--format=%s", oldTipId + "..origin/main"))
+        .hasLineCount(1)
+        .contains("Change child");
+    assertThat(listFiles(child)).containsExactly("app.txt");
+  }
+
+  @Test
+  @ExpectedFailure(journal = "bug-squashed-parent-stays-in-child.md", message = "parent\\.txt")
+  void stackOfThreeMergesAfterLaterPushesToParentAndChild() {
+    int grandchild = openStackedReview("grandchild", "child", "grandchild.txt", "text\n");
+    git.run("switch", "bangalore/parent");
+    git.commitFile("parent.txt", "later\n", "Revise the parent");
+    fixture.push(replica, "HEAD");
+    mergeParent("squash");
+    git.run("switch", "bangalore/child");
+    git.commitFile("child.txt", "text\n", "Revise the child");
+    fixture.push(replica, "HEAD");
+
+    assertThat(listFiles(child)).containsExactly("app.txt", "child.txt");
+    assertRefused(fixture.tryMerge(replica, child, Map.of()), 405, "0 of 1");
+    fixture.approveReview(replica, fixture.ben, child);
+    mergeReview(child, "squash");
+    fixture.awaitText(grandchild, "target", "main");
+    assertThat(listFiles(grandchild)).containsExactly("grandchild.txt");
+    mergeReview(grandchild, "squash");
+
+    assertThat(fixture.fetchAndRun("show", "origin/main:app.txt", "origin/main:parent.txt"))
+        .isEqualTo(CHILD_TEXT + "later\n");
+  }
+
+  @Test
+  @ExpectedFailure(journal = "bug-squashed-parent-stays-in-child.md", message = "conflicts")
+  void updateByTheApproverKeepsTheApproval() {
+    mergeParent("squash");
+
+    replica.api(fixture.ben).put(fixture.formatPullPath(child, "/update-branch"), Map.of());
+
+    assertThat(listFiles(child)).containsExactly("app.txt");
+    mergeReview(child, "squash");
+    assertThat(fixture.fetchAndRun("show", "origin/main:app.txt")).isEqualTo(CHILD_TEXT);
+  }
+
+  @Test
+  void childShowsItsParentAgainstATargetThatLacksTheSquash() {
+    fixture.push(replica, "main:refs/heads/bangalore/release");
+    mergeParent("squash");
+
+    api.patch(fixture.formatPullPath(child, ""), Map.of("base", "bangalore/release"));
+
+    assertThat(listFiles(child)).containsExactly("app.txt", "parent.txt");
+    assertThat(fixture.getReview(child, "").findValuesAsText("validity"))
+        .containsExactly("outdated");
+  }
+
+  /** Opens an approved review of one more commit on top of HEAD. */
+  private int openStackedReview(String name, String target, String path, String content) {
+    git.run("switch", "--create", "bangalore/" + name);
+    git.commitFile(path, content, "Change " + name);
+    int number =
+        fixture
+            .push(replica, "-o", "review.create", "-o", "review.target=bangalore/" + target, "HEAD")
+            .getFirst();
+    fixture.approveReview(replica, fixture.ben, number);
+    return number;
+  }
+
+  private void mergeParent(String method) {
+    fixture.approveReview(replica, fixture.ben, parent);
+    mergeReview(parent, method);
+    fixture.awaitText(child, "target", "main");
+  }
+
+  private void mergeReview(int number, String method) {
+    fixture
+        .tryMerge(replica, number, Map.of("merge_method", method, "delete_branch", true))
+        .requireSuccess();
+  }
+
+  private List<String> listFiles(int number) {
+    return listValues(api.get(fixture.formatPullPath(number, "/files")), "/filename");
+  }
+}
