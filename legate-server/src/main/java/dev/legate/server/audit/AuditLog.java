@@ -64,7 +64,7 @@ public final class AuditLog {
   public Page listInstallationEntries(Principal caller, Query query) {
     caller.requireSiteAdmin();
     if (query.flaggedOnly()) {
-      return flaggedWrites.listEntries(query);
+      return flaggedWrites.listEntries(caller.toActor(), query);
     }
     ProjectView catalog = cluster.syncCatalog();
     return new PageReader(catalog, catalog, query).readPage(Long.MAX_VALUE);

@@ -9,6 +9,7 @@ import dev.legate.core.LocalEntries;
 import dev.legate.core.LocalView;
 import dev.legate.core.Messages;
 import dev.legate.core.catalog.CatalogNames;
+import dev.legate.core.proto.Actor;
 import dev.legate.core.proto.LocalMutation;
 import dev.legate.federation.Federation;
 import dev.legate.federation.SiteMethod;
@@ -51,7 +52,7 @@ final class FlaggedWrites {
   }
 
   /** Asks the primary, because only it knows every revocation when a record arrives. */
-  AuditLog.Page listEntries(AuditLog.Query query) {
+  AuditLog.Page listEntries(Actor caller, AuditLog.Query query) {
     FlaggedWritePage page =
         federation.call(
             federation.primary(),
@@ -62,6 +63,7 @@ final class FlaggedWrites {
                 .setActor(query.actor())
                 .setLimit(query.limit())
                 .build());
+    catalog.requireUnrevoked(caller);
     return new AuditLog.Page(
         page.getWritesList().stream().map(this::toEntry).toList(),
         Optional.of(new AuditLog.Start(page.getNextBefore(), 0)).filter(next -> next.before() > 1));

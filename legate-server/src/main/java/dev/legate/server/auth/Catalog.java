@@ -15,6 +15,7 @@ import dev.legate.core.LocalView;
 import dev.legate.core.OutcomeUnknownException;
 import dev.legate.core.RefusedException;
 import dev.legate.core.SiteSettings;
+import dev.legate.core.catalog.Authorizations;
 import dev.legate.core.catalog.CatalogView;
 import dev.legate.core.proto.Actor;
 import dev.legate.core.proto.CatalogChange;
@@ -101,6 +102,15 @@ public final class Catalog {
         .or(() ->
             view.findProjectByFormerName(owner, name)
                 .flatMap(_ -> syncView().findProjectByAnyName(owner, name)));
+  }
+
+  /**
+   * Refuses if {@code actor} has lost its access. A request calls it after it has read another
+   * site, because the link can return before the revocations that a cut delayed.
+   */
+  public void requireUnrevoked(Actor actor) {
+    var _ = syncWithPrimary();
+    Authorizations.requireUnrevoked(cluster.syncCatalog(), actor);
   }
 
   /** Runs {@code command} at the primary and returns the ID of the entity that it created, or 0. */

@@ -52,6 +52,7 @@ public final class LocalSuspensions {
         unreachableSites.add(site);
       }
     }
+    catalog.requireUnrevoked(caller.toActor());
     return new SiteReport(suspendingSites, unreachableSites);
   }
 

@@ -63,6 +63,7 @@ public final class PurgeRoutes {
 
   private void listPurges(RequestContext request) {
     request.respondPage(purges.listPurges(request.access().projectId()), this::renderPurge);
+    catalog.requireUnrevoked(request.access().toActor());
   }
 
   private void startPurge(RequestContext request) throws IOException {

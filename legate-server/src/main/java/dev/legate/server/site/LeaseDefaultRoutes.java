@@ -10,6 +10,7 @@ import dev.legate.server.http.HttpError;
 import dev.legate.server.http.Json;
 import dev.legate.server.http.RequestContext;
 import dev.legate.server.http.Routes;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The sites that own scopes by default in an organization's projects. */
@@ -33,10 +34,9 @@ final class LeaseDefaultRoutes {
   }
 
   private void listDefaults(RequestContext request) {
-    request.respond(
-        defaults.list(getOrganizationId(request)).stream()
-            .map(LeaseDefaultRoutes::toJson)
-            .toList());
+    List<LeaseDefault> listed = defaults.list(getOrganizationId(request));
+    catalog.requireUnrevoked(request.principal().toActor());
+    request.respond(listed.stream().map(LeaseDefaultRoutes::toJson).toList());
   }
 
   private void putDefault(RequestContext request) {

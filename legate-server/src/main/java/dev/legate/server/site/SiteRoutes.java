@@ -163,6 +163,7 @@ final class SiteRoutes {
         federation
             .getContentVerifier()
             .verifyPage(request.pathParam("site"), parseAfterId(request));
+    catalog.requireUnrevoked(request.principal().toActor());
     ArrayNode json = Json.array();
     for (long projectId : page.projectIds()) {
       ObjectNode project =
@@ -199,6 +200,7 @@ final class SiteRoutes {
           .put("result", result.comparison().name().toLowerCase(Locale.ROOT))
           .put("reason", Strings.emptyToNull(result.reason()));
     }
+    catalog.requireUnrevoked(request.principal().toActor());
     request.respond(json);
   }
 

@@ -9,7 +9,6 @@ import dev.legate.cli.client.RestResponse;
 import dev.legate.testing.cluster.TestCluster;
 import dev.legate.testing.cluster.TestProject;
 import dev.legate.testing.cluster.TestUser;
-import dev.legate.testsupport.ExpectedFailure;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -96,7 +95,6 @@ class ForwardAfterRevocationTest {
   }
 
   @Test
-  @ExpectedFailure(journal = "bug-read-after-revocation.md", message = "statuses of the reads")
   void refusesForwardedReadsOfRevokedToken() {
     TestCluster cluster = TestCluster.shared();
     RestClient admin = cluster.primary().api(cluster.admin());
