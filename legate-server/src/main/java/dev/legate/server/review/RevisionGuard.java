@@ -10,6 +10,7 @@ import dev.legate.core.review.ReviewView;
 import dev.legate.core.review.Reviews;
 import dev.legate.server.diff.CommitRange;
 import dev.legate.server.diff.DiffService;
+import dev.legate.server.merge.Replays;
 import java.io.IOException;
 import java.util.List;
 import org.eclipse.jgit.errors.MissingObjectException;
@@ -112,7 +113,9 @@ record RevisionGuard(ReviewView reviews, ObjectReader reader, DiffService diffs,
       RevCommit oldCommit = walk.parseCommit(ObjectId.fromString(oldId));
       RevCommit newCommit = walk.parseCommit(ObjectId.fromString(newId));
       return oldCommit.getFullMessage().equals(newCommit.getFullMessage())
-          && diffs.diffRevisions(reader, toRange(oldCommit), toRange(newCommit)).fileCount() == 0;
+          && (diffs.diffRevisions(reader, toRange(oldCommit), toRange(newCommit)).fileCount() == 0
+              // The comparison also shows edits that the target has gained.
+              || Replays.isReplay(reader, toRange(oldCommit), toRange(newCommit)));
     } catch (MissingObjectException _) {
       // A retired site can have had the only copy of a revision.
       return false;

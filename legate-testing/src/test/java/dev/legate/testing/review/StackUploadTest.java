@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.legate.cli.client.RestClient;
 import dev.legate.testing.client.StockGit;
 import dev.legate.testing.cluster.TestSite;
-import dev.legate.testsupport.ExpectedFailure;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -76,7 +75,6 @@ class StackUploadTest {
   }
 
   @Test
-  @ExpectedFailure(journal = "bug-rebase-onto-partial-edit.md", message = "would replace")
   void acceptsRebaseOntoATargetThatHasPartOfAColleaguesEdit() {
     int number = uploadTwoRevisionsAsBen();
     String sharedText = replaceLine(ReviewFixture.INITIAL_TEXT, 5, "shared");
