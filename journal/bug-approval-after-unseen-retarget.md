@@ -1,12 +1,14 @@
-# Partly open: an approval counted for a retarget that its voter had not seen
+# An approval counted for a retarget that its voter had not seen
 
 - **Found by:** An independent tester, which was a model.
-- **Symptom:** A reviewer saved a pending review with its `commit_id`. The author retargeted the review, which enlarged its diff. The
-  approval with that `commit_id` then counted, and unreviewed code merged.
+- **Symptom:** A reviewer read a review. The author retargeted it, which enlarged its diff. The approval with the `commit_id` that the
+  reviewer had read then counted, and unreviewed code merged.
 - **Cause:** A retarget is a revision with the same head, and `commit_id` selected the latest one, even over the draft's own.
-- **Fix:** A draft keeps its revision if that has the named head.
-- **Open:** Without a draft, an approval of the old diff and one of the new diff are the same bytes in GitHub's API, so no rule separates
-  them. Refusing both would leave such clients unable to approve a retargeted review. The review's page names the revision.
-- **Test:** `ClientAnswersTest.pendingApprovalKeepsItsRevisionThroughARetarget`.
+- **Fix:** A draft keeps its revision if that has the named head. Otherwise an approval or a pending review is refused if it would count
+  for the latest revision of its commit, but not for one with another target. The client then names the `revision`.
+- **Test:** `ClientAnswersTest.pendingApprovalKeepsItsRevisionThroughARetarget`, and
+  `ReviewTargetTest.refusesApprovalOfACommitThatARetargetMadeAmbiguous`.
+- **Cost:** After such a retarget and until the next push, a GitHub client that always sends `commit_id` cannot approve or start a pending
+  review. Its user needs the page or the `legate` command. A vote that names neither field still applies to the current revision.
 - **Regression:** The first fix ignored `commit_id` if there was no draft and it named the current head, so a concurrent push got the
   approval. A new tester showed this. It is corrected; only that tester's script covers the race.

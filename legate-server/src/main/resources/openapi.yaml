@@ -1136,6 +1136,7 @@ paths:
                 body: {type: string}
                 event: {$ref: "#/components/schemas/Verdict"}
                 commit_id: {type: string}
+                revision: {type: integer, description: The reviewed revision. Required if a retarget made commit_id ambiguous}
                 queue: {type: boolean, description: Queue a vote whose review is at a disconnected site}
       responses:
         "202":

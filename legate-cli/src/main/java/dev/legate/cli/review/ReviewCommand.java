@@ -47,6 +47,12 @@ public final class ReviewCommand {
         paramLabel = "SHA",
         description = "The head that you reviewed. Default: the current one.")
     private @Nullable String commitId;
+
+    @Option(
+        names = "--revision",
+        paramLabel = "N",
+        description = "The revision that you reviewed, if a retarget gave several the same head.")
+    private @Nullable Integer revision;
   }
 
   @Command(
@@ -193,6 +199,7 @@ public final class ReviewCommand {
             .put("event", event)
             .put("body", vote.message)
             .put("commit_id", vote.commitId)
+            .put("revision", vote.revision)
             .put("queue", true);
     JsonNode result =
         options.createClient().post(project.getReviewPath(vote.number) + "/draft/publish", body);

@@ -75,7 +75,7 @@ public final class PullRenderers {
         mergeChecker);
   }
 
-  private RenderContext createContext(RequestContext request, ReviewSnapshot snapshot) {
+  RenderContext createContext(RequestContext request, ReviewSnapshot snapshot) {
     return createContext(GitHubJson.from(request), request.access().project(), snapshot);
   }
 }

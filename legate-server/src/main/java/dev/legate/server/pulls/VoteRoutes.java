@@ -41,6 +41,7 @@ public final class VoteRoutes {
       @Nullable String body,
       @Nullable String event,
       @Nullable String commitId,
+      @Nullable Integer revision,
       @Nullable List<CommentInput> comments,
       boolean queue) {}
 
@@ -95,7 +96,7 @@ public final class VoteRoutes {
     PublishComments.Builder batch =
         services
             .store()
-            .read(request.access().projectId(), snapshot -> toBatch(snapshot, number, input));
+            .read(request.access().projectId(), snapshot -> toBatch(request, snapshot, input));
     if (input.event() == null) {
       services.comments().saveDraft(request.access(), number, batch.build(), request.requestId());
       respondWithPending(request, batch.getBody());
@@ -110,10 +111,12 @@ public final class VoteRoutes {
             .getFirst());
   }
 
-  private PublishComments.Builder toBatch(ReviewSnapshot snapshot, int number, VoteInput input)
-      throws IOException {
-    Review review = snapshot.reviews().getReview(number);
-    Revision revision = CommentInput.findRevision(snapshot.reviews(), review, input.commitId());
+  private PublishComments.Builder toBatch(
+      RequestContext request, ReviewSnapshot snapshot, VoteInput input) throws IOException {
+    Review review = snapshot.reviews().getReview(PullRequests.getNumber(request));
+    // A pending review keeps its revision when it is submitted as an approval.
+    boolean mayApprove = input.event() == null || parseVerdict(input.event()) == Verdict.APPROVE;
+    Revision revision = resolveRevision(request, snapshot, input, mayApprove);
     PublishComments.Builder batch =
         PublishComments.newBuilder()
             .setSummary(true)
@@ -123,6 +126,23 @@ public final class VoteRoutes {
       batch.addComments(comment.toNewComment(snapshot, services, review, revision));
     }
     return batch;
+  }
+
+  private Revision resolveRevision(
+      RequestContext request, ReviewSnapshot snapshot, VoteInput input, boolean mayApprove)
+      throws IOException {
+    RenderContext context = renderers.createContext(request, snapshot);
+    // A retarget must not change the answer to the repeat of an accepted vote.
+    boolean repeated = snapshot.project().log().findResult(request.requestId()).isPresent();
+    return new VotedRevisions(context, context.getReview(request), getCaller(request))
+        .resolveRevision(input.revision(), nullToEmpty(input.commitId()), mayApprove && !repeated);
+  }
+
+  private static ReviewUser getCaller(RequestContext request) {
+    return ReviewUser.newBuilder()
+        .setId(request.principal().id())
+        .setLogin(request.principal().login())
+        .build();
   }
 
   private void submitPending(RequestContext request) {
@@ -153,10 +173,12 @@ public final class VoteRoutes {
                           ? null
                           : snapshot.reviews().getRevision(review, draft.getRevision()).getHeadId();
                   // The user may not have seen a retarget, whose revision has the same head.
-                  if (input.commitId() != null && !input.commitId().equalsIgnoreCase(draftHeadId)) {
+                  if (input.revision() != null
+                      || (input.commitId() != null
+                          && !input.commitId().equalsIgnoreCase(draftHeadId))) {
+                    boolean approves = draft.getVerdict() == Verdict.APPROVE;
                     draft.setRevision(
-                        CommentInput.findRevision(snapshot.reviews(), review, input.commitId())
-                            .getNumber());
+                        resolveRevision(request, snapshot, input, approves).getNumber());
                   }
                   return draft.build();
                 });
@@ -242,10 +264,7 @@ public final class VoteRoutes {
                   .setId(review.getId())
                   .setReviewNumber(review.getNumber())
                   .setKind(Comment.Kind.SUMMARY)
-                  .setAuthor(
-                      ReviewUser.newBuilder()
-                          .setId(request.principal().id())
-                          .setLogin(request.principal().login()))
+                  .setAuthor(getCaller(request))
                   .setBody(body)
                   .build();
           return new CommentJson(context)
