@@ -3,6 +3,7 @@ package dev.legate.core.review;
 import dev.legate.core.ProjectView;
 import dev.legate.core.kv.Key;
 import dev.legate.core.kv.MutableTables;
+import dev.legate.core.kv.ScanOrder;
 import dev.legate.core.kv.Tables;
 import dev.legate.core.proto.Comment;
 import dev.legate.core.proto.LatestVote;
@@ -13,6 +14,7 @@ import dev.legate.core.proto.WriteStamp;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
 
 /**
  * Votes that a site accepted while it could not reach the review's owner. Such a vote needs no
@@ -50,7 +52,9 @@ public final class QueuedVotes {
     if (stored.getState() != Review.State.MERGED) {
       for (LatestVote latest : tables.list(ReviewTables.QUEUED_VOTES, Key.of(stored.getNumber()))) {
         Optional<Vote> vote = Reviews.findVote(review, latest.getUserId());
-        if (vote.isEmpty() || replacesVote(tables, stored.getNumber(), latest, vote.get())) {
+        if (vote.isEmpty()
+            ? !mayPrecedeDismissedVeto(tables, stored.getNumber(), latest)
+            : replacesVote(tables, stored.getNumber(), latest, vote.get())) {
           Review.Builder voted = review.toBuilder();
           Reviews.putVote(voted, latest.getQueued());
           review = voted.build();
@@ -73,6 +77,25 @@ public final class QueuedVotes {
         .find(ReviewTables.COMMENTS, Key.of(number).add(vote.getSummaryId()))
         .orElse(Comment.getDefaultInstance())
         .getCreated();
+  }
+
+  /** A veto that format 4 cast and dismissed has left only its summary. */
+  private static boolean mayPrecedeDismissedVeto(Tables tables, int number, LatestVote latest) {
+    AtomicBoolean found = new AtomicBoolean();
+    if (latest.getLogicalTime() == UNKNOWN_TIME
+        && latest.getQueued().getVerdict() == Verdict.APPROVE) {
+      tables.scan(
+          ReviewTables.COMMENTS,
+          Key.of(number),
+          ScanOrder.ASCENDING,
+          comment -> {
+            found.set(
+                comment.getVerdict() == Verdict.REQUEST_CHANGES
+                    && comment.getAuthor().getId() == latest.getUserId());
+            return !found.get();
+          });
+    }
+    return found.get();
   }
 
   private static boolean replacesVote(Tables tables, int number, LatestVote latest, Vote stored) {

@@ -395,6 +395,15 @@ final class ReviewWriter {
     LatestVote latest = QueuedVotes.getLatest(context.view().tables(), review.getNumber(), voterId);
     if (latest.hasQueued()) {
       ReviewEmitter.emitVote(context, review.getNumber(), latest.toBuilder().clearQueued());
+    } else if (!vote.getOrdered() && context.command().getFormatVersion() >= 5) {
+      // Keeps an earlier queued vote, which has yet to arrive, replaced.
+      long logicalTime =
+          QueuedVotes.getSummaryStamp(context.view().tables(), review.getNumber(), vote)
+              .getLogicalTime();
+      ReviewEmitter.emitVote(
+          context,
+          review.getNumber(),
+          LatestVote.newBuilder().setUserId(voterId).setLogicalTime(logicalTime));
     }
   }
 

@@ -26,7 +26,6 @@ import dev.legate.core.proto.Review;
 import dev.legate.core.proto.ReviewEdit;
 import dev.legate.core.proto.Verdict;
 import dev.legate.core.proto.Vote;
-import dev.legate.testsupport.ExpectedFailure;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -228,7 +227,6 @@ class QueuedVotesTest extends TwoSiteFixture {
   }
 
   @Test
-  @ExpectedFailure(journal = "bug-dismissal-revives-queued-approval.md", message = "APPROVE")
   void approvalOfUnknownTimeStaysReplacedByVetoThatFormat4Dismissed() {
     castUnorderedVeto();
     dismissVote();
@@ -242,7 +240,6 @@ class QueuedVotesTest extends TwoSiteFixture {
   }
 
   @Test
-  @ExpectedFailure(journal = "bug-dismissal-revives-queued-approval.md", message = "APPROVE")
   void staysReplacedWhenLaterVetoOfEarlierFormatIsDismissed() {
     bangalore.accept(buildQueuedVote(BEN, number, APPROVE));
     castUnorderedVeto();
