@@ -23,6 +23,7 @@ import dev.legate.core.proto.ReviewEvent;
 import dev.legate.core.proto.ReviewUpdate;
 import dev.legate.core.proto.SiteChange;
 import dev.legate.core.proto.SiteSetting;
+import dev.legate.core.proto.StatusReporter;
 import dev.legate.core.proto.Team;
 import dev.legate.server.http.Json;
 import java.util.List;
@@ -120,9 +121,16 @@ final class AuditEvents {
               rule.getRestrictMergers()
                   ? rule.getMergerIdsList().stream().map(this::getName).toList()
                   : null)
-          .putPOJO("required_statuses", List.copyOf(rule.getRequiredStatusesList()));
+          .putPOJO("required_statuses", List.copyOf(rule.getRequiredStatusesList()))
+          .putArray("status_reporters")
+          .addAll(
+              rule.getStatusReportersList().stream().map(AuditEvents::describeReporter).toList());
     }
     return event;
+  }
+
+  private static ObjectNode describeReporter(StatusReporter reporter) {
+    return Json.object().put("context", reporter.getContext()).put("login", reporter.getLogin());
   }
 
   private static Stream<ObjectNode> describeReview(ReviewChange change) {

@@ -10,8 +10,15 @@ import java.util.function.Predicate;
 public final class RefLabels {
   private RefLabels() {}
 
-  /** Returns the ref, or empty if {@code label} names the project of another owner. */
+  /** Returns the ref of {@code [OWNER:[PROJECT:]]REF}, or empty if it names another project. */
   public static Optional<String> findOwnRef(RequestContext request, String label) {
+    return removeOwner(request, label)
+        .filter(
+            ref -> !ref.contains(":") || isOwnProject(request, ref.substring(0, ref.indexOf(':'))))
+        .map(ref -> ref.substring(ref.indexOf(':') + 1));
+  }
+
+  private static Optional<String> removeOwner(RequestContext request, String label) {
     return findOwnRef(request.access(), label, request.pathParam("owner")::equalsIgnoreCase);
   }
 
@@ -30,19 +37,14 @@ public final class RefLabels {
 
   /** Returns the ref of {@code label}, which may also have the form {@code OWNER:PROJECT:REF}. */
   public static String requireOwnRef(RequestContext request, String label) {
-    String ref = findOwnRef(request, label).orElseThrow(() -> describeOtherProject(label));
-    int colonIndex = ref.indexOf(':');
-    if (colonIndex >= 0 && !isOwnProject(request, ref.substring(0, colonIndex))) {
-      throw describeOtherProject(label);
-    }
-    return ref.substring(colonIndex + 1);
+    return findOwnRef(request, label).orElseThrow(() -> describeOtherProject(label));
   }
 
   /**
    * Returns whether {@code name}, of the form {@code [OWNER/]PROJECT}, is the requested project.
    */
   public static boolean isOwnProject(RequestContext request, String name) {
-    return findOwnRef(request, name.replace('/', ':'))
+    return removeOwner(request, name.replace('/', ':'))
         .filter(project ->
             project.equalsIgnoreCase(request.access().project().getName())
                 || project.equalsIgnoreCase(request.pathParam("repo")))

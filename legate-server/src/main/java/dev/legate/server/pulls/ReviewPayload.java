@@ -96,7 +96,7 @@ record ReviewPayload(RenderContext context, ObjectNode payload) {
               .put("after", Reviews.getHeadId(review));
       case RENAMED -> payload.putObject("changes").putObject("title").put("from", detail);
       case DESCRIPTION_EDITED -> payload.putObject("changes");
-      case RETARGETED -> {
+      case RETARGETED, BRANCH_RENAMED -> {
         ObjectNode base = payload.putObject("changes").putObject("base");
         base.putObject("ref").put("from", detail);
         base.putObject("sha")

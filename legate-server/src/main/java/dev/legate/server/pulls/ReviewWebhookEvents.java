@@ -8,11 +8,14 @@ import dev.legate.core.proto.ProjectRecord;
 import dev.legate.core.proto.ReviewChange;
 import dev.legate.core.proto.ReviewEvent;
 import dev.legate.core.proto.WriteStamp;
+import dev.legate.core.review.Reviews;
 import dev.legate.server.catalog.GitHubJson;
 import dev.legate.server.review.ReviewSnapshot;
 import dev.legate.server.webhook.WebhookEvent;
 import java.io.IOException;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -33,7 +36,14 @@ public final class ReviewWebhookEvents implements WebhookEvent.Source {
   @Override
   public List<WebhookEvent> createEvents(
       GitHubJson json, Project project, ProjectHandle handle, ProjectRecord record) {
+    // GitHub has no action for the rename of a review's source.
+    Set<String> renamedRefs =
+        record.getChangesList().stream()
+            .map(change -> change.getRef().getRenamedTo())
+            .filter(name -> !name.isEmpty())
+            .collect(Collectors.toSet());
     return record.getChangesList().stream()
+        .filter(change -> !renamedRefs.contains(getSourceRef(change.getReview())))
         .flatMap(change -> describeChange(change.getReview()))
         .map(event ->
             new WebhookEvent(
@@ -46,6 +56,10 @@ public final class ReviewWebhookEvents implements WebhookEvent.Source {
                   }
                 }))
         .toList();
+  }
+
+  private static String getSourceRef(ReviewChange change) {
+    return Reviews.getSourceRef(change.getUpdate().getReview());
   }
 
   private static Stream<Event> describeChange(ReviewChange change) {
@@ -88,7 +102,7 @@ public final class ReviewWebhookEvents implements WebhookEvent.Source {
     return switch (kind) {
       case OPENED -> "opened";
       case REVISION_ADDED -> "synchronize";
-      case RENAMED, DESCRIPTION_EDITED, RETARGETED -> "edited";
+      case RENAMED, DESCRIPTION_EDITED, RETARGETED, BRANCH_RENAMED -> "edited";
       case MARKED_DRAFT -> "converted_to_draft";
       case MARKED_READY -> "ready_for_review";
       case CLOSED, MERGED -> "closed";

@@ -43,7 +43,11 @@ public final class ReviewUsers {
 
   /** Returns the user with this login, who may have lost access since. */
   public ReviewUser requireUser(String login) {
-    return toReviewUser(catalog.view().requireUser(login));
+    // A review's record can arrive before the catalog's record of a new account.
+    return toReviewUser(
+        catalog
+            .findInInstallation(view -> view.findUser(login))
+            .orElseGet(() -> catalog.view().requireUser(login)));
   }
 
   /** Returns the readers of {@code project} in the team {@code slug} of its organization. */

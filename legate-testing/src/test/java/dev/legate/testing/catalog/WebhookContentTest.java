@@ -9,7 +9,6 @@ import dev.legate.testing.client.StockGit;
 import dev.legate.testing.cluster.TestCluster;
 import dev.legate.testing.cluster.TestProject;
 import dev.legate.testing.cluster.TestUser;
-import dev.legate.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -122,7 +121,6 @@ class WebhookContentTest {
   }
 
   @Test
-  @ExpectedFailure(journal = "bug-review-webhook-omissions.md", message = "edited")
   void reportsRenameOfTargetButNotOfSource() throws IOException {
     TestProject project = createProjectWithReview();
     try (WebhookReceiver receiver = new WebhookReceiver()) {

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.legate.cli.client.RestClient;
 import dev.legate.testing.cluster.TestProject;
-import dev.legate.testsupport.ExpectedFailure;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -46,7 +45,6 @@ class AuditLogTest {
   }
 
   @Test
-  @ExpectedFailure(journal = "bug-audit-log-omits-reporters.md", message = "status reporters")
   void listsStatusReportersOfARule(@TempDir Path directory) {
     ReviewFixture fixture = new ReviewFixture(directory);
     Map<String, ?> check = Map.of("context", "ci", "reporters", List.of(fixture.ben.login()));

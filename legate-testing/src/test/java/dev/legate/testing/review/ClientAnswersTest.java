@@ -388,7 +388,6 @@ class ClientAnswersTest {
   }
 
   @Test
-  @ExpectedFailure(journal = "bug-head-filter-with-project.md", message = "size: 1")
   void headFilterAcceptsTheProjectsName() {
     fixture.openReview(fixture.primary, "work", "a.txt", "a\n");
     String path = project.apiPath("/pulls?head=" + project.owner());
