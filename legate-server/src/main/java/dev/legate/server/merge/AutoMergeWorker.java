@@ -57,7 +57,6 @@ import java.util.concurrent.ConcurrentHashMap;
 public final class AutoMergeWorker implements AutoCloseable {
 
   private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
-  private static final int MAX_CONCURRENT_PROJECT_COUNT = 16;
 
   /** Everything that can make a blocked review ready. */
   private record Inputs(
@@ -80,7 +79,7 @@ public final class AutoMergeWorker implements AutoCloseable {
   private final Admission.Job job;
   private final FailureIsolator isolator;
   private final Map<Long, Inputs> evaluatedInputs = new ConcurrentHashMap<>();
-  private final Set<Long> runningProjectIds = ConcurrentHashMap.newKeySet();
+  private final EvaluationSlots slots = new EvaluationSlots(System::nanoTime);
   private final Scheduler scheduler;
   private final PeriodicTask worker;
 
@@ -157,14 +156,12 @@ public final class AutoMergeWorker implements AutoCloseable {
             catalog.view().getVersion(),
             federation.sites().stream().filter(federation::isConnected).toList(),
             System.nanoTime() / queue.getCheckInterval().toNanos());
-    if (!inputs.equals(evaluatedInputs.get(projectId))
-        && runningProjectIds.size() < MAX_CONCURRENT_PROJECT_COUNT
-        && runningProjectIds.add(projectId)) {
+    if (!inputs.equals(evaluatedInputs.get(projectId)) && slots.tryAcquireSlot(projectId)) {
       scheduler.start(
           "merge when ready",
           () -> {
             isolator.runTask("project " + projectId, () -> evaluateProject(projectId, inputs));
-            runningProjectIds.remove(projectId);
+            slots.releaseSlot(projectId);
           });
     }
   }
