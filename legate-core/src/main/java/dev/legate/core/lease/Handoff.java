@@ -31,12 +31,12 @@ public final class Handoff {
       return;
     }
     Lease lease = context.view().leases().findLongestMatch(name);
-    long tenureMillis = context.timeMillis() - lease.getSinceMillis();
+    long tenureMillis = getAgeMillis(context, lease.getSinceMillis());
     long requiredTenureMillis =
         policy.getMinimumTenureMillis() << Math.min(lease.getHandoffCount(), MAX_BACKOFF_EXPONENT);
     boolean unused =
         previous.getObjectId().isEmpty()
-            || context.timeMillis() - previous.getUpdatedAtMillis() >= policy.getIdleMillis();
+            || getAgeMillis(context, previous.getUpdatedAtMillis()) >= policy.getIdleMillis();
     boolean due =
         context
             .view()
@@ -57,6 +57,12 @@ public final class Handoff {
               .setSite(writer)
               .setHandoffCount(stable ? 0 : lease.getHandoffCount() + 1));
     }
+  }
+
+  /** A time far in the future stems from a wrong clock, and must not hold a lease until then. */
+  private static long getAgeMillis(CommandContext context, long timeMillis) {
+    long ageMillis = context.timeMillis() - timeMillis;
+    return context.command().getFormatVersion() >= 5 ? Math.abs(ageMillis) : ageMillis;
   }
 
   private static boolean canMove(ProjectView view, String name, String writer) {

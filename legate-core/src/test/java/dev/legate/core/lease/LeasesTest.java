@@ -10,7 +10,6 @@ import dev.legate.core.proto.HandoffPolicy;
 import dev.legate.core.proto.ProtectionRule;
 import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.proto.ScopeList;
-import dev.legate.testsupport.ExpectedFailure;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -140,7 +139,6 @@ class LeasesTest extends TwoSiteFixture {
   }
 
   @Test
-  @ExpectedFailure(journal = "bug-fast-clock-delays-handoff.md", message = "frankfurt")
   void movesLeaseThatAFastClockStamped() {
     long correctMillis = frankfurt.timeMillis;
     frankfurt.timeMillis += 86_400_000;
