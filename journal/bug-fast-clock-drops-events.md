@@ -8,3 +8,4 @@
 - **Open:** Only clocks can order a write and a revocation on the two sides of a cut. Flagging without them would flag every write that
   the user made earlier in the cut.
 - **Test:** `DeliveryQueueTest.keepsDeliveryThatOnlyAFastClockFindsOld`. Only the tester's script covers emails.
+  `RevokedWritesTest.flagsWriteAfterSuspensionThatAFastClockStamped` is expected to fail.

@@ -97,7 +97,7 @@ final class Contributions {
         Iterables.concat(
             listRevisionUploads(snapshot.reviews(), review, user),
             listBranchUploads(snapshot.reviews(), review, user))) {
-      if (containsEdits(snapshot, review.getCurrentRevision(), upload)) {
+      if (containsEdits(snapshot, review, upload)) {
         return true;
       }
     }
@@ -129,15 +129,15 @@ final class Contributions {
   }
 
   /**
-   * Returns whether reverting the edits of {@code upload} would alter {@code current}. The edits
-   * are what the upload changed beyond a rebase without conflicts.
+   * Returns whether reverting the edits of {@code upload} would alter {@code review}. The edits are
+   * what the upload changed beyond a rebase without conflicts.
    */
-  private boolean containsEdits(ReviewSnapshot snapshot, Revision current, Upload upload)
+  private boolean containsEdits(ReviewSnapshot snapshot, Review review, Upload upload)
       throws IOException {
     try (WritableQuarantine scratch = snapshot.objects().newQuarantine();
         ObjectReader reader = scratch.newReader();
         RevWalk walk = new RevWalk(reader)) {
-      CommitRange after = getRange(reader, upload.after(), current);
+      CommitRange after = getRange(snapshot, review, upload.after());
       ObjectId unedited = after.base();
       if (unedited == null) {
         return true;
@@ -148,13 +148,13 @@ final class Contributions {
       }
       TreeMerger merger = new TreeMerger(reader, scratch.inserter());
       if (upload.before() != null) {
-        CommitRange before = getRange(reader, upload.before(), current);
+        CommitRange before = getRange(snapshot, review, upload.before());
         if (before.base() == null) {
           return true;
         }
         unedited = merger.applyChange(before.base(), before.head(), unedited);
       }
-      ObjectId currentTree = walk.parseTree(ObjectId.fromString(current.getHeadId()));
+      ObjectId currentTree = walk.parseTree(ObjectId.fromString(Reviews.getHeadId(review)));
       return !merger.applyChange(after.head(), unedited, currentTree).equals(currentTree);
     } catch (MergeConflictException | MissingObjectException e) {
       // The user resolved a conflict, later edits overlap the user's, or a commit was pruned.
@@ -163,10 +163,11 @@ final class Contributions {
   }
 
   /** Uses the current target, so that a rebase onto another branch counts as adding its code. */
-  private CommitRange getRange(ObjectReader reader, Revision revision, Revision current)
+  private CommitRange getRange(ReviewSnapshot snapshot, Review review, Revision revision)
       throws IOException {
-    return ranges.getRange(
-        reader, revision.toBuilder().setTargetTipId(current.getTargetTipId()).build());
+    Revision retargeted =
+        revision.toBuilder().setTargetTipId(review.getCurrentRevision().getTargetTipId()).build();
+    return ranges.getRange(snapshot.reader(), snapshot.excludeCopiedParents(review, retargeted));
   }
 
   private static Revision toRevision(String headId) {

@@ -44,7 +44,8 @@ final class HeadUpdater {
     ObjectId targetId = requireNewTargetTip(snapshot, review);
     PersonIdent committer = users.createIdentity(command.getActor().getUserId());
     try (WritableQuarantine quarantine = snapshot.objects().newQuarantine();
-        MergeBuilder builder = new MergeBuilder(quarantine.inserter(), review, targetId)) {
+        MergeBuilder builder =
+            new MergeBuilder(snapshot, quarantine.inserter(), review, targetId)) {
       ObjectId headId =
           options.getMethod() == MergeMethod.REBASE || Reviews.isSingleCommit(review)
               ? builder.buildCommits(

@@ -4,11 +4,13 @@ import dev.legate.core.RefusedException;
 import dev.legate.core.proto.MergeOptions;
 import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.proto.Review;
+import dev.legate.core.proto.Revision;
 import dev.legate.core.review.ReviewLimits;
 import dev.legate.core.review.Reviews;
 import dev.legate.server.browse.CommitInfo;
 import dev.legate.server.diff.DiffService;
 import dev.legate.server.review.RawCommit;
+import dev.legate.server.review.ReviewSnapshot;
 import dev.legate.server.review.RevisionRanges;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -34,7 +36,12 @@ final class MergeBuilder implements AutoCloseable {
   private final RevCommit target;
   private final RevCommit head;
 
-  MergeBuilder(ObjectInserter inserter, Review review, ObjectId targetId) throws IOException {
+  /** Has a {@code parent_id} if the review covers only the commits after that one. */
+  private final Revision revision;
+
+  MergeBuilder(ReviewSnapshot snapshot, ObjectInserter inserter, Review review, ObjectId targetId)
+      throws IOException {
+    this.revision = RevisionRanges.followTarget(snapshot, review, review.getCurrentRevision());
     this.inserter = inserter;
     this.reader = inserter.newReader();
     this.walk = new RevWalk(reader);
@@ -49,7 +56,9 @@ final class MergeBuilder implements AutoCloseable {
     if (hasUnreviewedParent()) {
       return merger.applyChange(head.getParent(0), head, target);
     }
-    return merger.mergeCommits(target, head);
+    return hasCopiedParent()
+        ? merger.applyChange(ObjectId.fromString(revision.getParentId()), head, target)
+        : merger.mergeCommits(target, head);
   }
 
   /**
@@ -124,6 +133,13 @@ final class MergeBuilder implements AutoCloseable {
         && !isInTarget(head.getParent(0));
   }
 
+  /** Returns whether the branch starts with commits of which the target has copies. */
+  private boolean hasCopiedParent() throws IOException {
+    return !Reviews.isSingleCommit(review)
+        && !revision.getParentId().isEmpty()
+        && !isInTarget(ObjectId.fromString(revision.getParentId()));
+  }
+
   private boolean isReplayResult(ObjectId treeId, ObjectId base) throws IOException {
     try {
       return merger.applyChange(base, head, target).equals(treeId);
@@ -196,7 +212,7 @@ final class MergeBuilder implements AutoCloseable {
     return Reviews.isSingleCommit(review)
         ? List.of(head)
         : RevisionRanges.listCommits(
-            reader, review.getCurrentRevision().toBuilder().setTargetTipId(target.name()).build());
+            reader, revision.toBuilder().setTargetTipId(target.name()).build());
   }
 
   /** Copies {@code commit} with another tree and another first parent. */

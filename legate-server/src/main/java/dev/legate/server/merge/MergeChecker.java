@@ -300,7 +300,8 @@ public final class MergeChecker {
     boolean behind = false;
     ObjectId treeId = null;
     try (ObjectReader reader = scratch.newReader()) {
-      try (MergeBuilder builder = new MergeBuilder(scratch.inserter(), review, key.targetId())) {
+      try (MergeBuilder builder =
+          new MergeBuilder(snapshot, scratch.inserter(), review, key.targetId())) {
         treeId = builder.buildTree();
         behind = !builder.isHeadTree(treeId);
         ObjectId base = key.range().base();

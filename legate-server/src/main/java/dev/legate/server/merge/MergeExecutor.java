@@ -240,7 +240,8 @@ public final class MergeExecutor {
               ? checker.checkMerge(snapshot, project, review)
               : checker.checkMergeOnto(snapshot, project, review, quarantine, oldTip.orElseThrow());
       requireMergeable(snapshot, review, check);
-      try (var builder = new MergeBuilder(quarantine.inserter(), review, oldTip.orElseThrow())) {
+      try (var builder =
+          new MergeBuilder(snapshot, quarantine.inserter(), review, oldTip.orElseThrow())) {
         String autoMergeSite = request.getAutoMerge() ? callerSite : "";
         Optional<String> queuedId =
             MergeRules.findQueuedCommit(snapshot.reviews(), review, autoMergeSite);

@@ -25,6 +25,7 @@ import dev.legate.storage.WritableQuarantine;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
 import java.time.Duration;
+import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -47,6 +48,7 @@ public final class MergeQueue {
   private final MergeChecker checker;
   private final ReviewUsers users;
   private final Duration timeout;
+  private final InstantSource majorityClock;
   private final FailureIsolator isolator;
 
   public MergeQueue(
@@ -55,12 +57,14 @@ public final class MergeQueue {
       MergeChecker checker,
       ReviewUsers users,
       Duration timeout,
+      InstantSource majorityClock,
       MeterRegistry meters) {
     this.store = store;
     this.federation = federation;
     this.checker = checker;
     this.users = users;
     this.timeout = timeout;
+    this.majorityClock = majorityClock;
     this.isolator = new FailureIsolator("merge_queue", meters);
   }
 
@@ -143,7 +147,7 @@ public final class MergeQueue {
               : ObjectId.fromString(builtEntries.getLast().getCommitId());
       Optional<String> failure;
       if (entry.getBaseId().equals(baseId.name())) {
-        failure = queue.findFailure(entry, check.tally(), System.currentTimeMillis(), timeout);
+        failure = queue.findFailure(entry, check.tally(), majorityClock.millis(), timeout);
       } else {
         failure = tryBuildEntry(entry, request.get(), baseId);
         if (failure.isEmpty()) {
@@ -165,7 +169,8 @@ public final class MergeQueue {
         MergeQueueEntry entry, AutoMerge request, ObjectId baseId) throws IOException {
       Review review = snapshot.reviews().getReview(entry.getNumber());
       try (WritableQuarantine quarantine = snapshot.objects().newQuarantine();
-          MergeBuilder builder = new MergeBuilder(quarantine.inserter(), review, baseId)) {
+          MergeBuilder builder =
+              new MergeBuilder(snapshot, quarantine.inserter(), review, baseId)) {
         ObjectId commitId =
             builder.buildCommits(
                 request.getOptions(), users.createIdentity(request.getUser().getId()));
@@ -174,7 +179,7 @@ public final class MergeQueue {
             entry.toBuilder()
                 .setBaseId(baseId.name())
                 .setCommitId(commitId.name())
-                .setBuiltAtMillis(System.currentTimeMillis()),
+                .setBuiltAtMillis(majorityClock.millis()),
             quarantine.payload(List.of(commitId)));
         return Optional.empty();
       } catch (MergeConflictException e) {

@@ -54,7 +54,7 @@ final class StackBuilder {
   }
 
   private Optional<MergeConflictException> tryMerge(Review review) throws IOException {
-    try (MergeBuilder builder = new MergeBuilder(inserter, review, tipId);
+    try (MergeBuilder builder = new MergeBuilder(snapshot, inserter, review, tipId);
         ObjectReader reader = inserter.newReader();
         RevWalk walk = new RevWalk(reader)) {
       tipId = builder.buildCommits(MergeOptions.getDefaultInstance(), committer);

@@ -98,6 +98,7 @@ public final class ReviewModule implements AutoCloseable {
                 mergeChecker,
                 users,
                 federationConfig.mergeQueueTimeout(),
+                cluster::getMajorityTime,
                 meters),
             admission,
             scheduler,

@@ -89,10 +89,12 @@ public final class CommentAnchors {
         || reader.open(ObjectId.fromString(targetTipId)).getType() != Constants.OBJ_COMMIT) {
       throw new RefusedException(Code.CONFLICT, "the target has changed; reload the page");
     }
-    Revision shown = snapshot.reviews().getRevision(snapshot.reviews().getReview(number), revision);
-    return ranges
-        .getRange(reader, shown.toBuilder().setTargetTipId(targetTipId).build())
-        .formatBaseId();
+    Review review = snapshot.reviews().getReview(number);
+    Revision shown =
+        snapshot.reviews().getRevision(review, revision).toBuilder()
+            .setTargetTipId(targetTipId)
+            .build();
+    return ranges.getRange(reader, snapshot.excludeCopiedParents(review, shown)).formatBaseId();
   }
 
   /** Returns the position of {@code anchor} in {@code revision}, following edits and renames. */

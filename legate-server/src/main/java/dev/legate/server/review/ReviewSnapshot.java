@@ -2,6 +2,8 @@ package dev.legate.server.review;
 
 import dev.legate.cluster.ProjectHandle;
 import dev.legate.core.ProjectView;
+import dev.legate.core.proto.Review;
+import dev.legate.core.proto.Revision;
 import dev.legate.core.ref.RefNames;
 import dev.legate.core.review.ReviewView;
 import dev.legate.storage.ProjectObjects;
@@ -18,12 +20,14 @@ import org.jspecify.annotations.Nullable;
 public final class ReviewSnapshot implements AutoCloseable {
   private final ReviewView reviews;
   private final ProjectObjects objects;
+  private final CopiedParents copiedParents;
   private @Nullable ObjectReader reader;
 
   /** Borrows {@code handle}, which the caller closes after this snapshot. */
   public ReviewSnapshot(ProjectHandle handle) {
     this.reviews = new ReviewView(handle.view());
     this.objects = handle.objects();
+    this.copiedParents = new CopiedParents(reviews);
   }
 
   public ReviewView reviews() {
@@ -51,6 +55,21 @@ public final class ReviewSnapshot implements AutoCloseable {
         .refs()
         .find(RefNames.BRANCH_PREFIX + branch)
         .map(ref -> ObjectId.fromString(ref.getObjectId()));
+  }
+
+  /**
+   * Returns {@code revision} of {@code review}. If its target tip has copies of its first commits,
+   * {@code parent_id} is set to the last of these; see {@link CopiedParents}.
+   */
+  public Revision excludeCopiedParents(Review review, Revision revision) throws IOException {
+    return copiedParents
+        .findBase(
+            reader(),
+            review,
+            ObjectId.fromString(revision.getHeadId()),
+            ObjectId.fromString(revision.getTargetTipId()))
+        .map(base -> revision.toBuilder().setParentId(base.name()).build())
+        .orElse(revision);
   }
 
   /** Runs {@code step}, and then releases the memory estimate for what it has read. */

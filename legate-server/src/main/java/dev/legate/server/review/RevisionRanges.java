@@ -145,15 +145,24 @@ public final class RevisionRanges {
     return IndependentCommits.removeAncestors(walk, Lists.newArrayList(walk));
   }
 
-  private static Revision followTarget(ReviewSnapshot snapshot, Review review, Revision revision)
+  /** Returns {@code revision} with the target tip and the parent that delimit its change now. */
+  public static Revision followTarget(ReviewSnapshot snapshot, Review review, Revision revision)
       throws IOException {
     String tipId =
         Reviews.isOpen(review)
             ? snapshot.project().refs().getObjectId(Reviews.getTargetRef(review))
             : review.getMergedOntoId();
     boolean current = revision.getNumber() == review.getCurrentRevision().getNumber();
-    return selectTargetTip(
-        snapshot, revision, current ? List.of(tipId, review.getMergedBaseId()) : List.of());
+    Revision followed =
+        selectTargetTip(
+            snapshot, revision, current ? List.of(tipId, review.getMergedBaseId()) : List.of());
+    Revision own = snapshot.excludeCopiedParents(review, followed);
+    // A push, or a merge of an earlier version, brought the parent's commits too.
+    return current
+            && review.getState() == Review.State.MERGED
+            && !own.getParentId().equals(review.getMergedBaseId())
+        ? followed
+        : own;
   }
 
   /** A tip that a force push or a deletion dropped from the target is pruned after a while. */

@@ -11,7 +11,6 @@ import dev.legate.cli.client.RestResponse;
 import dev.legate.testing.client.StockGit;
 import dev.legate.testing.cluster.TestCluster;
 import dev.legate.testing.cluster.TestSite;
-import dev.legate.testsupport.ExpectedFailure;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -147,7 +146,6 @@ class ReviewTargetTest {
   }
 
   @Test
-  @ExpectedFailure(journal = "bug-squashed-parent-stays-in-child.md", message = "a\\.txt")
   void childOfASquashedParentShowsOnlyItsOwnFiles() {
     int parent = fixture.openReview(replica, "parent", "a.txt", "a\n");
     int child = openChildReview(replica, "child", "bangalore/parent");
@@ -236,7 +234,6 @@ class ReviewTargetTest {
   }
 
   @Test
-  @ExpectedFailure(journal = "bug-approval-after-unseen-retarget.md", message = "422")
   void refusesApprovalOfACommitThatARetargetMadeAmbiguous() {
     fixture.openReview(replica, "parent", "a.txt", "a\n");
     int child = openChildReview(replica, "child", "bangalore/parent");
