@@ -13,9 +13,15 @@ frankfurt-6 had the slow disk.
 | 07:59:55.5 | Another write: "shard 2 of site frankfurt did not confirm the write in time" |
 | 07:59:55.7 | The push ends |
 
-**Cause.** Not established. Both of frankfurt-5's peers were slow at once. The logs do not show whether the machine's load or the large
-record stalled frankfurt-7.
+In a run with three sites, a small push failed while a node was rolled back. It followed such a push to the same project, and the leader
+applied nothing for ten seconds: it proposed an exclusion at 08:59:18.2, and the next phase only at 08:59:28.3.
 
-**Open.** Not reproduced. The next step is this push with one slow disk on an idle machine.
+**Likely cause.** Too little processor time for one command. The push is a single entry, and its shard applies nothing else meanwhile.
+With one node a site, only the JVM's quick compiler as in the checker, and no fault, five such pushes took 1.9 to 2.4 s at a load average
+of about 40 on 32 cores. Flight Recorder put about a second of each in the apply thread. No method had more than 8% of those samples,
+and the profile showed no quadratic step. In the two runs, the acknowledged ones took 3 to 16 s.
 
-**Test.** None.
+**Open.** Not reproduced at a lower load, and not fixed. A cheaper lookup of leases would save at most 28%. An atomic push cannot be split
+into several entries, and a longer timeout would weaken the promise.
+
+**Test.** None, because the failure needs a starved machine.

@@ -1,4 +1,4 @@
-# A shard had no majority when a node stopped during another's snapshot (open)
+# A shard had no majority when a node stopped during another's snapshot
 
 **Found by** the history checker, in a one-hour run on `e0b37580` at a load average above 200. A model read its logs.
 
@@ -17,7 +17,11 @@
 sets `cluster.raftLogRetentionBytes` to 1 MiB, so a short stall during the move cost frankfurt-5 a snapshot of 18 s. A copy does not
 acknowledge entries during its snapshot, which left one working copy. The default of 32 MiB needs a larger move or a longer stall.
 
-**Open.** Not attempted, for lack of time. A move could wait for the slowest included follower, or a leader could keep that follower's
-entries until it is excluded. The second needs a bound for a follower that is slow but never excluded.
+**Fix.** Before a purge, every copy asks the other members for their applied index, and keeps what one of them lacks. It stops waiting
+for a member that has been silent for five seconds, after 256 MiB beyond the retention, or when its own disk is short of space.
 
-**Test.** None.
+**Cost.** One status call to each member for a purge, and a longer log while a member lags.
+
+**Limit.** A node that was stopped or paused for longer can still need a snapshot.
+
+**Test.** `FaultyDiskTest.stalledFollowerNeedsNoSnapshotAfterWritesBeyondLogRetention`, which failed before the fix.

@@ -76,7 +76,7 @@ final class ShardCopy implements AutoCloseable {
             context.meters().counter("legate.cluster.internal.errors")::increment);
     holds = new RetentionHolds(context, store);
     store.retainFilesFrom(holds::getFileIndex);
-    compactor = new LogCompactor(store, applier, holds, context.config().raftLogRetentionBytes());
+    compactor = new LogCompactor(shardId, context, store, applier, holds);
     catalogFollower = new CatalogFollower(context, downloads, applier, this::findSource);
     supervisor = context.scheduler().createTask("copy-" + shardId, Duration.ZERO, this::supervise);
   }
