@@ -215,7 +215,7 @@ public final class ProjectObjects {
   /** Walks the refs, and copies the objects that they lack from another node, if that has them. */
   public void copyMissingObjects() throws IOException {
     try (var _ = shard.getResources().startTransfer()) {
-      shard.getMaintenance().getScrubber().copyMissingObjects(this, shard.getReplacementCount());
+      shard.getMaintenance().getScrubber().copyMissingObjects(this);
     }
   }
 

@@ -80,22 +80,22 @@ final class Scrubber {
 
   /** Repairs all damage, or throws after repairing as much as it can. */
   void repair(ProjectObjects project) throws IOException {
-    long replacementCount = project.getShard().getReplacementCount();
     List<StoredFile> unavailable = new ArrayList<>();
     for (StoredFile file : findDamagedFiles(project)) {
       if (!copyFile(project, file)) {
         unavailable.add(file);
       }
     }
+    Inventory inventory = Inventory.take(project);
     List<PackInfo> packs =
-        project.getSource().tables().getManifest().getPacksList().stream()
+        inventory.manifest().getPacksList().stream()
             .filter(pack -> unavailable.contains(PackFiles.toStoredFile(pack)))
             .toList();
     if (!packs.isEmpty()) {
-      replacePacks(project, packs, replacementCount);
+      replacePacks(inventory, packs);
     }
     if (incompleteProjects.remove(project)) {
-      copyMissingObjects(project, replacementCount);
+      copyMissingObjects(project);
     }
     unavailable.retainAll(listReferencedFiles(project));
     if (!unavailable.isEmpty()) {
@@ -121,23 +121,23 @@ final class Scrubber {
   }
 
   /** Each node repacks on its own, so a peer has the same objects but rarely the same pack. */
-  private void replacePacks(ProjectObjects project, List<PackInfo> damaged, long replacementCount)
-      throws IOException {
+  private void replacePacks(Inventory inventory, List<PackInfo> damaged) throws IOException {
+    ProjectObjects project = inventory.project();
     // Bitmaps are computed again.
     List<PackInfo> replacements =
         damaged.stream().allMatch(pack -> pack.getKind() == PackInfo.Kind.BITMAPS)
             ? List.of()
             : List.of(copyAllObjects(project));
-    if (installPacks(project, damaged, replacements, replacementCount)) {
+    installPacks(inventory, damaged, replacements);
       logger.info(
           "Replaced {} damaged packs with another node's objects: {}", damaged.size(), project);
       resources.meters().repairs().increment(damaged.size());
       FileCleanup.deleteReplacedPacks(project, damaged);
-    }
   }
 
   /** Tries once, because the objects may be missing on every node. */
-  void copyMissingObjects(ProjectObjects project, long replacementCount) throws IOException {
+  void copyMissingObjects(ProjectObjects project) throws IOException {
+    Inventory inventory = Inventory.take(project);
     Collection<ObjectId> missingIds =
         RefCheck.checkRefs(project, Set.of()).missingIdsByRef().values();
     if (missingIds.isEmpty()) {
@@ -146,8 +146,8 @@ final class Scrubber {
     logger.error("{} refs lack objects: {}", missingIds.size(), project);
     resources.meters().corruptions().increment();
     PackInfo copy = copyAllObjects(project);
-    if (missingIds.stream().anyMatch(project.getSource().listIds(copy)::contains)
-        && installPacks(project, List.of(), List.of(copy), replacementCount)) {
+    if (missingIds.stream().anyMatch(project.getSource().listIds(copy)::contains)) {
+      installPacks(inventory, List.of(), List.of(copy));
       logger.info("Copied missing objects from another node: {}", project);
       resources.meters().repairs().increment();
     } else {
@@ -155,17 +155,15 @@ final class Scrubber {
     }
   }
 
-  private static boolean installPacks(
-      ProjectObjects project, List<PackInfo> removed, List<PackInfo> added, long replacementCount) {
-    return project
-        .getShard()
-        .updateManifest(
-            project,
-            replacementCount,
-            mutation -> {
-              mutation.replacePacks(removed, added);
-              return true;
-            });
+  /** Throws after a prune, a drop or an import, which {@code added} could otherwise undo. */
+  private void installPacks(Inventory inventory, List<PackInfo> removed, List<PackInfo> added)
+      throws IOException {
+    if (!inventory.updateManifest(List.of(), mutation -> mutation.replacePacks(removed, added))) {
+      markIncomplete(inventory.project());
+      FileCleanup.deleteReplacedPacks(inventory.project(), added);
+      throw new IOException(
+          "Objects were pruned or replaced during the repair: " + inventory.project());
+    }
   }
 
   private PackInfo copyAllObjects(ProjectObjects project) throws IOException {
