@@ -15,10 +15,15 @@ lease back, and a repeated update of a project protected its former default bran
 default branch) now store the row after every success. Doing so for all routes would add a commit to each keyed write, and stop a
 repeat from completing a partial stack merge.
 
-**Limit.** The rule for a new default branch is guarded by a read, because a refused request removes that rule and its repeat must add
-it again. A node that pauses between that read and its command can still add the rule late.
+The rule for a new default branch was still guarded only by a read, so a node that paused after the read could add it late. Its command
+cannot be an ordinary step: a refused attempt removes the rule, and the step's record would make that refusal unknown. It now has the ID of a
+*reversible step*, which is unique to the attempt. The request's stored outcome stops such a step, but the step is no effect of the request.
+
+**Limit.** The removal has no such guard, because it must also run after another attempt's stored refusal. An attempt that pauses between
+its refusal and the removal can thus remove the rule after a concurrent repeat has succeeded. It then reports an unknown outcome.
 
 **Cost.** One read for each keyed write, and up to two commits and 30-day rows for one that changes nothing or has several parts.
 
 **Test.** `RepeatedWriteTest.repeatOfAWriteThatChangedNothingUndoesNoLaterWrite`, `repeatOfAPinThatMovedNothingUndoesNoLaterMove` and
 `repeatOfAnUpdateThatKeptTheDefaultBranchProtectsNoBranch`.
+`RequestTableTest.completedRequestStopsTheReversibleStepOfAPausedAttempt` was written with its fix; no test pauses a real node there.

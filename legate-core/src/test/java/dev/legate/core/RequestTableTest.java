@@ -92,6 +92,29 @@ class RequestTableTest extends TwoSiteFixture {
   }
 
   @Test
+  void completedRequestStopsTheReversibleStepOfAPausedAttempt() {
+    frankfurt.accept(frankfurt.buildPush("trunk", 2));
+    Command.Builder completion = Command.newBuilder().setRequestId(KEY);
+    completion.getRequestStepBuilder().setCloseAsComplete(true);
+    frankfurt.accept(completion);
+
+    frankfurt.accept(
+        Command.newBuilder()
+            .setRequestId(RepeatableIds.deriveReversibleStepId(KEY, "paused"))
+            .setProtectDefaultBranch("trunk"));
+
+    assertThat(frankfurt.view().isProtected("refs/heads/trunk")).isFalse();
+  }
+
+  @Test
+  void listsTheUnansweredAttemptOfAReversibleStep() {
+    String stepId = RepeatableIds.deriveReversibleStepId(KEY, "paused");
+    bangalore.accept(buildBegin(Command.newBuilder().setRequestId(stepId), "first"));
+
+    assertThat(bangalore.view().requests().listUnanswered(KEY)).hasSize(1);
+  }
+
+  @Test
   void readsPositionsOfFormat3() {
     CommandResult result = frankfurt.accept(request.toBuilder());
     WriteBuffer buffer = new WriteBuffer(frankfurt.store);

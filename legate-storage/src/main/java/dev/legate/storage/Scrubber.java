@@ -129,10 +129,10 @@ final class Scrubber {
             ? List.of()
             : List.of(copyAllObjects(project));
     installPacks(inventory, damaged, replacements);
-      logger.info(
-          "Replaced {} damaged packs with another node's objects: {}", damaged.size(), project);
-      resources.meters().repairs().increment(damaged.size());
-      FileCleanup.deleteReplacedPacks(project, damaged);
+    logger.info(
+        "Replaced {} damaged packs with another node's objects: {}", damaged.size(), project);
+    resources.meters().repairs().increment(damaged.size());
+    FileCleanup.deleteReplacedPacks(project, damaged);
   }
 
   /** Tries once, because the objects may be missing on every node. */

@@ -1,11 +1,11 @@
 package dev.legate.cluster.shard;
 
-import java.time.Duration;
-import dev.legate.cluster.raft.Quorums;
-import dev.legate.cluster.raft.ConsensusNode;
 import dev.legate.cluster.raft.ConsensusGroup;
+import dev.legate.cluster.raft.ConsensusNode;
+import dev.legate.cluster.raft.Quorums;
 import dev.legate.storage.ShardStore;
 import java.io.IOException;
+import java.time.Duration;
 
 /**
  * Purges a copy's Raft log, keeping between half and all of the configured retention, and what a
@@ -26,7 +26,12 @@ final class LogCompactor {
   private long checkpointIndex;
   private long checkpointBytes;
 
-  LogCompactor(int shardId, NodeContext context, ShardStore store, ShardApplier applier, RetentionHolds holds) {
+  LogCompactor(
+      int shardId,
+      NodeContext context,
+      ShardStore store,
+      ShardApplier applier,
+      RetentionHolds holds) {
     this.shardId = shardId;
     this.consensus = context.consensus();
     this.holds = holds;

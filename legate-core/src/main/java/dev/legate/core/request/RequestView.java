@@ -1,5 +1,6 @@
 package dev.legate.core.request;
 
+import com.google.common.collect.Streams;
 import com.google.common.primitives.Longs;
 import dev.legate.core.RefusedException;
 import dev.legate.core.kv.Key;
@@ -117,7 +118,11 @@ public final class RequestView {
   public List<Attempt> listUnanswered(String requestId) {
     String key = RowKeys.ofUnanswered(requestId);
     return Stream.concat(
-            Stream.concat(findRow(key).stream(), listStepRows(key).stream())
+            Streams.concat(
+                    findRow(key).stream(),
+                    listStepRows(key).stream(),
+                    tables.stream(
+                        ROWS, Key.ofPrefix(key + RepeatableIds.REVERSIBLE_STEP_SEPARATOR)))
                 .map(RequestRow::getUnanswered),
             Format3Attempts.streamAttempts(tables, requestId))
         .toList();

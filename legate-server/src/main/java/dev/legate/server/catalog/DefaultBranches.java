@@ -16,6 +16,7 @@ import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.proto.UpdateProject;
 import dev.legate.core.ref.Protection;
 import dev.legate.core.ref.RefNames;
+import dev.legate.core.request.RepeatableIds;
 import dev.legate.federation.Federation;
 import dev.legate.server.auth.Catalog;
 import dev.legate.server.auth.ProjectAccess;
@@ -23,6 +24,7 @@ import dev.legate.server.git.RefFormat;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.UUID;
 import java.util.stream.Stream;
 
 /** Selects a project's default branch, and protects a branch before it becomes the default. */
@@ -80,7 +82,7 @@ public final class DefaultBranches {
         update.hasDefaultBranch()
             && !branch.equals(access.project().getDefaultBranch())
             && !catalog.hasSucceeded(requestId)
-            && protectBranch(access, branch);
+            && protectBranch(access, branch, requestId);
     commitUpdate(access, actor, update, requestId, addedRule);
   }
 
@@ -108,9 +110,13 @@ public final class DefaultBranches {
   }
 
   /** Returns whether it added a rule. */
-  private boolean protectBranch(ProjectAccess access, String branch) {
+  private boolean protectBranch(ProjectAccess access, String branch, String requestId) {
     checkName(branch);
-    Command command = access.newCommand("").setProtectDefaultBranch(branch).build();
+    String stepId =
+        RepeatableIds.isRepeatable(requestId)
+            ? RepeatableIds.deriveReversibleStepId(requestId, UUID.randomUUID().toString())
+            : "";
+    Command command = access.newCommand(stepId).setProtectDefaultBranch(branch).build();
     return requireAccepted(federation.execute(command)).getSequence() != 0;
   }
 

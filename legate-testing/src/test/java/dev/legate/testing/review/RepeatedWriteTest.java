@@ -134,6 +134,26 @@ class RepeatedWriteTest {
   }
 
   @Test
+  void updateThatRemovedItsRuleAgainIsRefusedInEachAttempt() {
+    String repository = fixture.project.apiPath("");
+    String mainId = admin.get(fixture.formatPullPath(number, "")).at("/base/sha").asText();
+    admin.post(repository + "/git/refs", Map.of("ref", "refs/heads/trunk", "sha", mainId));
+    Map<String, String> body = Map.of("name", "invalid name", "default_branch", "trunk");
+
+    for (int attemptCount = 0; attemptCount < 2; attemptCount++) {
+      assertThat(admin.send("PATCH", repository, body, Map.of("Idempotency-Key", "key")).status())
+          .isEqualTo(422);
+    }
+
+    // The first attempt adds the rule and removes it.
+    String auditPath =
+        fixture.project.legateApiPath("/audit-log?actor=" + fixture.cluster.admin().login());
+    assertThat(admin.getAllPages(auditPath).findValuesAsText("action"))
+        .filteredOn(action -> action.startsWith("protection."))
+        .hasSize(2);
+  }
+
+  @Test
   void concurrentAttemptsOfAFileWriteReportTheCommitThatExists() {
     String path = fixture.project.apiPath("/contents/concurrent.txt");
     admin.post(
