@@ -1,5 +1,9 @@
 package dev.legate.testing.storage;
 
+import dev.legate.cli.client.RestClient;
+import dev.legate.testing.cluster.TestProject;
+import dev.legate.testing.cluster.TestSite;
+import dev.legate.testsupport.ExpectedFailure;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
@@ -82,9 +86,70 @@ class MissingContentTest {
     }
   }
 
+  @Test
+  @ExpectedFailure(journal = "bug-backup-verify-omits-lost-object.md", message = "exit code")
+  void backupVerifyNamesAnOmittedLfsObjectUntilABackupHasIt() throws IOException {
+    try (TestCluster cluster = TestCluster.builder().nodesPerSite(1).start()) {
+      TestSite site = cluster.replica();
+      String backup = directory.resolve("backup").toString();
+      StockGit git = createClone(cluster);
+      uploadObject(git);
+      cluster.awaitConvergence();
+      Files.delete(findObjectFile(site.node(0)).orElseThrow());
+      assertThat(site.runCli(cluster.admin(), "backup", "create", backup).stderr()).contains(OID);
+
+      ProcessResult verify = site.runCli(cluster.admin(), "backup", "verify", backup);
+
+      assertThat(verify.exitCode()).as("exit code").isOne();
+      assertThat(verify.stderr()).contains(OID);
+      uploadObject(git);
+      site.runCli(cluster.admin(), "backup", "create", backup).requireSuccess();
+      site.runCli(cluster.admin(), "backup", "verify", backup).requireSuccess();
+    }
+  }
+
+  @Test
+  @ExpectedFailure(journal = "bug-lost-lfs-object-blocks-copies.md", message = "recovery")
+  void restoredSiteRecoversFromAPeerThatLostAnLfsObject() throws IOException {
+    try (TestCluster cluster =
+        TestCluster.builder()
+            .nodesPerSite(1)
+            .config("cluster.payloadRetention", "1s")
+            .config("cluster.recordRetention", "1s")
+            .start()) {
+      TestSite site = cluster.replica();
+      TestUser admin = cluster.admin();
+      TestProject project = cluster.createProject(admin);
+      Path backup = directory.resolve("backup");
+      site.runCli(admin, "backup", "create", backup.toString()).requireSuccess();
+      StockGit git = createClone(site.node(0).remoteUrl(admin, project));
+      uploadObject(git);
+      cluster.awaitConvergence();
+      RestClient peerApi = cluster.primary().api(admin);
+      String outboxPath = project.legateApiPath("/outbox");
+      await("trimming of the log")
+          .atMost(TestCluster.TIMEOUT)
+          .until(() -> peerApi.get(outboxPath).path("retainedRecords").asLong(-1) == 0);
+      Files.delete(findObjectFile(cluster.primary().node(0)).orElseThrow());
+
+      cluster.restoreSite(site, backup);
+      cluster.startNode(site.node(0));
+
+      await("recovery").atMost(TestCluster.TIMEOUT).until(site.node(0)::isReady);
+      assertThat(site.runCli(admin, "site", "verify").stdout())
+          .contains("bangalore-1: LFS object or asset " + OID);
+      uploadObject(git);
+      cluster.awaitConvergence();
+      site.runCli(admin, "site", "verify").requireSuccess();
+    }
+  }
+
   private StockGit createClone(TestCluster cluster) {
     TestUser user = cluster.createUser("asha");
-    String url = cluster.replica().node(0).remoteUrl(user, cluster.createProject(user));
+    return createClone(cluster.replica().node(0).remoteUrl(user, cluster.createProject(user)));
+  }
+
+  private StockGit createClone(String url) {
     StockGit git = StockGit.init(directory.resolve("work"), url);
     git.run("lfs", "install", "--local");
     git.run("lfs", "track", "data");
