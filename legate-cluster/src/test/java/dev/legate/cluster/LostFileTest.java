@@ -102,7 +102,7 @@ class LostFileTest {
       assertThat(writeBackup(node, backups).lostHashes()).hasSize(expectedLostCount);
     }
     backups.deleteOldBackups(1);
-    assertThat(backups.verifyBackups()).isEmpty();
+    assertThat(backups.verifyBackups()).hasSize(expectedLostCount);
 
     try (TestSite site =
             new TestSite(directory.resolve("restored"), ClusterConfig.defaults(), "a");

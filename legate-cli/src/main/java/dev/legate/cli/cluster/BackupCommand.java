@@ -92,12 +92,12 @@ public final class BackupCommand {
     }
   }
 
-  @Command(name = "verify", description = "Check the hashes of all backups in a directory.")
+  @Command(name = "verify", description = "Check that all backups in a directory are complete and undamaged.")
   void verifyBackups(@Parameters(paramLabel = "DIRECTORY") Path path) throws IOException {
     List<String> failedHashes = new BackupDirectory(path).verifyBackups();
     if (!failedHashes.isEmpty()) {
       throw new CommandException(
-          "These files are missing or damaged. Run `legate backup create`, which downloads those that the site still has:\n"
+          "These files are missing or damaged. Run `legate backup create`, which downloads those that the site still has, and names the LFS objects and assets to upload again:\n"
               + String.join("\n", failedHashes));
     }
     requireNonNull(spec).commandLine().getOut().println("All backups in " + path + " are intact.");

@@ -23,7 +23,6 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Instant;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
-import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -97,7 +96,7 @@ public final class BackupDirectory {
       neededHashes.add(chunk.getSha256());
       // Without the chunk, no restore can use the files that only it names.
       if (verifyBlob(chunk)) {
-        StateChunks.listFiles(blobs, chunk).forEach(file -> neededHashes.add(file.getSha256()));
+        StateChunks.listFiles(blobs, chunk, _ -> {}).forEach(file -> neededHashes.add(file.getSha256()));
       }
     }
     for (Path file : files.subList(0, firstKeptIndex)) {
@@ -108,16 +107,16 @@ public final class BackupDirectory {
   }
 
   /**
-   * Reads the content of all backups, and returns the hashes of what is missing or damaged. The
-   * next backup downloads that again if the site still has it.
+   * Reads the content of all backups, and returns the hashes of what is missing or damaged,
+   * including LFS objects that the site had lost. The next backup downloads what the site has.
    */
   public List<String> verifyBackups() throws IOException {
     var _ = getLatestManifestFile();
-    List<String> failedHashes = new ArrayList<>();
+    Set<String> failedHashes = new LinkedHashSet<>();
     Set<Blob> files = new LinkedHashSet<>();
     for (Blob chunk : listChunks(listManifestFiles())) {
       if (verifyBlob(chunk)) {
-        files.addAll(StateChunks.listFiles(blobs, chunk));
+        files.addAll(StateChunks.listFiles(blobs, chunk, lost -> failedHashes.add(lost.getSha256())));
       } else {
         failedHashes.add(chunk.getSha256());
       }
@@ -127,7 +126,7 @@ public final class BackupDirectory {
         failedHashes.add(file.getSha256());
       }
     }
-    return failedHashes;
+    return List.copyOf(failedHashes);
   }
 
   static boolean isManifestFile(Path path) {

@@ -50,8 +50,10 @@ public final class StateChunks {
     return ByteSource.concat(Lists.transform(chunks, chunk -> insertFiles(blobs, chunk)));
   }
 
-  static List<Blob> listFiles(BlobStore blobs, Blob chunk) throws IOException {
-    return readFrames(blobs, chunk).stream()
+  static List<Blob> listFiles(
+      BlobStore blobs, Blob chunk, Consumer<SnapshotFrame.File> omissionListener)
+      throws IOException {
+    return readFrames(blobs, chunk, omissionListener).stream()
         .filter(SnapshotFrame::hasFile)
         .map(frame -> BlobStore.toBlob(frame.getFile()))
         .toList();
@@ -84,7 +86,7 @@ public final class StateChunks {
       public InputStream openStream() throws IOException {
         List<ByteSource> parts = new ArrayList<>();
         ByteArrayOutputStream buffer = new ByteArrayOutputStream();
-        for (SnapshotFrame frame : readFrames(blobs, chunk)) {
+        for (SnapshotFrame frame : readFrames(blobs, chunk, _ -> {})) {
           frame.writeDelimitedTo(buffer);
           if (frame.hasFile()) {
             parts.add(ByteSource.wrap(buffer.toByteArray()));
@@ -96,10 +98,6 @@ public final class StateChunks {
         return ByteSource.concat(parts).openStream();
       }
     };
-  }
-
-  private static List<SnapshotFrame> readFrames(BlobStore blobs, Blob chunk) throws IOException {
-    return readFrames(blobs, chunk, _ -> {});
   }
 
   /** Omits the lost files, except those that an earlier backup has saved. */
