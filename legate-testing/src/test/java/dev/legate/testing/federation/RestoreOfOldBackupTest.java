@@ -1,5 +1,6 @@
 package dev.legate.testing.federation;
 
+import dev.legate.testsupport.ExpectedFailure;
 import static dev.legate.testing.federation.Conditions.STATUS_PATH;
 import static dev.legate.testing.federation.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -120,15 +121,7 @@ class RestoreOfOldBackupTest {
       frankfurt.api(admin).post(commentsPath, Map.of("body", bodies.getLast()));
     }
     cluster.awaitConvergence();
-    waitUntil(
-        "the trimming of the log",
-        () ->
-            frankfurt
-                    .api(admin)
-                    .get(project.legateApiPath("/outbox"))
-                    .path("retainedRecords")
-                    .asLong(-1)
-                == 0);
+    awaitTrimming();
     cluster.restoreSite(bangalore, backup);
     cluster.setBandwidth(4_000_000);
     double earlierBytes = cluster.sumMetric(frankfurt, SENT_BYTES_METRIC);
@@ -154,6 +147,41 @@ class RestoreOfOldBackupTest {
           .isEqualTo(bodies.subList(10 * (page - 1), 10 * page));
     }
     topic.verifyContent(bangalore);
+  }
+
+  @Test
+  @ExpectedFailure(journal = "bug-snapshot-restarts.md", message = "bytes after the restart")
+  void snapshotOmitsTheInstalledBlobsAfterItsSenderRestarts() {
+    Path backup = createBackup(bangalore);
+    TrackedBranch topic = main.fork("frankfurt/topic");
+    for (int index = 0; index < 16; index++) {
+      topic.tryPush(frankfurt, 1_000_000).requireAcknowledged();
+    }
+    cluster.awaitConvergence();
+    awaitTrimming();
+    cluster.restoreSite(bangalore, backup);
+    cluster.setBandwidth(16_000_000);
+    double earlierBytes = cluster.sumMetric(frankfurt, SENT_BYTES_METRIC);
+    cluster.startNode(bangalore.node(0));
+    waitUntil(
+        "the transfer of most blobs",
+        () -> cluster.sumMetric(frankfurt, SENT_BYTES_METRIC) > earlierBytes + 12e6);
+
+    cluster.cutLink();
+    // The next sender then builds other bytes.
+    topic.push(frankfurt);
+    cluster.killSite(frankfurt);
+    cluster.setBandwidth(1_000_000_000);
+    cluster.healLink();
+    cluster.startSite(frankfurt);
+    cluster.awaitReady(bangalore.node(0));
+    cluster.awaitConvergence();
+
+    assertThat(cluster.sumMetric(frankfurt, SENT_BYTES_METRIC))
+        .as("bytes after the restart")
+        .isLessThan(13e6);
+    topic.verifyContent(bangalore);
+    frankfurt.runCli(admin, "site", "verify").requireSuccess();
   }
 
   @Test
@@ -196,6 +224,13 @@ class RestoreOfOldBackupTest {
         .as("stopped streams")
         .isEmpty();
     new TrackedBranch(admin, project, "later").push(frankfurt);
+  }
+
+  private void awaitTrimming() {
+    String path = project.legateApiPath("/outbox");
+    waitUntil(
+        "the trimming of the log",
+        () -> frankfurt.api(admin).get(path).path("retainedRecords").asLong(-1) == 0);
   }
 
   private String readStatus(TestSite site) {

@@ -1,5 +1,8 @@
 package dev.legate.testing.node;
 
+import java.util.ArrayList;
+import java.util.List;
+import dev.legate.testsupport.ExpectedFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -140,6 +143,45 @@ class ChangeDuringBackupTest {
           .isBetween(400, 499);
       api.patch(project.apiPath(""), Map.of("archived", false));
       assertThat(api.send("POST", project.apiPath("/git/refs"), branch).status()).isEqualTo(201);
+    }
+  }
+
+  @Test
+  @ExpectedFailure(journal = "bug-deletions-prolong-backup.md", message = "copies of the catalog")
+  void archivingAndUnarchivingDoNotRepeatTheCopy(@TempDir Path directory) throws IOException {
+    try (TestCluster cluster = TestCluster.builder().sites("frankfurt").nodesPerSite(1).start()) {
+      TestSite site = cluster.primary();
+      RestClient api = site.api(cluster.admin());
+      TestProject reopened = cluster.createProject(cluster.admin());
+      api.patch(reopened.apiPath(""), Map.of("archived", true));
+      List<TestProject> archived = new ArrayList<>(List.of(cluster.createProject(cluster.admin())));
+      AtomicInteger copyCount = new AtomicInteger();
+      BackupSource source =
+          new InterruptedSource(
+              new RestBackupSource(api),
+              () -> {
+                if (copyCount.incrementAndGet() == 1) {
+                  api.patch(reopened.apiPath(""), Map.of("archived", false));
+                  archived.add(cluster.createProject(cluster.admin()));
+                  archived.forEach(
+                      project -> api.patch(project.apiPath(""), Map.of("archived", true)));
+                }
+              });
+
+      var _ = new BackupWriter(source, new BackupDirectory(directory), 2, _ -> {}).writeBackup();
+
+      assertThat(copyCount).as("copies of the catalog").hasValue(1);
+      cluster.restoreSite(site, directory);
+      cluster.startNode(site.node(0));
+      Awaitility.await().atMost(TestCluster.TIMEOUT).until(() -> api.isAvailable("/api/v3/user"));
+      site.runCli(cluster.admin(), "site", "recover", "--restores-since-backup=0").requireSuccess();
+      new TrackedBranch(cluster.admin(), reopened, "topic").push(site);
+      for (TestProject project : archived) {
+        TrackedBranch branch = new TrackedBranch(cluster.admin(), project, "topic");
+        assertThatThrownBy(() -> branch.push(site)).hasMessageContaining("archived");
+        api.patch(project.apiPath(""), Map.of("archived", false));
+        new TrackedBranch(cluster.admin(), project, "topic").push(site);
+      }
     }
   }
 
