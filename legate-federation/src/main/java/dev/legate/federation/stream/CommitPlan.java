@@ -1,5 +1,6 @@
 package dev.legate.federation.stream;
 
+import java.util.function.Supplier;
 import static dev.legate.core.ProjectView.CATALOG_ID;
 
 import com.google.common.collect.HashMultimap;
@@ -27,7 +28,7 @@ final class CommitPlan {
 
   private final ReceiverEnvironment environment;
   private final Command template;
-  private final boolean recovering;
+  private final Supplier<Boolean> recoveryCheck;
   private final LogState log;
   private final VersionVector received;
   private final List<Entry> entries = new ArrayList<>();
@@ -41,10 +42,10 @@ final class CommitPlan {
   private VersionVector plannedEnd;
   private long costBytes;
 
-  CommitPlan(ReceiverEnvironment environment, ProjectView view) {
+  CommitPlan(ReceiverEnvironment environment, ProjectView view, Supplier<Boolean> recoveryCheck) {
     this.environment = environment;
     template = environment.newCommand(view.projectId()).build();
-    recovering = environment.isRecovering();
+    this.recoveryCheck = recoveryCheck;
     log = view.log().state();
     received = Retirement.getReceived(view);
     plannedEnd = received;
@@ -94,7 +95,7 @@ final class CommitPlan {
         command.getObjectsBuilder().setPruneEpoch(log.getPruneEpoch());
       }
       if (command.hasApplyRecord()) {
-        command.getApplyRecordBuilder().setRecovering(recovering);
+        command.getApplyRecordBuilder().setRecovering(recoveryCheck.get());
       }
       entries.add(new Entry(arrival, command.build()));
       costBytes += entries.getLast().command().getSerializedSize() + COMMAND_COST_BYTES;

@@ -1,5 +1,6 @@
 package dev.legate.federation.stream;
 
+import com.google.common.base.Suppliers;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Lists;
@@ -121,7 +122,7 @@ public final class Receiver {
 
   private CompletableFuture<DeliveryResult> checkHistory(
       String sender, long projectId, Delivery delivery) {
-    recovering = environment.isRecovering();
+    recovering = environment.isRecoveringStale();
     Acknowledge acknowledge =
         Acknowledge.newBuilder()
             .setPeer(sender)
@@ -220,10 +221,11 @@ public final class Receiver {
   /** Takes queues from {@code changed} until a commit is full. */
   private void startCommit(SequencedSet<QueueKey> changed) {
     Map<QueueKey, CommitPlan> plans = new LinkedHashMap<>();
+    Supplier<Boolean> recoveryCheck = Suppliers.memoize(environment::isRecovering);
     long remainingBytes = recovering ? MAX_RECOVERY_COMMIT_COST_BYTES : MAX_COMMIT_COST_BYTES;
     while (!changed.isEmpty() && remainingBytes > 0) {
       QueueKey key = changed.removeFirst();
-      Optional<CommitPlan> plan = tryPlan(key, remainingBytes);
+      Optional<CommitPlan> plan = tryPlan(key, remainingBytes, recoveryCheck);
       if (plan.isPresent()) {
         plans.put(key, plan.get());
         committing.add(key);
@@ -255,11 +257,11 @@ public final class Receiver {
   }
 
   /** A project that cannot be read fails only its own deliveries. */
-  private Optional<CommitPlan> tryPlan(QueueKey key, long maxCostBytes) {
+  private Optional<CommitPlan> tryPlan(QueueKey key, long maxCostBytes, Supplier<Boolean> recoveryCheck) {
     List<Arrival> arrivals = waiting.removeAll(key);
     try {
       CommitPlan plan =
-          environment.readProject(key.projectId(), view -> new CommitPlan(environment, view));
+          environment.readProject(key.projectId(), view -> new CommitPlan(environment, view, recoveryCheck));
       List<Arrival> unplanned = new ArrayList<>(arrivals);
       // Deliveries overtake each other, so one pass can unblock the next.
       boolean advanced = true;

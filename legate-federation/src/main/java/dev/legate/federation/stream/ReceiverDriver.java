@@ -127,10 +127,15 @@ final class ReceiverDriver implements ReceiverEnvironment {
   }
 
   @Override
+  public boolean isRecoveringStale() {
+    return log.catalog().local().find(LocalSite.RESTORED_KEY).isPresent() || site.isRecovering();
+  }
+
+  @Override
   public boolean isRecoveringWithoutCatalog() {
     return site.topology().isPrimary()
-        && site.isRecovering()
-        && !log.catalog().log().state().getStreamFault().isEmpty();
+        && !log.catalog().log().state().getStreamFault().isEmpty()
+        && site.isRecovering();
   }
 
   @Override

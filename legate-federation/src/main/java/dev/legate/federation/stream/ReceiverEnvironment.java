@@ -23,7 +23,13 @@ public interface ReceiverEnvironment {
   /** Returns the highest incarnation that {@code peer} has announced. */
   int getIncarnation(String peer);
 
+  /** Costs a round trip to another node during a recovery, while all other events wait. */
   boolean isRecovering();
+
+  /** Asks no other node, so it can stay true for a moment after a recovery. */
+  default boolean isRecoveringStale() {
+    return isRecovering();
+  }
 
   /** Returns whether this is a primary that must finish its recovery with a stopped catalog. */
   default boolean isRecoveringWithoutCatalog() {
