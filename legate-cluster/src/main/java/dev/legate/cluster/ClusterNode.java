@@ -1,6 +1,7 @@
 package dev.legate.cluster;
 
 import com.google.common.base.Ticker;
+import dev.legate.core.proto.StoredFile;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.legate.cluster.admin.DataLossMarker;
 import dev.legate.cluster.admin.NodeAdministration;
@@ -230,6 +231,11 @@ public final class ClusterNode implements SiteCluster, AutoCloseable {
   @Override
   public void replicateFiles(long projectId, ObjectPayload payload) {
     router.getShardOf(projectId).replicateFiles(projectId, payload);
+  }
+
+  @Override
+  public boolean isFileLost(long projectId, StoredFile file) throws IOException {
+    return router.getShardOf(projectId).isFileLost(projectId, file);
   }
 
   @Override

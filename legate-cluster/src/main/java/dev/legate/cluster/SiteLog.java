@@ -1,5 +1,7 @@
 package dev.legate.cluster;
 
+import java.io.IOException;
+import dev.legate.core.proto.StoredFile;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.legate.core.ProjectView;
 import dev.legate.core.proto.Command;
@@ -35,6 +37,12 @@ public interface SiteLog {
    * project's shard. A command may name them only afterwards.
    */
   void replicateFiles(long projectId, ObjectPayload payload);
+
+  /**
+   * Returns whether no node has the LFS object {@code file}. Otherwise this node, which must hold
+   * the project, has it afterwards. Throws if a node that may have it does not answer.
+   */
+  boolean isFileLost(long projectId, StoredFile file) throws IOException;
 
   /**
    * Returns a snapshot with every write acknowledged before the call. Needs {@link

@@ -1,5 +1,6 @@
 package dev.legate.cluster.shard;
 
+import dev.legate.core.placement.ProjectPlacements;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.ByteString;
 import dev.legate.cluster.ShardHandle;
@@ -78,6 +79,19 @@ public final class Shard {
 
   public void replicateFiles(long projectId, ObjectPayload payload) {
     payload.getFilesList().forEach(file -> replicateFile(projectId, file));
+  }
+
+  public boolean isFileLost(long projectId, StoredFile file) throws IOException {
+    ShardCopy local = getCopy();
+    if (!local.store().objects(projectId).files().isMissing(file)
+        || !local.downloads().isLost(projectId, file)) {
+      return false;
+    }
+    // The files of a project that has moved to another shard are absent too.
+    try (ShardHandle handle = read()) {
+      ProjectPlacements.requireActive(handle.reader(), projectId);
+    }
+    return true;
   }
 
   /** Returns the members on a majority of which {@link #replicateFiles} stores a file. */

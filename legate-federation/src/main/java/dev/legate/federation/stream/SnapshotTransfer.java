@@ -1,5 +1,6 @@
 package dev.legate.federation.stream;
 
+import dev.legate.core.proto.StoredFile;
 import com.google.common.base.Suppliers;
 import dev.legate.cluster.ProjectHandle;
 import dev.legate.cluster.SiteLog;
@@ -157,10 +158,20 @@ final class SnapshotTransfer implements AutoCloseable {
         chunk.getLast() ? gitObjects.get().toBuilder() : ObjectPayload.newBuilder();
     for (SnapshotEntry entry : chunk.getEntriesList()) {
       ProjectView.decodeLfsRow(entry)
-          .ifPresent(object ->
-              payload.addFiles(FileStore.describeLfsObject(object.getSha256(), object.getSize())));
+          .map(object -> FileStore.describeLfsObject(object.getSha256(), object.getSize()))
+          .filter(file -> !isLost(file))
+          .ifPresent(payload::addFiles);
     }
     return payload;
+  }
+
+  /** The row of a lost file is sent without it, so both sites report it until it is uploaded. */
+  private boolean isLost(StoredFile file) {
+    try {
+      return cluster.isFileLost(project.view().projectId(), file);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   private ObjectPayload buildClosure() {

@@ -1,6 +1,5 @@
 package dev.legate.testing.storage;
 
-import dev.legate.testsupport.ExpectedFailure;
 import dev.legate.cli.client.RestClient;
 import dev.legate.testing.cluster.TestProject;
 import dev.legate.testing.cluster.TestSite;
@@ -108,7 +107,6 @@ class MissingContentTest {
   }
 
   @Test
-  @ExpectedFailure(journal = "bug-lost-lfs-object-blocks-copies.md", message = "recovery")
   void restoredSiteRecoversFromAPeerThatLostAnLfsObject() throws IOException {
     try (TestCluster cluster =
         TestCluster.builder()
