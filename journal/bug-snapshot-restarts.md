@@ -4,16 +4,18 @@
 
 **Symptom.** Restores under faults exceeded the history checker's 180 s. With a cut every 15 s, recoveries took 52 to 107 s or more.
 
-Three causes were found by reading. How much each added to those runs is not known.
+Four causes were found by reading. How much each added to those runs is not known.
 
 | Cause | Fix | Test |
 |---|---|---|
 | A snapshot's consistent view exists only on the sending node, and the first chunk of another view discarded the installed rows. | The receiver keeps them. The next sender skips the logged records, and sends only a hash for each range of rows that matches. The state machine checks the hash again, because another sender can write in between. | `ProjectSnapshotsTest.keepsItsProgressWhenAnotherSenderTakesOver`, `RestoreOfOldBackupTest.snapshotOmitsTheInstalledRowsAfterItsSenderRestarts` |
 | After a cut, a stream started a second snapshot while the first still built its pack or waited for a slot. Each discarded the other's chunks. If both failed, one was never closed, and kept its database snapshot and one of the eight slots. | A stream waits for its running snapshot. | `ReplicatorTest.startsNoSecondSnapshotWhileOneOutlastsACut` |
 | After each failure, a recovery exchanged the digests of all projects again. It never ended if that took longer than the time between two cuts. | It remembers the recovered projects, until either site takes another incarnation. | `RecoveryTargetTest.finishesAlthoughOnlyOnePageOfProjectsFitsBetweenCuts` |
+| The Git objects were one pack, which each sender builds from its own files. Its transfer resumed only if the bytes were equal. | A blob refers to nothing, so the store stays closed if blobs arrive first. They travel in packs of 4 MiB, or of 1/64 of the project if that is more. The receiver commits each, and the sender first asks which blobs it lacks. That also omits those of the restored backup. | `RestoreOfOldBackupTest.snapshotOmitsTheInstalledBlobsAfterItsSenderRestarts` |
 
 **Cost.** A sender that takes over reads the rows twice, and spends a round trip for each 8 MiB of them.
+Each pack of blobs costs three round
+trips and 22 bytes for each blob in each direction, and can repeat a whole version of a file. A peer of format 4 gets all blobs.
 
-**Open.** The Git objects are one pack, which each sender builds from its own files. Its transfer resumes only if the bytes are equal,
-so a leader must last for one transfer of the pack. Splitting the pack by history would store a whole version of each changed file
-in every part, and would not divide a large commit. It was not tried, and there is no test.
+**Open.** The commits and trees are still one pack, so a leader must last for one transfer of it. Splitting it by history was not tried,
+and there is no test.

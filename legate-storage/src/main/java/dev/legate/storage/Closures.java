@@ -26,6 +26,14 @@ import org.eclipse.jgit.lib.ObjectId;
 
 /** Builds packs from the store for another site that lacks objects. */
 public final class Closures {
+  private static final long MIN_PART_BYTES = 4 << 20;
+
+  /** Each part can repeat a whole version of a file, because no delta refers to another part. */
+  private static final int MAX_PART_COUNT = 64;
+
+  /** A closure whose {@code remainder} is complete only together with all {@code blobPacks}. */
+  public record Parts(List<StoredFile> blobPacks, ObjectPayload remainder) {}
+
   private Closures() {}
 
   /**
@@ -38,11 +46,7 @@ public final class Closures {
     ObjectPayload.Builder payload = ObjectPayload.newBuilder();
     try (var _ = project.getShard().getResources().startTransfer();
         TieredObjectReader reader = project.newReader()) {
-      for (ObjectId tip : tips) {
-        if (!reader.has(tip)) {
-          throw new MissingObjectException(tip, "object");
-        }
-      }
+      requirePresent(reader, tips);
       List<ObjectId> commonIds = new ArrayList<>();
       for (ObjectId id : receiverIds) {
         if (reader.has(id)) {
@@ -56,14 +60,77 @@ public final class Closures {
       ObjectSet closure = search.newSet();
       search.addReachable(tips, Set.of(), common, closure);
       closure.removeAll(common);
-      var pack = new OutgoingPack(reader, _ -> false);
-      pack.addAll(closure);
+      OutgoingPack pack = createPack(reader, closure);
       if (pack.countObjects() > 0) {
-        payload.addFiles(
-            PackFiles.toStoredFile(pack.publish(PackInfo.Kind.RECEIVED, UnaryOperator.identity())));
+        payload.addFiles(publishPack(pack));
       }
     }
     return payload.build();
+  }
+
+  /** Packs everything that {@code tips} reach. A small closure has no blob packs. */
+  public static Parts buildParts(ProjectObjects project, Collection<ObjectId> tips)
+      throws IOException {
+    List<StoredFile> blobPacks = new ArrayList<>();
+    if (tips.isEmpty()) {
+      return new Parts(blobPacks, ObjectPayload.getDefaultInstance());
+    }
+    long partBytes = Math.max(MIN_PART_BYTES, project.computeSizeBytes() / MAX_PART_COUNT);
+    try (var _ = project.getShard().getResources().startTransfer();
+        TieredObjectReader reader = project.newReader()) {
+      requirePresent(reader, tips);
+      Reachability search = Reachability.withBitmaps(reader);
+      ObjectSet closure = search.newSet();
+      search.addReachable(tips, Set.of(), null, closure);
+      OutgoingPack remainder = createPack(reader, closure);
+      List<OutgoingPack> parts =
+          createPack(reader, search.extractBlobs(closure)).splitBySize(partBytes);
+      OutgoingPack withoutBlobs = createPack(reader, closure);
+      if (parts.size() > 1 && withoutBlobs.countObjects() > 0) {
+        remainder = withoutBlobs;
+        for (OutgoingPack part : parts) {
+          blobPacks.add(publishPack(part));
+        }
+      }
+      return new Parts(
+          blobPacks, ObjectPayload.newBuilder().addFiles(publishPack(remainder)).build());
+    }
+  }
+
+  /** Returns a pack of exactly {@code ids}, without the objects that they refer to. */
+  public static StoredFile packObjects(ProjectObjects project, Collection<ObjectId> ids)
+      throws IOException {
+    try (var _ = project.getShard().getResources().startTransfer();
+        TieredObjectReader reader = project.newReader()) {
+      OutgoingPack pack = OutgoingPack.ofUnpruned(reader, ids);
+      if (pack.countObjects() < ids.size()) {
+        throw new IOException("Objects of a snapshot were pruned: " + project);
+      }
+      return publishPack(pack);
+    }
+  }
+
+  public static List<ObjectId> listIds(ProjectObjects project, StoredFile pack) throws IOException {
+    return List.copyOf(project.getSource().listIds(PackFiles.fromStoredFile(pack)));
+  }
+
+  private static void requirePresent(TieredObjectReader reader, Collection<ObjectId> ids)
+      throws IOException {
+    for (ObjectId id : ids) {
+      if (!reader.has(id)) {
+        throw new MissingObjectException(id, "object");
+      }
+    }
+  }
+
+  private static OutgoingPack createPack(TieredObjectReader reader, ObjectSet objects) {
+    var pack = new OutgoingPack(reader, _ -> false);
+    pack.addAll(objects);
+    return pack;
+  }
+
+  private static StoredFile publishPack(OutgoingPack pack) throws IOException {
+    return PackFiles.toStoredFile(pack.publish(PackInfo.Kind.RECEIVED, UnaryOperator.identity()));
   }
 
   /**

@@ -37,6 +37,7 @@ record SnapshotBatch(BytesValue request, List<StoredFile> files, ProjectSnapshot
         delivery.writeDelimitedTo(output);
         files.addAll(delivery.getObjects().getFilesList());
         if (delivery.getChunk().getLast()
+            || hasEmptyRange(delivery.getChunk())
             || count == MAX_CHUNK_COUNT
             || request.size() >= TARGET_REQUEST_BYTES) {
           break;
@@ -47,6 +48,11 @@ record SnapshotBatch(BytesValue request, List<StoredFile> files, ProjectSnapshot
       throw new UncheckedIOException(e);
     }
     return new SnapshotBatch(BytesValue.of(request.toByteString()), files, delivery.getChunk());
+  }
+
+  /** Such a chunk ends its batch, because the next blob pack depends on its installation. */
+  static boolean hasEmptyRange(ProjectSnapshotChunk chunk) {
+    return chunk.hasRange() && chunk.getRange().getStartKey().equals(chunk.getRange().getEndKey());
   }
 
   static void decode(BytesValue request, Consumer<SnapshotDelivery> consumer) {

@@ -1,5 +1,6 @@
 package dev.legate.federation.stream;
 
+import java.util.Optional;
 import dev.legate.core.proto.StoredFile;
 import com.google.common.base.Suppliers;
 import dev.legate.cluster.ProjectHandle;
@@ -24,7 +25,6 @@ import dev.legate.federation.proto.DeliveryResult;
 import dev.legate.federation.proto.RowRanges;
 import dev.legate.federation.proto.SnapshotDelivery;
 import dev.legate.federation.site.Blocking;
-import dev.legate.storage.Closures;
 import dev.legate.storage.FileStore;
 import dev.legate.storage.pack.RawIds;
 import dev.legate.storage.scheduler.Scheduler;
@@ -45,7 +45,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Sends a project's state to a peer that lacks records which the log no longer has. It keeps its
  * consistent view and its pack until it is closed, so it resumes after a failure. It omits the
- * records and rows that the peer has from another sender.
+ * records, rows and blobs that the peer has from another sender.
  */
 final class SnapshotTransfer implements AutoCloseable {
   private static final int MAX_CHUNK_BYTES = 256 << 10;
@@ -54,7 +54,7 @@ final class SnapshotTransfer implements AutoCloseable {
   private final SiteLog cluster;
   private final Scheduler scheduler;
   private final ProjectHandle project;
-  private final Supplier<ObjectPayload> gitObjects = Suppliers.memoize(this::buildClosure);
+  private final Supplier<SnapshotPacks> packs = Suppliers.memoize(this::buildClosure);
   private final Set<RowRange> peerRanges = new HashSet<>();
   private VersionVector peerHistory = VersionVector.getDefaultInstance();
   private boolean keepsRows;
@@ -84,12 +84,15 @@ final class SnapshotTransfer implements AutoCloseable {
     while (installedChunk == null || !installedChunk.getLast()) {
       SnapshotBatch batch =
           SnapshotBatch.encode(
-              readDelivery(installedChunk), previous -> readDelivery(previous.getChunk()));
+              readDelivery(route, installedChunk), previous -> readDelivery(route, previous.getChunk()));
       Blocking.await(
           FileTransfer.sendAll(cluster, scheduler, route, batch.files(), window, progress));
       try (Permit _ = window.apply(batch.request().getSerializedSize())) {
         route.sendBulk(StreamReceiver.INSTALL_SNAPSHOT, batch.request());
         installedChunk = batch.lastChunk();
+        if (SnapshotBatch.hasEmptyRange(installedChunk)) {
+          packs.get().recordInstalled(batch.files());
+        }
         progress.onStored("snapshot chunks", batch.lastChunk().getIndex() + 1L);
       } catch (RefusedException e) {
         if (e.getCode() == Code.STREAM_GAP) {
@@ -99,7 +102,7 @@ final class SnapshotTransfer implements AutoCloseable {
         throw e;
       }
     }
-    Closures.discardPayload(project.objects(), gitObjects.get());
+    packs.get().discardPacks();
   }
 
   @Override
@@ -136,26 +139,43 @@ final class SnapshotTransfer implements AutoCloseable {
     }
   }
 
-  private SnapshotDelivery readDelivery(@Nullable ProjectSnapshotChunk previous) {
+  private SnapshotDelivery readDelivery(Route route, @Nullable ProjectSnapshotChunk previous) {
     ProjectSnapshotChunk chunk =
         ProjectSnapshots.readChunk(project.view(), peerHistory, previous, MAX_CHUNK_BYTES);
+    if (chunk.getLast() && packs.get().hasBlobPacks()) {
+      // The chunk after an empty range has the same rows again.
+      ProjectSnapshotChunk.Builder emptyChunk = chunk.toBuilder().setLast(false).clearEntries();
+      emptyChunk.getRangeBuilder().setEndKey(chunk.getRange().getStartKey());
+      if (installedChunk == null) {
+        return createDelivery(emptyChunk, ObjectPayload.newBuilder());
+      }
+      Optional<StoredFile> pack = packs.get().selectBlobPack(route, transferId);
+      if (pack.isPresent()) {
+        return createDelivery(emptyChunk, ObjectPayload.newBuilder().addFiles(pack.get()));
+      }
+    }
     RowRange digest = SnapshotRows.computeDigest(chunk);
     if (peerRanges.contains(digest)) {
       chunk = chunk.toBuilder().clearEntries().setRange(digest).build();
     }
+    return createDelivery(chunk.toBuilder(), selectObjects(chunk));
+  }
+
+  private SnapshotDelivery createDelivery(
+      ProjectSnapshotChunk.Builder chunk, ObjectPayload.Builder objects) {
     return SnapshotDelivery.newBuilder()
-        .setChunk(chunk.toBuilder().setTransferId(transferId).setKeepsRows(keepsRows))
-        .setObjects(selectObjects(chunk))
+        .setChunk(chunk.setTransferId(transferId).setKeepsRows(keepsRows))
+        .setObjects(objects)
         .build();
   }
 
   /**
-   * Git objects go with the chunk that makes the refs visible, and an LFS file with its row. So the
+   * Commits and trees go with the chunk that makes the refs visible, and an LFS file with its row. So the
    * receiver's state refers to all that it has installed, and neither drops nor omits any of it.
    */
   private ObjectPayload.Builder selectObjects(ProjectSnapshotChunk chunk) {
     ObjectPayload.Builder payload =
-        chunk.getLast() ? gitObjects.get().toBuilder() : ObjectPayload.newBuilder();
+        chunk.getLast() ? packs.get().getRemainder().toBuilder() : ObjectPayload.newBuilder();
     for (SnapshotEntry entry : chunk.getEntriesList()) {
       ProjectView.decodeLfsRow(entry)
           .map(object -> FileStore.describeLfsObject(object.getSha256(), object.getSize()))
@@ -174,7 +194,7 @@ final class SnapshotTransfer implements AutoCloseable {
     }
   }
 
-  private ObjectPayload buildClosure() {
+  private SnapshotPacks buildClosure() {
     Set<ObjectId> tips = new LinkedHashSet<>();
     Predicate<RefState> collector =
         ref -> {
@@ -184,7 +204,7 @@ final class SnapshotTransfer implements AutoCloseable {
     project.view().refs().scan("", collector);
     project.view().refs().scanReviewRefs("", collector);
     tips.addAll(listHistoryTips());
-    return Payloads.buildClosure(project.objects(), tips, List.of());
+    return new SnapshotPacks(project.objects(), tips);
   }
 
   /**

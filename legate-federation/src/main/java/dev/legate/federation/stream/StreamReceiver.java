@@ -1,5 +1,9 @@
 package dev.legate.federation.stream;
 
+import java.util.Set;
+import dev.legate.cluster.ProjectHandle;
+import dev.legate.federation.proto.MissingContent;
+import dev.legate.core.proto.ObjectPayload;
 import static java.util.Objects.requireNonNull;
 
 import com.github.benmanes.caffeine.cache.Caffeine;
@@ -63,6 +67,10 @@ public final class StreamReceiver implements RecordListener {
   static final SiteMethod<RowRanges, RowRanges> MATCH_ROWS =
       new SiteMethod<>("MatchSnapshotRows", RowRanges.parser(), RowRanges.parser());
 
+  /** Answers with those of the request's {@code object_ids} that the receiver lacks. */
+  static final SiteMethod<MissingContent, MissingContent> FIND_MISSING_OBJECTS =
+      new SiteMethod<>("FindMissingObjects", MissingContent.parser(), MissingContent.parser());
+
   /** The longest that one delivery of a bundle withholds the answers to the others. */
   private static final Duration BUNDLE_TIMEOUT = Duration.ofMillis(250);
 
@@ -113,6 +121,10 @@ public final class StreamReceiver implements RecordListener {
     transport.register(INSTALL_SNAPSHOT, Callers.PEERS, this::installSnapshotBatch);
     transport.register(
         MATCH_ROWS, Callers.PEERS, (_, projectId, digests) -> matchRows(projectId, digests));
+    transport.register(
+        FIND_MISSING_OBJECTS,
+        Callers.PEERS,
+        (_, projectId, request) -> findMissingObjects(projectId, request));
   }
 
   @Override
@@ -200,6 +212,15 @@ public final class StreamReceiver implements RecordListener {
                     .filter(digest -> SnapshotRows.matchesDigest(view.tables().reader(), digest))
                     .toList());
     return RowRanges.newBuilder().addAllRanges(matches).build();
+  }
+
+  private MissingContent findMissingObjects(long projectId, MissingContent request) {
+    ObjectPayload payload =
+        ObjectPayload.newBuilder().addAllRequiredIds(request.getObjectIdsList()).build();
+    try (ProjectHandle project = cluster.read(projectId)) {
+      return Payloads.findMissing(project.objects(), payload, Set.of())
+          .orElse(MissingContent.getDefaultInstance());
+    }
   }
 
   private Empty installSnapshotBatch(String sender, long projectId, BytesValue batch) {

@@ -1,5 +1,7 @@
 package dev.legate.storage.pack;
 
+import java.util.ArrayList;
+import java.util.List;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.legate.storage.io.CorruptDataException;
 import dev.legate.storage.io.RecordTable;
@@ -89,6 +91,26 @@ public final class OutgoingPack {
 
   public int countObjects() {
     return hotIds.size() + ranksByPack.values().stream().mapToInt(BitSet::cardinality).sum();
+  }
+
+  /** Divides the objects, in their stored order, into packs of about {@code maxBytes}. */
+  public List<OutgoingPack> splitBySize(long maxBytes) throws IOException {
+    List<OutgoingPack> parts = new ArrayList<>(List.of(new OutgoingPack(reader, isThinBase)));
+    long partBytes = 0;
+    for (Map.Entry<PackHandle, BitSet> selection : ranksByPack.entrySet()) {
+      PackHandle pack = selection.getKey();
+      BitSet ranks = selection.getValue();
+      for (int rank = ranks.nextSetBit(0); rank >= 0; rank = ranks.nextSetBit(rank + 1)) {
+        if (partBytes >= maxBytes) {
+          parts.add(new OutgoingPack(reader, isThinBase));
+          partBytes = 0;
+        }
+        parts.getLast().getRanks(pack).set(rank);
+        partBytes += pack.getOffset(rank + 1) - pack.getOffset(rank);
+      }
+    }
+    parts.getLast().hotIds.addAll(hotIds);
+    return parts;
   }
 
   /** Writes a Git pack, and does not flush. */

@@ -1,6 +1,5 @@
 package dev.legate.testing.federation;
 
-import dev.legate.testsupport.ExpectedFailure;
 import static dev.legate.testing.federation.Conditions.STATUS_PATH;
 import static dev.legate.testing.federation.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -150,7 +149,6 @@ class RestoreOfOldBackupTest {
   }
 
   @Test
-  @ExpectedFailure(journal = "bug-snapshot-restarts.md", message = "bytes after the restart")
   void snapshotOmitsTheInstalledBlobsAfterItsSenderRestarts() {
     Path backup = createBackup(bangalore);
     TrackedBranch topic = main.fork("frankfurt/topic");
