@@ -31,9 +31,6 @@ import org.slf4j.LoggerFactory;
 final class EffectRunner implements AutoCloseable {
   private static final Logger logger = LoggerFactory.getLogger(EffectRunner.class);
 
-  /** Bounds the snapshots whose packs are built and kept at one time. */
-  private static final int MAX_CONCURRENT_SNAPSHOTS = 8;
-
   /** A restored peer lacks objects of all projects at once. */
   private static final int MAX_CONCURRENT_CLOSURES = 2;
 
@@ -46,7 +43,7 @@ final class EffectRunner implements AutoCloseable {
   private final DeliveryMeters meters;
   private final StreamProgress progress;
   private final Semaphore closureSlots = new Semaphore(MAX_CONCURRENT_CLOSURES, /* fair= */ true);
-  private final Semaphore snapshotSlots = new Semaphore(MAX_CONCURRENT_SNAPSHOTS, /* fair= */ true);
+  private final SnapshotSlots snapshotSlots = new SnapshotSlots();
 
   /** By project ID. A snapshot outlasts a failure, so that it resumes with the same pack. */
   private final ConcurrentMap<Long, SnapshotSender> interruptedSnapshots =

@@ -11,7 +11,6 @@ import dev.legate.federation.proto.Delivery;
 import dev.legate.federation.proto.DeliveryResult;
 import dev.legate.federation.site.Blocking;
 import dev.legate.storage.scheduler.Scheduler;
-import java.util.concurrent.Semaphore;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -24,13 +23,14 @@ import org.slf4j.LoggerFactory;
 final class SnapshotSender {
   private static final Logger logger = LoggerFactory.getLogger(SnapshotSender.class);
 
-  private final Semaphore slots;
+  private final SnapshotSlots slots;
   private final SiteLog cluster;
   private final Scheduler scheduler;
   private final StreamKey key;
   private @Nullable SnapshotTransfer snapshot;
+  private Permit slot = () -> {};
 
-  SnapshotSender(SiteLog cluster, Scheduler scheduler, Semaphore slots, StreamKey key) {
+  SnapshotSender(SiteLog cluster, Scheduler scheduler, SnapshotSlots slots, StreamKey key) {
     this.slots = slots;
     this.cluster = cluster;
     this.scheduler = scheduler;
@@ -72,16 +72,16 @@ final class SnapshotSender {
     if (snapshot != null) {
       snapshot.close();
       snapshot = null;
-      slots.release();
+      slot.close();
     }
   }
 
   private SnapshotTransfer openSnapshot() {
-    Blocking.acquirePermit(slots);
+    slot = slots.acquireSlot(cluster.getObjects(key.projectId()).computeSizeBytes());
     try {
       return new SnapshotTransfer(cluster, scheduler, key.projectId());
     } catch (RuntimeException e) {
-      slots.release();
+      slot.close();
       throw e;
     }
   }
