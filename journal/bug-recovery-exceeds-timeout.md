@@ -1,22 +1,24 @@
-# A restored primary needed 263 s to recover under faults (open)
+# Recoveries took over three minutes under faults
 
-**Found by** the history checker, in a one-hour run on `e0b37580` on an overloaded machine. A model read its logs.
+**Found by** the history checker, in three long runs on an overloaded machine. Models read the logs.
 
-**Symptom.** The run aborted: "frankfurt did not recover in PT3M: frankfurt-6 is not ready or is recovering from a backup". The checker
-names the first node that it asks. The whole site was recovering, and it finished unaided.
+**Symptom.** The runs aborted with "did not recover in PT3M". Each site finished unaided.
 
-| Time | Log |
-|---|---|
-| 08:27:54 | "Site frankfurt is recovering as incarnation 4" |
-| 08:28:05 to 08:30:50 | The link goes down nine times. Bangalore crashes once, has seven faults of single nodes, and moves 12 projects. |
-| 08:28:19 to 08:30:45 | "recover-after-restore will be retried", five times |
-| 08:32:17 | "Site frankfurt has recovered", 87 s after the link's last return |
+| Commit | Recovery | Logs |
+|---|---|---|
+| `e0b37580` | 263 s | Nine cuts and a crash of the other site. Seven busy projects then needed 87 s with the link up. |
+| `fcd0a4cf` | 212 s | Six cuts and three crashes of the other site. The same projects then needed 45 s. |
+| `e63c6661`, short retention | 197 s | 159 snapshots, most of tiny projects, ended at about three a second. Four busy projects ended last. |
 
-The stored wait reasons fall from 881 incomplete streams to 7. Those are the workload's seven busy projects, which then finished one by one.
+A restore without faults, with 62,000 records to recover, took 27 s. Its thread dumps showed the first cause.
 
-**Cause.** Not fully established. The recovery waited for the data of the busy projects, and the link was never up for more than 26 s.
-The logs do not show what limited the last 87 s, or whether [a snapshot restarted](bug-snapshot-restarts.md).
+| Cause | Fix | Test |
+|---|---|---|
+| During a recovery, `LocalSite.isRecovering` confirms its answer with another node. The receiver called it under its lock for each delivery, and for each waiting delivery every 100 ms. Commits and replies queued behind those round trips: the lock's holder was in that call in 9 of 12 samples, and about 600 sampled threads waited for the lock. | The receiver confirms it once for each commit, and otherwise reads its own copy. | `ReceiverTest.confirmsTheRecoveryStateOnlyForACommit` |
+| A node sent eight snapshots at a time. A large project kept its slot through cuts, and a tiny one for three round trips. | Projects with up to 1 MiB of Git objects have 32 slots of their own. | `SnapshotSlotsTest`, written with the fix |
 
-**Open.** `47794bda`, which keeps a recovery's progress through cuts, is later than the run. Its effect on this case was not measured.
+[Lost progress](bug-snapshot-restarts.md) is another cause. How much each added to these runs is not known.
 
-**Test.** None.
+**Cost.** A node can hold 40 database snapshots for each peer instead of eight.
+
+**Limit.** The checker's three minutes include the time in which the link is cut or throttled, or the other site is down.
