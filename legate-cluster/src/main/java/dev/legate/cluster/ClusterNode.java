@@ -1,7 +1,6 @@
 package dev.legate.cluster;
 
 import com.google.common.base.Ticker;
-import dev.legate.core.proto.StoredFile;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.legate.cluster.admin.DataLossMarker;
 import dev.legate.cluster.admin.NodeAdministration;
@@ -34,6 +33,7 @@ import dev.legate.core.ProjectView;
 import dev.legate.core.proto.Command;
 import dev.legate.core.proto.CommandResult;
 import dev.legate.core.proto.ObjectPayload;
+import dev.legate.core.proto.StoredFile;
 import dev.legate.storage.NodeStore;
 import dev.legate.storage.scheduler.Scheduler;
 import io.micrometer.core.instrument.MeterRegistry;

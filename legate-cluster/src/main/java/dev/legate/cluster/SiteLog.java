@@ -1,13 +1,13 @@
 package dev.legate.cluster;
 
-import java.io.IOException;
-import dev.legate.core.proto.StoredFile;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.legate.core.ProjectView;
 import dev.legate.core.proto.Command;
 import dev.legate.core.proto.CommandResult;
 import dev.legate.core.proto.ObjectPayload;
+import dev.legate.core.proto.StoredFile;
 import dev.legate.storage.ProjectObjects;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Function;

@@ -92,7 +92,9 @@ public final class BackupCommand {
     }
   }
 
-  @Command(name = "verify", description = "Check that all backups in a directory are complete and undamaged.")
+  @Command(
+      name = "verify",
+      description = "Check that all backups in a directory are complete and undamaged.")
   void verifyBackups(@Parameters(paramLabel = "DIRECTORY") Path path) throws IOException {
     List<String> failedHashes = new BackupDirectory(path).verifyBackups();
     if (!failedHashes.isEmpty()) {

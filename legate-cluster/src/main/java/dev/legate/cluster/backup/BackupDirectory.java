@@ -96,7 +96,8 @@ public final class BackupDirectory {
       neededHashes.add(chunk.getSha256());
       // Without the chunk, no restore can use the files that only it names.
       if (verifyBlob(chunk)) {
-        StateChunks.listFiles(blobs, chunk, _ -> {}).forEach(file -> neededHashes.add(file.getSha256()));
+        StateChunks.listFiles(blobs, chunk, _ -> {})
+            .forEach(file -> neededHashes.add(file.getSha256()));
       }
     }
     for (Path file : files.subList(0, firstKeptIndex)) {
@@ -116,7 +117,8 @@ public final class BackupDirectory {
     Set<Blob> files = new LinkedHashSet<>();
     for (Blob chunk : listChunks(listManifestFiles())) {
       if (verifyBlob(chunk)) {
-        files.addAll(StateChunks.listFiles(blobs, chunk, lost -> failedHashes.add(lost.getSha256())));
+        files.addAll(
+            StateChunks.listFiles(blobs, chunk, lost -> failedHashes.add(lost.getSha256())));
       } else {
         failedHashes.add(chunk.getSha256());
       }

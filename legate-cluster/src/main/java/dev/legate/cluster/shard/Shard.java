@@ -1,6 +1,5 @@
 package dev.legate.cluster.shard;
 
-import dev.legate.core.placement.ProjectPlacements;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.ByteString;
 import dev.legate.cluster.ShardHandle;
@@ -14,6 +13,7 @@ import dev.legate.cluster.raft.GroupClient;
 import dev.legate.cluster.topology.Placements;
 import dev.legate.core.FormatVersion;
 import dev.legate.core.RefusedException;
+import dev.legate.core.placement.ProjectPlacements;
 import dev.legate.core.proto.Command;
 import dev.legate.core.proto.CommandResult;
 import dev.legate.core.proto.ObjectPayload;

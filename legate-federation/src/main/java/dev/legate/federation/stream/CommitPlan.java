@@ -1,6 +1,5 @@
 package dev.legate.federation.stream;
 
-import java.util.function.Supplier;
 import static dev.legate.core.ProjectView.CATALOG_ID;
 
 import com.google.common.collect.HashMultimap;
@@ -18,6 +17,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Supplier;
 
 /** The steps of one project that can go into the next commit, given what this node has applied. */
 final class CommitPlan {

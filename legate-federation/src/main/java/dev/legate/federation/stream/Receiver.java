@@ -257,11 +257,13 @@ public final class Receiver {
   }
 
   /** A project that cannot be read fails only its own deliveries. */
-  private Optional<CommitPlan> tryPlan(QueueKey key, long maxCostBytes, Supplier<Boolean> recoveryCheck) {
+  private Optional<CommitPlan> tryPlan(
+      QueueKey key, long maxCostBytes, Supplier<Boolean> recoveryCheck) {
     List<Arrival> arrivals = waiting.removeAll(key);
     try {
       CommitPlan plan =
-          environment.readProject(key.projectId(), view -> new CommitPlan(environment, view, recoveryCheck));
+          environment.readProject(
+              key.projectId(), view -> new CommitPlan(environment, view, recoveryCheck));
       List<Arrival> unplanned = new ArrayList<>(arrivals);
       // Deliveries overtake each other, so one pass can unblock the next.
       boolean advanced = true;

@@ -1,14 +1,14 @@
 package dev.legate.federation.stream;
 
+import com.google.common.collect.Lists;
+import dev.legate.core.RefusedException;
+import dev.legate.core.proto.ObjectPayload;
+import dev.legate.core.proto.StoredFile;
 import dev.legate.federation.link.Route;
 import dev.legate.federation.proto.MissingContent;
-import dev.legate.storage.pack.RawIds;
-import dev.legate.storage.ProjectObjects;
 import dev.legate.storage.Closures;
-import dev.legate.core.proto.StoredFile;
-import dev.legate.core.proto.ObjectPayload;
-import dev.legate.core.RefusedException;
-import com.google.common.collect.Lists;
+import dev.legate.storage.ProjectObjects;
+import dev.legate.storage.pack.RawIds;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -93,7 +93,9 @@ final class SnapshotPacks {
     List<ObjectId> missingIds = new ArrayList<>();
     for (List<ObjectId> page : Lists.partition(ids, IDS_PER_REQUEST)) {
       MissingContent request =
-          MissingContent.newBuilder().addAllObjectIds(Lists.transform(page, RawIds::encode)).build();
+          MissingContent.newBuilder()
+              .addAllObjectIds(Lists.transform(page, RawIds::encode))
+              .build();
       try {
         route
             .sendBulk(StreamReceiver.FIND_MISSING_OBJECTS, request)

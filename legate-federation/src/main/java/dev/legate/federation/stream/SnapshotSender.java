@@ -9,7 +9,6 @@ import dev.legate.federation.link.Route;
 import dev.legate.federation.link.SendWindow.Permit;
 import dev.legate.federation.proto.Delivery;
 import dev.legate.federation.proto.DeliveryResult;
-import dev.legate.federation.site.Blocking;
 import dev.legate.storage.scheduler.Scheduler;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;

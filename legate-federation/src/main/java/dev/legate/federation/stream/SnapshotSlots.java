@@ -1,7 +1,7 @@
 package dev.legate.federation.stream;
 
-import dev.legate.federation.site.Blocking;
 import dev.legate.federation.link.SendWindow.Permit;
+import dev.legate.federation.site.Blocking;
 import java.util.concurrent.Semaphore;
 
 /** Bounds the snapshots whose views and packs are kept at one time. */

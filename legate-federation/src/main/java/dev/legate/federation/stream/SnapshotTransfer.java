@@ -1,7 +1,5 @@
 package dev.legate.federation.stream;
 
-import java.util.Optional;
-import dev.legate.core.proto.StoredFile;
 import com.google.common.base.Suppliers;
 import dev.legate.cluster.ProjectHandle;
 import dev.legate.cluster.SiteLog;
@@ -13,6 +11,7 @@ import dev.legate.core.proto.RefState;
 import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.proto.RowRange;
 import dev.legate.core.proto.SnapshotEntry;
+import dev.legate.core.proto.StoredFile;
 import dev.legate.core.proto.VersionVector;
 import dev.legate.core.review.ReviewRoots;
 import dev.legate.core.stream.ProjectSnapshots;
@@ -32,7 +31,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
-import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.LongFunction;
@@ -84,7 +83,8 @@ final class SnapshotTransfer implements AutoCloseable {
     while (installedChunk == null || !installedChunk.getLast()) {
       SnapshotBatch batch =
           SnapshotBatch.encode(
-              readDelivery(route, installedChunk), previous -> readDelivery(route, previous.getChunk()));
+              readDelivery(route, installedChunk),
+              previous -> readDelivery(route, previous.getChunk()));
       Blocking.await(
           FileTransfer.sendAll(cluster, scheduler, route, batch.files(), window, progress));
       try (Permit _ = window.apply(batch.request().getSerializedSize())) {
@@ -170,8 +170,9 @@ final class SnapshotTransfer implements AutoCloseable {
   }
 
   /**
-   * Commits and trees go with the chunk that makes the refs visible, and an LFS file with its row. So the
-   * receiver's state refers to all that it has installed, and neither drops nor omits any of it.
+   * Commits and trees go with the chunk that makes the refs visible, and an LFS file with its row.
+   * So the receiver's state refers to all that it has installed, and neither drops nor omits any of
+   * it.
    */
   private ObjectPayload.Builder selectObjects(ProjectSnapshotChunk chunk) {
     ObjectPayload.Builder payload =

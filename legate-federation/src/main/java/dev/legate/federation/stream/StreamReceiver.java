@@ -1,9 +1,5 @@
 package dev.legate.federation.stream;
 
-import java.util.Set;
-import dev.legate.cluster.ProjectHandle;
-import dev.legate.federation.proto.MissingContent;
-import dev.legate.core.proto.ObjectPayload;
 import static java.util.Objects.requireNonNull;
 
 import com.github.benmanes.caffeine.cache.Caffeine;
@@ -14,6 +10,7 @@ import com.google.common.collect.Maps;
 import com.google.protobuf.BytesValue;
 import com.google.protobuf.Empty;
 import com.google.protobuf.Int32Value;
+import dev.legate.cluster.ProjectHandle;
 import dev.legate.cluster.RecordListener;
 import dev.legate.cluster.ShardLocation;
 import dev.legate.cluster.SiteCluster;
@@ -21,6 +18,7 @@ import dev.legate.cluster.concurrent.Deadline;
 import dev.legate.core.ProjectView;
 import dev.legate.core.RefusedException;
 import dev.legate.core.proto.Command;
+import dev.legate.core.proto.ObjectPayload;
 import dev.legate.core.proto.RecordPart;
 import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.proto.RowRange;
@@ -35,6 +33,7 @@ import dev.legate.federation.proto.BundleResult;
 import dev.legate.federation.proto.Delivery;
 import dev.legate.federation.proto.DeliveryBundle;
 import dev.legate.federation.proto.DeliveryResult;
+import dev.legate.federation.proto.MissingContent;
 import dev.legate.federation.proto.RowRanges;
 import dev.legate.federation.proto.SnapshotDelivery;
 import dev.legate.federation.site.Blocking;
@@ -44,6 +43,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.Future;
 import java.util.function.Function;
 

@@ -1,8 +1,8 @@
 package dev.legate.federation.stream;
 
-import dev.legate.federation.link.SendWindow.Permit;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.legate.federation.link.SendWindow.Permit;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

@@ -1,7 +1,5 @@
 package dev.legate.storage.pack;
 
-import java.util.ArrayList;
-import java.util.List;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.legate.storage.io.CorruptDataException;
 import dev.legate.storage.io.RecordTable;
@@ -10,9 +8,11 @@ import dev.legate.storage.proto.PackInfo;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;

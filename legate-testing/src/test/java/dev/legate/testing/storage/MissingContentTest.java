@@ -1,18 +1,18 @@
 package dev.legate.testing.storage;
 
-import dev.legate.cli.client.RestClient;
-import dev.legate.testing.cluster.TestProject;
-import dev.legate.testing.cluster.TestSite;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.google.common.collect.Iterables;
 import com.google.common.hash.Hashing;
+import dev.legate.cli.client.RestClient;
 import dev.legate.testing.client.ProcessResult;
 import dev.legate.testing.client.StockGit;
 import dev.legate.testing.cluster.TestCluster;
 import dev.legate.testing.cluster.TestNode;
+import dev.legate.testing.cluster.TestProject;
+import dev.legate.testing.cluster.TestSite;
 import dev.legate.testing.cluster.TestUser;
 import java.io.File;
 import java.io.IOException;
