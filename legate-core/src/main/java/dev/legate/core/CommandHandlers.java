@@ -120,7 +120,8 @@ final class CommandHandlers {
   private static void addLfsObjects(CommandContext context) {
     for (StoredFile file : context.command().getObjects().getFilesList()) {
       if (file.getKind() == StoredFile.Kind.LFS
-          && context.view().findLfsObject(file.getSha256()).isEmpty()) {
+          && (context.command().getResendLfsObjects()
+              || context.view().findLfsObject(file.getSha256()).isEmpty())) {
         context.emit(
             Change.newBuilder()
                 .setLfsObject(

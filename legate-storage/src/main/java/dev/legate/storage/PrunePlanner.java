@@ -210,7 +210,7 @@ final class PrunePlanner {
     markedPosition = view.log().state().getPosition();
   }
 
-  private static void addRoots(ProjectRecord record, ObjectPayload payload, ObjectSet roots) {
+  static void addRoots(ProjectRecord record, ObjectPayload payload, ObjectSet roots) {
     Stream.concat(
             Records.flatten(record)
                 .flatMap(part -> part.getChangesList().stream())

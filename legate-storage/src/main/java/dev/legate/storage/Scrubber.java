@@ -127,12 +127,27 @@ final class Scrubber {
     List<PackInfo> replacements =
         damaged.stream().allMatch(pack -> pack.getKind() == PackInfo.Kind.BITMAPS)
             ? List.of()
-            : List.of(copyAllObjects(project));
+            : obtainReplacements(project, damaged);
     installPacks(inventory, damaged, replacements);
-    logger.info(
-        "Replaced {} damaged packs with another node's objects: {}", damaged.size(), project);
+    logger.info("Replaced {} damaged packs: {}", damaged.size(), project);
     resources.meters().repairs().increment(damaged.size());
     FileCleanup.deleteReplacedPacks(project, damaged);
+  }
+
+  /** Returns no pack if no peer supplies one and this copy is complete without {@code damaged}. */
+  private List<PackInfo> obtainReplacements(ProjectObjects project, List<PackInfo> damaged)
+      throws IOException {
+    try {
+      return List.of(copyAllObjects(project));
+    } catch (IOException copyFailure) {
+      try {
+        RedundancyCheck.requireRedundant(project, damaged);
+      } catch (IOException e) {
+        copyFailure.addSuppressed(e);
+        throw copyFailure;
+      }
+      return List.of();
+    }
   }
 
   /** Tries once, because the objects may be missing on every node. */

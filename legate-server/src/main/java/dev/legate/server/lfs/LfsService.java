@@ -156,6 +156,7 @@ public final class LfsService {
             access
                 .newCommand(requestId)
                 .setAddLfsObjects(true)
+                .setResendLfsObjects(true)
                 .setObjects(ObjectPayload.newBuilder().addFiles(file))
                 .build()));
     uploadedBytes.increment((double) file.getSize());

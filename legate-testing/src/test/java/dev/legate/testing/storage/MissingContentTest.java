@@ -19,6 +19,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.Map;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -59,6 +60,30 @@ class MissingContentTest {
       uploadObject(git);
 
       assertThat(file).hasContent(CONTENT);
+    }
+  }
+
+  @Test
+  void uploadOfALostAssetReachesTheOtherSite() throws IOException {
+    try (TestCluster cluster = TestCluster.builder().nodesPerSite(1).start()) {
+      TestProject project = cluster.createProject(cluster.admin());
+      RestClient api = cluster.primary().api(cluster.admin());
+      String releasesPath = project.apiPath("/releases");
+      long releaseId =
+          api.post(releasesPath, Map.of("tag_name", "v1", "draft", true)).path("id").asLong();
+      String uploadPath = releasesPath + "/" + releaseId + "/assets?name=";
+      Map<String, String> headers = Map.of("Content-Type", "application/octet-stream");
+      api.send("POST", uploadPath + "first", "content", headers).requireSuccess();
+      cluster.awaitConvergence();
+      for (TestNode node : cluster.nodes()) {
+        Files.delete(findFile(node, ".lfs").orElseThrow());
+      }
+
+      api.send("POST", uploadPath + "second", "content", headers).requireSuccess();
+
+      cluster.awaitConvergence();
+      assertThat(findFile(cluster.replica().node(0), ".lfs")).as("the replica's file").isPresent();
+      cluster.primary().runCli(cluster.admin(), "site", "verify").requireSuccess();
     }
   }
 
@@ -161,9 +186,13 @@ class MissingContentTest {
   }
 
   private static Optional<Path> findObjectFile(TestNode node) {
+    return findFile(node, OID + ".lfs");
+  }
+
+  private static Optional<Path> findFile(TestNode node, String suffix) {
     Iterable<File> files =
         com.google.common.io.Files.fileTraverser().breadthFirst(node.dataDirectory().toFile());
-    return Iterables.tryFind(files, file -> file.getName().equals(OID + ".lfs"))
+    return Iterables.tryFind(files, file -> file.getName().endsWith(suffix))
         .toJavaUtil()
         .map(File::toPath);
   }
