@@ -9,7 +9,7 @@ continued the metadata shard with its old topology. Another survivor followed th
 
 **Fix.** A node keeps a copy until a leader of that copy's lineage confirms that the node is no member.
 
-**Cost.** A copy of an abandoned lineage stays until its node gets an empty data directory. Two survivors can still each continue the
-metadata shard, and `legate node list` then names the one to empty.
+**Cost.** A copy of an abandoned lineage stays until its node gets an empty data directory. Two survivors could still each continue the
+metadata shard, until they [compared their copies](bug-survivors-plan-alone.md).
 
 **Test.** `ShardMoveTest.keepsItsCopyUntilTheLeaderConfirmsWhatTheTopologySays`.

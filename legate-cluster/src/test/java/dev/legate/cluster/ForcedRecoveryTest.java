@@ -1,11 +1,14 @@
 package dev.legate.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
 import dev.legate.cluster.admin.ForcedRecovery;
+import dev.legate.cluster.proto.LineageOrigin;
+import dev.legate.cluster.raft.GroupDirectory;
 import dev.legate.core.proto.CommandResult;
 import dev.legate.core.proto.ObjectPayload;
 import dev.legate.core.proto.StoredFile;
@@ -65,6 +68,40 @@ class ForcedRecoveryTest {
                 .build());
 
     assertThat(result.getRefusal().getMessage()).isEmpty();
+  }
+
+  @Test
+  void repeatedCommandFinishesTheInterruptedShard() throws IOException {
+    site.close();
+    GroupDirectory directory = new GroupDirectory(site.getDataDirectory("c"), sourceId);
+    long abandonedLineage = directory.readLineage();
+    // Fails one write, after the database has the new membership and the log is deleted.
+    Files.createDirectory(
+        site.getDataDirectory("c").resolve("raft/shard-" + sourceId + "/.initial-members.tmp"));
+    assertThatThrownBy(this::recoverSurvivor).isInstanceOf(IOException.class);
+
+    recoverSurvivor();
+
+    assertThat(directory.readLineage()).isNotEqualTo(abandonedLineage);
+    assertThat(site.read("c", PROJECT_ID, "key")).isEqualTo("before the move");
+  }
+
+  @Test
+  void everyMemberRecordsTheAbandonedLineage() throws IOException {
+    site.close();
+    long expected = new GroupDirectory(site.getDataDirectory("c"), sourceId).readLineage();
+    recoverSurvivor();
+
+    site.wipeDisk("a");
+    site.wipeDisk("b");
+    site.start("a", "b");
+
+    for (String node : List.of("a", "b")) {
+      TestSite.waitUntil(new GroupDirectory(site.getDataDirectory(node), sourceId)::hasHistory);
+      Path file = site.getDataDirectory(node).resolve("raft/shard-" + sourceId + "/lineage-origin");
+      assertThat(LineageOrigin.parseFrom(Files.readAllBytes(file)).getAbandonedLineage())
+          .isEqualTo(expected);
+    }
   }
 
   @Test

@@ -4,11 +4,16 @@ import static java.util.Objects.requireNonNull;
 
 import dev.legate.cli.CommandException;
 import dev.legate.cluster.admin.ForcedRecovery;
+import dev.legate.cluster.admin.SurvivorReports;
+import dev.legate.cluster.proto.SurvivorReport;
 import dev.legate.core.RefusedException;
 import dev.legate.server.config.NodeConfig;
 import dev.legate.storage.NodeStore;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.Callable;
@@ -39,16 +44,29 @@ final class ForceRecoveryCommand implements Callable<Integer> {
 
   @Option(
       names = "--accept-data-loss",
-      description = "Continue from this node's copy where it is the last one.")
+      description = "Continue from the newest surviving copy where no majority survives.")
   private boolean acceptDataLoss;
+
+  @Option(
+      names = "--reports",
+      paramLabel = "DIRECTORY",
+      description = "Where to write this node's report, and to read those of the other survivors.")
+  private @Nullable Path reportDirectory;
 
   @Override
   public Integer call() throws IOException {
     NodeConfig config = configOption.load();
     PrintWriter out = requireNonNull(spec).commandLine().getOut();
     try (NodeStore store = ConfigOption.openStore(config)) {
-      ForcedRecovery recovery = new ForcedRecovery(config.toNodeSettings(), store, lostNodes);
-      if (recovery.getPlan().isEmpty()) {
+      List<SurvivorReport> reports = List.of();
+      if (reportDirectory != null) {
+        SurvivorReports.writeReport(reportDirectory, config.toNodeSettings(), store, lostNodes);
+        out.printf("Wrote the report of %s to %s%n", config.node(), reportDirectory);
+        reports = SurvivorReports.readReports(reportDirectory, Instant.now());
+      }
+      ForcedRecovery recovery =
+          new ForcedRecovery(config.toNodeSettings(), store, lostNodes, reports);
+      if (recovery.getPlan().isEmpty() && reports.isEmpty()) {
         throw new CommandException(
             "Losing the nodes %s requires no change on %s".formatted(lostNodes, config.node()));
       }
@@ -56,8 +74,7 @@ final class ForceRecoveryCommand implements Callable<Integer> {
           .getPlan()
           .forEach(
               (shardId, action) -> out.printf("Shard %d: %s%n", shardId, describeAction(action)));
-      if (recovery.getPlan().containsValue(ForcedRecovery.Action.CONTINUE_FROM_THIS_COPY)
-          && !acceptDataLoss) {
+      if (recovery.canLoseData() && !acceptDataLoss) {
         throw new CommandException("Nothing was changed. To proceed, add --accept-data-loss");
       }
       recovery.execute();
@@ -73,6 +90,9 @@ final class ForceRecoveryCommand implements Callable<Integer> {
     return switch (action) {
       case SKIP_LOST_MEMBERS -> "a majority survives; no write is lost";
       case CONTINUE_FROM_THIS_COPY -> "this is the last copy; the latest writes may be lost";
+      case DISCARD_THIS_COPY -> "another survivor's copy continues; this copy is deleted";
+      case KEEP_OUTDATED_COPY ->
+          "stays unavailable, because the newest surviving copy is on a node that the shard has left; list that node in --lost, or restore a backup";
     };
   }
 }

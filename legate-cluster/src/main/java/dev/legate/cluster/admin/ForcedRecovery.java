@@ -1,13 +1,9 @@
 package dev.legate.cluster.admin;
 
 import com.google.protobuf.ByteString;
+import dev.legate.cluster.NodeAddress;
 import dev.legate.cluster.NodeSettings;
-import dev.legate.cluster.proto.ShardPlacement;
-import dev.legate.cluster.proto.Topology;
-import dev.legate.cluster.raft.Quorums;
-import dev.legate.cluster.topology.Placements;
-import dev.legate.core.RefusedException;
-import dev.legate.core.proto.Refusal;
+import dev.legate.cluster.proto.SurvivorReport;
 import dev.legate.storage.NodeStore;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
@@ -16,7 +12,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
-import java.util.TreeMap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -29,7 +24,11 @@ public final class ForcedRecovery {
     /** A majority survives, and stops waiting for the lost member. No write is lost. */
     SKIP_LOST_MEMBERS,
     /** This node's copy becomes the shard. Writes that only other members had are lost. */
-    CONTINUE_FROM_THIS_COPY
+    CONTINUE_FROM_THIS_COPY,
+    /** Another survivor's copy becomes the shard, and is at least as new as this node's. */
+    DISCARD_THIS_COPY,
+    /** The shard has left the node with the newest surviving copy, so it stays unavailable. */
+    KEEP_OUTDATED_COPY
   }
 
   private final OfflineNode node;
@@ -37,30 +36,29 @@ public final class ForcedRecovery {
   private final DataLossMarker placementMarker;
   private final String self;
   private final Set<String> lostNodes;
-  private final SortedMap<Integer, Action> plan = new TreeMap<>();
+  private final SortedMap<Integer, Action> plan;
 
   /** Plans the override for a stopped node, without changing its shards. */
   public ForcedRecovery(NodeSettings settings, NodeStore store, Set<String> lostNodes)
+      throws IOException {
+    this(settings, store, lostNodes, List.of());
+  }
+
+  /**
+   * Plans with the {@code reports} of all survivors. A shard without a majority needs them, unless
+   * this node is the only survivor.
+   */
+  public ForcedRecovery(
+      NodeSettings settings, NodeStore store, Set<String> lostNodes, List<SurvivorReport> reports)
       throws IOException {
     node = new OfflineNode(settings, store);
     dataLossMarker = new DataLossMarker(settings.dataDirectory());
     placementMarker = DataLossMarker.ofPlacements(settings.dataDirectory());
     self = settings.self().name();
     this.lostNodes = Set.copyOf(lostNodes);
-    Topology topology = node.readTopology();
-    for (String lost : lostNodes) {
-      if (lost.equals(self) || Placements.findNode(topology, lost).isEmpty()) {
-        throw new RefusedException(
-            Refusal.Code.INVALID,
-            "%s is not another node of site %s".formatted(lost, settings.site()));
-      }
-    }
-    for (ShardPlacement shard : topology.getShardsList()) {
-      if (Placements.listHolders(shard).contains(self)
-          && node.getDirectory(shard.getId()).exists()) {
-        planShard(shard);
-      }
-    }
+    List<String> configuredNodes = settings.seeds().stream().map(NodeAddress::name).toList();
+    plan =
+        new RecoveryPlanner(node.createReport(lostNodes), reports, configuredNodes).computePlan();
   }
 
   /** Returns the action for each shard that needs one, by shard ID. */
@@ -68,34 +66,27 @@ public final class ForcedRecovery {
     return Collections.unmodifiableSortedMap(plan);
   }
 
+  public boolean canLoseData() {
+    return plan.containsValue(Action.CONTINUE_FROM_THIS_COPY)
+        || plan.containsValue(Action.DISCARD_THIS_COPY);
+  }
+
+  /** Can be repeated, with a new plan, after an interruption at any point. */
   public void execute() throws IOException {
     for (Map.Entry<Integer, Action> step : plan.entrySet()) {
       switch (step.getValue()) {
         case SKIP_LOST_MEMBERS -> node.getDirectory(step.getKey()).writeLostMembers(lostNodes);
         case CONTINUE_FROM_THIS_COPY -> continueFromThisCopy(step.getKey());
+        case DISCARD_THIS_COPY -> node.discardCopy(step.getKey());
+        case KEEP_OUTDATED_COPY -> {}
       }
-    }
-  }
-
-  private void planShard(ShardPlacement shard) {
-    // The topology records a change of members only after it has ended.
-    List<String> applied = node.createApplier(shard.getId()).getMembership().getMembersList();
-    List<String> members = applied.isEmpty() ? shard.getMembersList() : applied;
-    boolean hasHistory = node.getDirectory(shard.getId()).hasHistory();
-    if (!Quorums.isMajority(
-        members, member -> member.equals(self) ? hasHistory : !lostNodes.contains(member))) {
-      // While another member survives, it is not known that this copy is the best one.
-      if (members.stream().allMatch(member -> member.equals(self) || lostNodes.contains(member))) {
-        plan.put(shard.getId(), Action.CONTINUE_FROM_THIS_COPY);
-      }
-    } else if (!Collections.disjoint(Placements.listHolders(shard), lostNodes)) {
-      plan.put(shard.getId(), Action.SKIP_LOST_MEMBERS);
     }
   }
 
   private void continueFromThisCopy(int shardId) throws IOException {
     dataLossMarker.create();
     placementMarker.create();
+    node.getDirectory(shardId).beginForcedRecovery();
     try {
       // Any of these entries may have been acknowledged.
       node.getDirectory(shardId).applyWholeLog(node.createApplier(shardId));
@@ -106,6 +97,6 @@ public final class ForcedRecovery {
           e.getFile());
     }
     node.beginLineage(shardId, List.of(self), ByteString.EMPTY);
-    node.getDirectory(shardId).createSurvivor(node.getAppliedPosition(shardId));
+    node.getDirectory(shardId).finishForcedRecovery(node.getAppliedPosition(shardId));
   }
 }

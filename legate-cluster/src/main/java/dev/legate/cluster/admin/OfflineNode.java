@@ -8,18 +8,22 @@ import dev.legate.cluster.proto.CommandBatch;
 import dev.legate.cluster.proto.CommittedEntry;
 import dev.legate.cluster.proto.Exclusion;
 import dev.legate.cluster.proto.GroupMembers;
+import dev.legate.cluster.proto.SurvivorReport;
 import dev.legate.cluster.proto.Topology;
 import dev.legate.cluster.raft.GroupDirectory;
 import dev.legate.cluster.shard.ShardApplier;
 import dev.legate.cluster.topology.SiteTopology;
 import dev.legate.core.ProjectView;
 import dev.legate.core.kv.KeyValueReader;
+import dev.legate.core.proto.Command;
+import dev.legate.core.proto.StoredFile;
 import dev.legate.storage.LogPosition;
 import dev.legate.storage.NodeStore;
 import dev.legate.storage.ShardStore;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.util.List;
+import java.util.Set;
 
 /** The data directory of a stopped node. Holding its store open keeps the node from starting. */
 final class OfflineNode {
@@ -33,6 +37,55 @@ final class OfflineNode {
     DataDirectory.claim(settings);
     this.settings = settings;
     this.store = store;
+  }
+
+  SurvivorReport createReport(Set<String> lostNodes) throws IOException {
+    LogPosition position = getAppliedPosition(SiteCluster.METADATA_SHARD_ID);
+    SurvivorReport.Builder report =
+        SurvivorReport.newBuilder()
+            .setSite(settings.site())
+            .setNode(settings.self().name())
+            .addAllLostNodes(lostNodes)
+            .setTopology(readTopology())
+            .setTopologyTerm(position.term())
+            .setTopologyIndex(position.index());
+    for (int shardId : GroupDirectory.listGroupIds(settings.dataDirectory())) {
+      report.putCopies(shardId, describeCopy(shardId));
+    }
+    return report.build();
+  }
+
+  private SurvivorReport.Copy describeCopy(int shardId) throws IOException {
+    ShardStore shard = store.openShard(shardId);
+    GroupDirectory directory = getDirectory(shardId);
+    GroupMembers membership = createApplier(shardId).getMembership();
+    LogPosition last = shard.getAppliedPosition();
+    LogPosition applicable = last;
+    boolean hasFiles = true;
+    for (CommittedEntry entry : directory.readEntriesAfter(last)) {
+      CommandBatch batch = CommandBatch.parseFrom(entry.getContent());
+      for (Command command : batch.getCommandsList()) {
+        for (StoredFile file : command.getObjects().getFilesList()) {
+          hasFiles = hasFiles && shard.objects(command.getProjectId()).files().has(file);
+        }
+      }
+      membership = batch.hasMembership() ? batch.getMembership() : membership;
+      last = new LogPosition(entry.getTerm(), entry.getIndex());
+      applicable = hasFiles ? last : applicable;
+    }
+    return SurvivorReport.Copy.newBuilder()
+        .setStatus(directory.readStatus(last, membership).setNode(settings.self().name()))
+        .setApplicableTerm(applicable.term())
+        .setApplicableIndex(applicable.index())
+        .build();
+  }
+
+  /** Keeps the state of the metadata shard, in which the node finds the other nodes. */
+  void discardCopy(int shardId) throws IOException {
+    if (shardId != SiteCluster.METADATA_SHARD_ID) {
+      store.openShard(shardId).destroy();
+    }
+    getDirectory(shardId).delete();
   }
 
   Topology readTopology() {

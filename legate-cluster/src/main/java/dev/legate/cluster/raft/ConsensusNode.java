@@ -381,7 +381,7 @@ public final class ConsensusNode implements AutoCloseable {
     }
     long lineage = MemberStatus.parseFrom(request.content()).getLineage();
     return lineage != 0
-        && lineage == getLocalStatus(request.groupId()).getOrigin().getAbandonedLineage();
+        && LineageOrigins.hasAbandoned(getLocalStatus(request.groupId()).getOrigin(), lineage);
   }
 
   private MemberStatus getLocalStatus(int groupId) throws IOException {

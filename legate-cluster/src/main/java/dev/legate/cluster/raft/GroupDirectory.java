@@ -7,7 +7,10 @@ import com.google.common.hash.Hashing;
 import com.google.common.io.MoreFiles;
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.legate.cluster.DurableFiles;
+import dev.legate.cluster.proto.CommittedEntry;
+import dev.legate.cluster.proto.GroupMembers;
 import dev.legate.cluster.proto.LineageOrigin;
+import dev.legate.cluster.proto.MemberStatus;
 import dev.legate.cluster.proto.RaftEntry;
 import dev.legate.storage.LogPosition;
 import dev.legate.storage.io.Disk;
@@ -94,11 +97,45 @@ public final class GroupDirectory {
     create(lineage, members, LogPosition.NONE.term(), true, LineageOrigin.getDefaultInstance());
   }
 
-  /** Replaces the member with the only one of a new lineage, which begins at {@code position}. */
-  public void createSurvivor(LogPosition position) throws IOException {
+  /** Abandons the member's lineage. It cannot be opened until {@link #finishForcedRecovery}. */
+  public void beginForcedRecovery() throws IOException {
+    writeOrigin(LineageOrigins.createSuccessor(readOrigin(), readLineage()));
+  }
+
+  /**
+   * Makes the member the only one of a new lineage, which begins at {@code position}. The final
+   * rename commits the change.
+   */
+  public void finishForcedRecovery(LogPosition position) throws IOException {
     long lineage = generateLineage();
-    LineageOrigin origin = LineageOrigin.newBuilder().setAbandonedLineage(readLineage()).build();
-    create(lineage, List.of(), computeFirstTerm(position, lineage), true, origin);
+    new LogSegments(resolveLogDirectory(root, readLineage()), this::clearHistory).deleteAll();
+    Files.deleteIfExists(resolveLogFile(MEMBERSHIP_FILE));
+    Files.deleteIfExists(root.resolve(SURVIVOR_FILE));
+    writeMembers(root, List.of());
+    markRecovered();
+    switchLineage(lineage, position);
+  }
+
+  /** Returns the entries after {@code applied}, committed or not, without changing any file. */
+  public List<CommittedEntry> readEntriesAfter(LogPosition applied) throws IOException {
+    LogSegments segments =
+        new LogSegments(resolveLogDirectory(root, readLineage()), this::clearHistory);
+    return segments.readEntriesAfter(applied).stream().map(RaftLog::toCommittedEntry).toList();
+  }
+
+  /** Returns the status of a closed member that has the membership {@code stored}, if any. */
+  public MemberStatus.Builder readStatus(LogPosition lastEntry, GroupMembers stored)
+      throws IOException {
+    Membership membership =
+        stored.getMembersCount() == 0 ? readMembership() : Membership.decode(stored);
+    return MemberStatus.newBuilder()
+        .setLineage(readLineage())
+        .setOrigin(readOrigin())
+        .setHasHistory(hasHistory() && readSurvivor().isEmpty())
+        .setLastTerm(lastEntry.term())
+        .setLastIndex(lastEntry.index())
+        .addAllMembers(membership.members())
+        .addAllOldMembers(membership.oldMembers());
   }
 
   /** Creates a restored member, which {@link #needsLineage}. */
@@ -118,13 +155,11 @@ public final class GroupDirectory {
     Hasher hasher = Hashing.sha256().newHasher();
     nonces.forEach(hasher::putLong);
     long lineage = Math.max(FIRST_LINEAGE + 1, hasher.hash().asLong() >>> 1);
-    DurableFiles.write(
-        root.resolve(ORIGIN_FILE),
-        readOrigin().toBuilder()
-            .clearAgreedNonces()
-            .addAllAgreedNonces(nonces)
-            .build()
-            .toByteArray());
+    writeOrigin(readOrigin().toBuilder().clearAgreedNonces().addAllAgreedNonces(nonces).build());
+    switchLineage(lineage, position);
+  }
+
+  private void switchLineage(long lineage, LogPosition position) throws IOException {
     writeBallot(new Ballot(computeFirstTerm(position, lineage), ""));
     DurableFiles.move(
         resolveLineageDirectory(root, readLineage()), resolveLineageDirectory(root, lineage));
@@ -245,6 +280,10 @@ public final class GroupDirectory {
     } catch (NoSuchFileException | InvalidProtocolBufferException _) {
       return LineageOrigin.getDefaultInstance();
     }
+  }
+
+  void writeOrigin(LineageOrigin origin) throws IOException {
+    DurableFiles.write(root.resolve(ORIGIN_FILE), origin.toByteArray());
   }
 
   public List<String> readInitialMembers() throws IOException {

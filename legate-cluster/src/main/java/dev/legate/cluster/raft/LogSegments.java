@@ -4,11 +4,13 @@ import com.google.common.io.MoreFiles;
 import dev.legate.cluster.DurableFiles;
 import dev.legate.cluster.proto.RaftEntry;
 import dev.legate.storage.LogPosition;
+import dev.legate.storage.io.Disk;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Consumer;
@@ -109,6 +111,28 @@ final class LogSegments {
         return;
       }
     }
+  }
+
+  /** Returns the entries that continue the state at {@code applied}, without repairing the log. */
+  List<RaftEntry> readEntriesAfter(LogPosition applied) throws IOException {
+    List<RaftEntry> entries = new ArrayList<>();
+    for (Segment segment : listSegments()) {
+      for (RaftEntry entry : segment.readContents().entries()) {
+        if (entry.getIndex() == applied.index() && entry.getTerm() != applied.term()) {
+          return List.of();
+        }
+        if (entry.getIndex() == applied.index() + entries.size() + 1) {
+          entries.add(entry);
+        }
+      }
+    }
+    return entries;
+  }
+
+  /** Deletes from the end, so that an interruption leaves a prefix of the log. */
+  void deleteAll() throws IOException {
+    deleteSegments(listSegments().reversed());
+    Disk.deleteRecursively(directory.resolveSibling(DISCARDED_DIRECTORY));
   }
 
   void applyAll(LogApplier applier) throws IOException {

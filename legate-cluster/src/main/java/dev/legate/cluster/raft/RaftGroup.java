@@ -39,7 +39,6 @@ final class RaftGroup implements ConsensusGroup, MemberRunner.Listener {
   private final ConsensusNode consensus;
   private final int groupId;
   private final long lineage;
-  private final LineageOrigin origin;
   private final LogApplier applier;
   private final RecoveryGuard guard;
   private final boolean hadHistory;
@@ -54,6 +53,7 @@ final class RaftGroup implements ConsensusGroup, MemberRunner.Listener {
   private final PeriodicTask applyTask;
   private final PeriodicTask recoveryTask;
   private final BlockingQueue<Boolean> changeSignal = new ArrayBlockingQueue<>(1);
+  private volatile LineageOrigin origin;
   private volatile boolean draining;
 
   RaftGroup(ConsensusNode consensus, int groupId, LogApplier applier, boolean preferredLeader)
@@ -64,6 +64,11 @@ final class RaftGroup implements ConsensusGroup, MemberRunner.Listener {
     GroupDirectory directory = consensus.getDirectory(groupId);
     lineage = directory.readLineage();
     origin = directory.readOrigin();
+    if (LineageOrigins.hasAbandoned(origin, lineage)) {
+      throw new IOException(
+          "force-recovery was interrupted at shard %d; stop the node and repeat the command"
+              .formatted(groupId));
+    }
     LogPosition applied = applier.getAppliedPosition();
     Set<String> lostMembers = directory.readLostMembers();
     guard = new RecoveryGuard(consensus.nodeName(), lostMembers, applied.index());
@@ -382,14 +387,27 @@ final class RaftGroup implements ConsensusGroup, MemberRunner.Listener {
   }
 
   private void recordStatus(MemberStatus status) {
-    if (status.getOrigin().getAbandonedLineage() == lineage) {
+    if (LineageOrigins.hasAbandoned(status.getOrigin(), lineage)) {
       recordAbandonment(status.getNode());
     }
     if (status.getLineage() != 0 && status.getLineage() != lineage) {
       return;
     }
+    if (origin.getAbandonedLineage() == 0 && status.getOrigin().getAbandonedLineage() != 0) {
+      recordOrigin(status.getOrigin());
+    }
     consensus.generations().recordStatus(groupId, status);
     exclusionProposer.recordAnswer(status);
+  }
+
+  /** Lets this member stop the abandoned lineage after the survivor's disk is gone. */
+  private synchronized void recordOrigin(LineageOrigin reported) {
+    try {
+      consensus.getDirectory(groupId).writeOrigin(reported);
+      origin = reported;
+    } catch (IOException e) {
+      runner.stop(e);
+    }
   }
 
   /** Is durable, because the lost members could form a majority whenever the survivor is down. */

@@ -65,9 +65,8 @@ final class RecoveryGuard {
             statuses,
             status -> status.getLineage() == 0 || status.getLineage() == own.getLineage());
     boolean abandoned =
-        own.getLineage() != 0
-            && statuses.values().stream()
-                .anyMatch(status -> status.getOrigin().getAbandonedLineage() == own.getLineage());
+        statuses.values().stream()
+            .anyMatch(status -> LineageOrigins.hasAbandoned(status.getOrigin(), own.getLineage()));
     boolean sufficient =
         !abandoned
             && updateFloor(related, maySkipExcluded ? findSkippedMembers(related) : Set.of());

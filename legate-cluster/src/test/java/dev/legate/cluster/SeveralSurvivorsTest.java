@@ -1,0 +1,169 @@
+package dev.legate.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.legate.cluster.admin.ForcedRecovery;
+import dev.legate.cluster.admin.SurvivorReports;
+import dev.legate.cluster.proto.SurvivorReport;
+import dev.legate.cluster.proto.Topology;
+import dev.legate.cluster.raft.GroupDirectory;
+import dev.legate.cluster.topology.Placements;
+import dev.legate.cluster.topology.SiteTopology;
+import dev.legate.core.ProjectView;
+import dev.legate.core.proto.Command;
+import dev.legate.storage.NodeStore;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Forced recovery of a site of five nodes, whose survivors have different memberships. */
+class SeveralSurvivorsTest {
+  private static final long PROJECT_ID = 7;
+  private static final int SHARD_ID = 1;
+
+  @TempDir Path directory;
+  private TestSite site;
+
+  @AfterEach
+  void stopSite() {
+    site.close();
+  }
+
+  @Test
+  void newestCopyContinuesAlthoughOutdatedSurvivorHasNoOtherMember() throws IOException {
+    startSite(Duration.ofSeconds(5));
+    rebuildCopiesOf("a");
+    site.write("d", PROJECT_ID, "key", "new");
+    assertNodesRead("new", listMembers(SHARD_ID));
+    site.close();
+
+    assertThatThrownBy(() -> recoverWithoutReports("a", "b", "c")).hasMessageContaining("d, e");
+    recoverSurvivors(List.of("a", "d", "e"), "b", "c");
+
+    for (String node : List.of("b", "c")) {
+      site.getNode("a").administration().removeNode(node, /* force= */ false);
+    }
+    assertAllCopiesRead("new", List.of("a", "d", "e"));
+  }
+
+  @Test
+  void outdatedSurvivorDoesNotAbandonCurrentMajority() throws IOException {
+    startSite(Duration.ofSeconds(5));
+    rebuildCopiesOf("a");
+    rebuildCopiesOf("b");
+    site.write("d", PROJECT_ID, "key", "new");
+    assertNodesRead("new", List.of("d", "e"));
+    site.close();
+    long expectedLineage = getGroupDirectory("d").readLineage();
+
+    assertThatThrownBy(() -> recoverWithoutReports("a", "b", "c")).hasMessageContaining("d, e");
+    recoverSurvivors(List.of("a", "d", "e"), "b", "c");
+
+    assertAllCopiesRead("new", List.of("a", "d", "e"));
+    assertThat(getGroupDirectory("d").readLineage()).isEqualTo(expectedLineage);
+  }
+
+  @Test
+  void targetOfUnfinishedMoveJoinsNewLineage() throws IOException {
+    startSite(Duration.ofHours(1));
+    assertThat(listMembers(SHARD_ID)).containsExactlyInAnyOrder("a", "b", "c");
+    site.stop("d");
+    SiteTopology.update(
+        site.getNode("a"),
+        Command.getDefaultInstance(),
+        current -> {
+          Topology.Builder updated = current.toBuilder();
+          updated.getShardsBuilder(0).addAllTargetMembers(List.of("a", "c", "d"));
+          return updated.build();
+        });
+    site.getNode("a").syncCatalog();
+    site.stop("b", "c");
+    site.start("d");
+    TestSite.waitUntil(new GroupDirectory(site.getDataDirectory("d"), 0)::exists);
+    site.close();
+
+    recoverSurvivors(List.of("a", "d", "e"), "b", "c");
+
+    site.write("d", ProjectView.CATALOG_ID, "key", "value");
+    assertThat(site.getNode("d").syncCatalog().local().find("key")).isPresent();
+    assertNodesRead("old", List.of("a"));
+  }
+
+  private void startSite(Duration rebuildDelay) throws IOException {
+    ClusterConfig config =
+        TestSite.createConfig(
+            ClusterConfig.defaults().requestTimeout(),
+            1 << 20,
+            Duration.ofSeconds(2),
+            rebuildDelay);
+    site = TestSite.create(directory, config, 1, "a", "b", "c", "d", "e");
+    site.write("a", PROJECT_ID, "key", "old");
+    assertNodesRead("old", List.of("a"));
+  }
+
+  private void rebuildCopiesOf(String node) {
+    site.stop(node);
+    TestSite.waitUntil(() ->
+        readTopology().getShardsList().stream()
+            .noneMatch(shard -> Placements.listHolders(shard).contains(node)));
+  }
+
+  private Topology readTopology() {
+    return SiteTopology.read(site.getNode("d").syncCatalog());
+  }
+
+  private List<String> listMembers(int shardId) {
+    return readTopology().getShards(shardId).getMembersList();
+  }
+
+  private GroupDirectory getGroupDirectory(String node) {
+    return new GroupDirectory(site.getDataDirectory(node), SHARD_ID);
+  }
+
+  private void recoverWithoutReports(String node, String... lostNodes) throws IOException {
+    try (NodeStore store = site.openStore(node)) {
+      new ForcedRecovery(site.getSettings(node), store, Set.of(lostNodes)).execute();
+    }
+  }
+
+  private void recoverSurvivors(List<String> survivors, String... lostNodes) throws IOException {
+    Path reportDirectory = directory.resolve("reports");
+    for (String node : survivors) {
+      try (NodeStore store = site.openStore(node)) {
+        SurvivorReports.writeReport(
+            reportDirectory, site.getSettings(node), store, Set.of(lostNodes));
+      }
+    }
+    List<SurvivorReport> reports = SurvivorReports.readReports(reportDirectory, Instant.now());
+    assertThat(
+            SurvivorReports.readReports(reportDirectory, Instant.now().plus(Duration.ofHours(2))))
+        .as("unexpired reports")
+        .isEmpty();
+    for (String node : survivors) {
+      try (NodeStore store = site.openStore(node)) {
+        new ForcedRecovery(site.getSettings(node), store, Set.of(lostNodes), reports).execute();
+      }
+    }
+    site.start(survivors.toArray(String[]::new));
+    site.awaitReady(survivors.toArray(String[]::new));
+  }
+
+  private void assertAllCopiesRead(String expected, List<String> nodes) {
+    TestSite.waitUntil(() -> listMembers(SHARD_ID).containsAll(nodes));
+    assertNodesRead(expected, nodes);
+  }
+
+  private void assertNodesRead(String expected, List<String> nodes) {
+    for (String node : nodes) {
+      TestSite.waitUntil(() -> site.getNode(node).isLocal(PROJECT_ID));
+      assertThat(site.read(node, PROJECT_ID, "key")).as(node).isEqualTo(expected);
+    }
+  }
+}
