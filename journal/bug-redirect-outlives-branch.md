@@ -10,7 +10,10 @@ to `fix` advanced his branch and review.
 **Fix.** A redirect also stores the ref's version at which it began. It holds only if its user wrote that version and the ref was not
 deleted since. A new redirect reuses an existing site branch only if the user also created it.
 
-**Cost.** A redirect of format 4 counts from version 1, so it ends at the upgrade if its name had been used before. The next push then
-goes to the requested name.
+A redirect of format 4 has no version. It first counted from version 1, so it vanished if another user had used the name before, and no
+longer kept its user from overwriting a colleague's branch. It now counts from its user's first creation of the ref.
 
-**Test.** `BranchRedirectTest.redirectEndsWithItsBranch`.
+**Cost.** A redirect of format 4 stops being followed if its own user had created and deleted the name before. Each push to its requested name
+reads the ref's history.
+
+**Test.** `BranchRedirectTest.redirectEndsWithItsBranch`, and `UpgradedRedirectTest`, which was seen to fail first.

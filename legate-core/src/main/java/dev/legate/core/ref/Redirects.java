@@ -1,7 +1,6 @@
 package dev.legate.core.ref;
 
 import com.google.common.base.Splitter;
-import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
 import dev.legate.core.ProjectView;
 import dev.legate.core.RefusedException;
@@ -10,6 +9,7 @@ import dev.legate.core.proto.LocalMutation;
 import dev.legate.core.proto.RefState;
 import dev.legate.core.proto.Refusal.Code;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicLong;
 
 /** The branches that a site created for a user in place of a name that it could not reserve. */
 public final class Redirects {
@@ -23,13 +23,26 @@ public final class Redirects {
     return new SiteSettings(view)
         .find(formatKey(userId, requestedRef))
         .map(value -> Splitter.on(' ').splitToList(value.toStringUtf8()))
-        // Format 4 stored no version.
         .flatMap(fields ->
-            findTarget(
-                view.refs(),
-                userId,
-                fields.getFirst(),
-                Long.parseLong(Iterables.get(fields, 1, "1"))));
+            fields.size() > 1
+                ? findTarget(view.refs(), userId, fields.getFirst(), Long.parseLong(fields.get(1)))
+                : findFormat4Target(view.refs(), userId, fields.getFirst()));
+  }
+
+  /**
+   * Format 4 stored no version, so the redirect counts from its user's first creation of the ref.
+   */
+  private static Optional<RefState> findFormat4Target(RefView refs, long userId, String name) {
+    AtomicLong firstVersion = new AtomicLong(1);
+    refs.scanHistoryBackward(
+        name,
+        entry -> {
+          if (entry.getUserId() == userId && entry.getOldId().isEmpty()) {
+            firstVersion.set(entry.getVersion());
+          }
+          return true;
+        });
+    return findTarget(refs, userId, name, firstVersion.get());
   }
 
   private static Optional<RefState> findTarget(
