@@ -51,6 +51,8 @@ public final class ProjectService {
     if (!settings.getDefaultBranch().isEmpty()) {
       defaultBranches.checkInitialName(settings.getDefaultBranch());
     }
+    boolean reusesName =
+        catalog.syncView().findProjectByAnyName(owner.getLogin(), settings.getName()).isPresent();
     long id =
         catalog.execute(
             addCreationRight(caller.toActor(), owner),
@@ -59,6 +61,10 @@ public final class ProjectService {
             requestId);
     try {
       federation.initializeProject(id);
+      if (reusesName) {
+        // A rename at another site has expired no copy at this one.
+        catalog.expireOlderCopies();
+      }
       Project project =
           catalog
               .findInSite(view -> view.findProject(id))

@@ -49,17 +49,46 @@ class StaleCatalogTest {
       api.patch(project.apiPath(""), Map.of("name", "former"));
       api.post("/api/v3/user/repos", Map.of("name", project.name()));
 
-      // The writer cannot read the new project, and this request needs no other node.
-      RestResponse response =
-          isolated
-              .api(writer)
-              .send(
-                  "GET",
-                  "/" + project.fullName() + ".git/info/refs?service=git-upload-pack",
-                  null,
-                  Map.of("Git-Protocol", "version=2"));
-      assertThat(response.status()).isNotEqualTo(200);
+      // The writer cannot read the new project.
+      assertThat(requestCapabilities(isolated, writer, project).status()).isNotEqualTo(200);
     }
+  }
+
+  @Test
+  void resolvesNoNameThatAnotherSiteReleasedToItsFormerProject() {
+    try (TestCluster cluster =
+        TestCluster.builder()
+            .partitionable()
+            .config("cluster.maxCatalogStaleness", "15s")
+            .start()) {
+      TestUser admin = cluster.admin();
+      TestUser writer = cluster.createUser("asha");
+      TestProject project = cluster.createProject(admin, writer);
+      cluster.awaitConvergence();
+      RestClient api = cluster.replica().node(0).api(admin);
+      TestNode isolated = cluster.replica().node(2);
+      isolated.api(writer).get(project.apiPath(""));
+
+      cluster.isolateNode(isolated);
+      cluster.primary().api(admin).patch(project.apiPath(""), Map.of("name", "former"));
+      await()
+          .atMost(TestCluster.TIMEOUT)
+          .until(() -> api.isAvailable(new TestProject(project.owner(), "former").apiPath("")));
+      api.post("/api/v3/user/repos", Map.of("name", project.name()));
+
+      assertThat(requestCapabilities(isolated, writer, project).status()).isNotEqualTo(200);
+    }
+  }
+
+  /** This request needs no other node, so it shows what the node's own catalog permits. */
+  private static RestResponse requestCapabilities(
+      TestNode node, TestUser user, TestProject project) {
+    return node.api(user)
+        .send(
+            "GET",
+            "/" + project.fullName() + ".git/info/refs?service=git-upload-pack",
+            null,
+            Map.of("Git-Protocol", "version=2"));
   }
 
   @Test
