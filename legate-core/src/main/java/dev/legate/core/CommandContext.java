@@ -90,6 +90,13 @@ public final class CommandContext {
     return changes.tables();
   }
 
+  /**
+   * A peer may hold the record that format 3 wrote for this command, so its bytes must not change.
+   */
+  public boolean isFormat3() {
+    return command.getFormatVersion() == 3;
+  }
+
   public Command command() {
     return command;
   }
@@ -205,6 +212,7 @@ public final class CommandContext {
         .tables()
         .tracker()
         .toFootprint(ProjectView.STATE)
+        .filter(_ -> !isFormat3())
         .ifPresent(footprint ->
             record.setFootprint(footprint.setChangesSettings(changes.hasChangedSettings())));
     ProjectRecord finished = record.setResult(result.setSequence(record.getSequence())).build();

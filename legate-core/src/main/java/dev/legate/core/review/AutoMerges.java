@@ -28,18 +28,19 @@ final class AutoMerges {
   static void enable(CommandContext context, Review review, MergeOptions options) {
     Reviews.requireOpen(review);
     Reviews.requireExpectedRevision(review, options);
-    emit(
-        context,
-        review,
+    AutoMerge.Builder request =
         AutoMerge.newBuilder()
             .setUser(Reviews.toUser(context.actor()))
-            .setAuthorization(context.command().getActor().getAuthorization())
             .setRevision(review.getCurrentRevision().getNumber())
             .setMergeEpoch(review.getMergeEpoch())
             .setSubmitted(
                 new ReviewView(context.view()).hasSubmittedAutoMerge(review, context.site()))
             .setOptions(options.toBuilder().setExpectedHeadId(Reviews.getHeadId(review)))
-            .setStamp(WriteStamps.create(context)));
+            .setStamp(WriteStamps.create(context));
+    if (!context.isFormat3()) {
+      request.setAuthorization(context.command().getActor().getAuthorization());
+    }
+    emit(context, review, request);
     ReviewEvents.emit(context, review, ReviewEvent.Kind.AUTO_MERGE_ENABLED, "");
   }
 

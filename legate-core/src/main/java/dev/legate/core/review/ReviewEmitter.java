@@ -10,7 +10,9 @@ public final class ReviewEmitter {
   private ReviewEmitter() {}
 
   static void emitVote(CommandContext context, int number, LatestVote.Builder latest) {
-    emit(context, number, ReviewChange.newBuilder().setLatestVote(latest));
+    if (!context.isFormat3()) {
+      emit(context, number, ReviewChange.newBuilder().setLatestVote(latest));
+    }
   }
 
   static void emit(CommandContext context, int number, ReviewChange.Builder change) {
