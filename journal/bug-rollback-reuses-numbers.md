@@ -19,22 +19,11 @@ primary was rolled back, because only the primary can write rescue refs and issu
 rule can detect the rollback, and a number can be issued twice. The tester's script does this by default, and still shows the reuse.
 `ReviewNumbersTest.siteThatIsRolledBackDuringACutIssuesANewNumber` is expected to fail.
 
-**Open.** A catalog with two histories cannot be resumed: the same ID may name different users or projects, so a rescue could give one
-project's commits to the readers of another. The command refuses.
-
-**Tried and undone.** `f47f547d` added `site recover --use-primary-catalog`, which erased the replica's catalog and received the
-primary's. A new tester, a model, found three faults within 30 minutes. A discarded project's objects were served under its reused ID,
-because `ObjectMutation` ignores `DISCARD_HISTORY`. Old settings overwrote delivered ones. In two of five runs
-`SiteVerifier.checkRolledBackProjects` started another recovery of the primary, and both sites waited for each other. That is worse than a
-stopped catalog. Another attempt must take no evidence of a rollback from a peer that is recovering or whose copy is frozen. Dropping the
-objects, and rewriting only the settings from after the fork, fixed the first two faults in a trial.
-
-One fix of that commit stays: a rolled-back primary with a stopped catalog waited forever for the catalog versions of the replica's
-records (`CatalogRollbackTest`).
+[A catalog with two histories](bug-catalog-stays-stopped.md) needs more steps.
 
 **Cost.** After a restart of a whole site, readiness waits for one round trip for each 256 projects, or for `federation.linkTimeout` in a
 cut. A tester measured 6.4 s for 3,000 projects. A rolled-back site is unavailable until it has recovered. [Operating sites](../docs/sites.md#a-project-has-two-histories) lists what a
 rescue omits.
 
 **Test.** `RollbackTest`, `ReviewRescueTest.divergedHistoryKeepsItsRevisionAndVetoOnce` and
-`RecordStreamTest.discardsOnlyTheHistoryThatWasRescued`. `RollbackTest.catalogWithTwoHistoriesCanBeResumed` is expected to fail.
+`RecordStreamTest.discardsOnlyTheHistoryThatWasRescued`.

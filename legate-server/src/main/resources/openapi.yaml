@@ -162,6 +162,9 @@ paths:
             schema:
               type: object
               properties:
+                usePrimaryCatalog:
+                  type: boolean
+                  description: At a replica whose catalog has another history, replaces it with the primary's.
                 restoresSinceBackup:
                   type: integer
                   description: Earlier restores and recoveries since the backup was taken. A recovering site without peers requires it.

@@ -17,9 +17,11 @@ import java.util.function.Function;
 
 /** A project's site-local key-value data. */
 public final class LocalView {
+  /** Follows the tables of the log and the request table. */
+  public static final int TABLE_ID = 0x85;
 
   private static final Table<LocalMutation> ENTRIES =
-      Table.ofMessages(0x85, LocalMutation.parser());
+      Table.ofMessages(TABLE_ID, LocalMutation.parser());
 
   private final Tables tables;
 

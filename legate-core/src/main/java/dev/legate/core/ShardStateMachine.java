@@ -150,7 +150,9 @@ public final class ShardStateMachine {
         return writeRecord(tables, command);
       }
     }
-    return accept(List.of(), command.hasPruneObjects() || command.hasPurgeProject());
+    return accept(
+        List.of(),
+        command.hasPruneObjects() || command.hasPurgeProject() || command.hasDiscardHistory());
   }
 
   private Outcome writeRecord(MutableTables tables, Command command) {

@@ -66,6 +66,11 @@ public final class SiteSettings {
     return values.values().stream().filter(value -> !value.isEmpty()).toList();
   }
 
+  /** Returns this site's settings, including deleted ones but not format 3's local entries. */
+  public List<SiteSetting> listOwnRows() {
+    return view.tables().list(SETTINGS, Key.ofPrefix(view.site() + "/"));
+  }
+
   /** Like {@link #list}, for all sites including retired ones. */
   public List<ByteString> listAtAllSites(String prefix) {
     return view.state().getSitesList().stream()

@@ -11,6 +11,7 @@ import dev.legate.core.proto.Refusal;
 import dev.legate.federation.admin.ContentVerifier;
 import dev.legate.federation.admin.DigestExchange;
 import dev.legate.federation.admin.HistoryReplacer;
+import dev.legate.federation.admin.LostProjects;
 import dev.legate.federation.admin.RescueNotifier;
 import dev.legate.federation.admin.SiteMembership;
 import dev.legate.federation.admin.SiteMonitor;
@@ -141,7 +142,8 @@ public final class FederationNode implements Federation, AutoCloseable {
             cluster,
             transport,
             digests,
-            new HistoryUploader(site, cluster, scheduler, transport, receiver));
+            new HistoryUploader(site, cluster, scheduler, transport, receiver),
+            new LostProjects(site, cluster, transport, initializer));
     recovery =
         new SiteRecovery(site, cluster, scheduler, transport, digests, historyReplacer, meters);
     verifier =

@@ -264,9 +264,29 @@ public final class SiteCommand {
       name = "recover",
       description =
           "Make this site writable after a rollback of all its disks, or after a restore that no peer outlasted.")
-  void recoverSite(@Mixin ClientOptions options, @Mixin RestoreCountOption restoreCount)
+  void recoverSite(
+      @Mixin ClientOptions options,
+      @Mixin RestoreCountOption restoreCount,
+      @Option(
+              names = "--use-primary-catalog",
+              description =
+                  "At a replica whose catalog has another history, replace it with the primary's.")
+          boolean usePrimaryCatalog)
       throws InterruptedException {
-    options.createClient().post("/api/legate/v1/recovery", restoreCount.toBody());
+    ObjectNode body = restoreCount.toBody();
+    JsonNode started =
+        options
+            .createClient()
+            .post(
+                "/api/legate/v1/recovery",
+                usePrimaryCatalog ? body.put("usePrimaryCatalog", true) : body);
+    if (usePrimaryCatalog) {
+      // The site knows no token until the catalog has arrived, so the status cannot be polled.
+      options.printResult(
+          started,
+          "The site is unavailable, and may refuse tokens, until it has the primary's catalog. Run `legate site verify` once /readyz passes.");
+      return;
+    }
     options.getErr().println("The site is unavailable until it has the records of all its peers.");
     Stopwatch disconnected = Stopwatch.createStarted();
     JsonNode result =
@@ -305,7 +325,7 @@ public final class SiteCommand {
     options.printResult(
         options.createClient().post(usePrimaryHistory ? path + "?history=primary" : path, null),
         usePrimaryHistory
-            ? "Rescued this site's work in %s. After the last such project, run `legate site recover` here."
+            ? "Rescued this site's work in %s. After the last such project, run `legate site recover` here, with --use-primary-catalog if the catalog is stopped."
                 .formatted(project)
             : "Resumed %s. It stops again if the cause remains.".formatted(project));
   }
@@ -366,7 +386,13 @@ public final class SiteCommand {
   }
 
   private static String describeStoppedStream(JsonNode stream) {
-    return "Replication of %s is stopped: %s"
-        .formatted(stream.path("project").asText(), stream.path("reason").asText());
+    String project = stream.path("project").asText();
+    return "Replication of %s is stopped: %s%s"
+        .formatted(
+            project,
+            stream.path("reason").asText(),
+            project.equals("(catalog)")
+                ? " (see \"The catalog has two histories\" in docs/sites.md)"
+                : "");
   }
 }

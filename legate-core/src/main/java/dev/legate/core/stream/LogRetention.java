@@ -1,6 +1,7 @@
 package dev.legate.core.stream;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import dev.legate.core.LocalView;
 import dev.legate.core.ProjectView;
 import dev.legate.core.RefusedException;
 import dev.legate.core.ShardView;
@@ -113,7 +114,13 @@ public final class LogRetention {
     if (!started) {
       hideProject(buffer, tables);
     }
-    boolean finished = deleteSomeRows(buffer, tables);
+    // The catalog's local entries describe the site itself, such as its nodes and shards.
+    boolean finished =
+        command.getProjectId() == ProjectView.CATALOG_ID
+            ? buffer.deleteRangeStart(
+                Table.encodeBound(ProjectView.CATALOG_ID, 0),
+                Table.encodeBound(ProjectView.CATALOG_ID, LocalView.TABLE_ID))
+            : deleteSomeRows(buffer, tables);
     // Caches identify a project's state by its position and its epoch, so neither may repeat.
     tables.put(
         LogView.STATE,

@@ -9,16 +9,22 @@ import dev.legate.cluster.SiteLog;
 import dev.legate.core.LocalEntries;
 import dev.legate.core.Messages;
 import dev.legate.core.RefusedException;
+import dev.legate.core.catalog.CatalogNames;
 import dev.legate.core.proto.Acknowledge;
+import dev.legate.core.proto.Actor;
 import dev.legate.core.proto.Command;
 import dev.legate.core.proto.CommandResult;
+import dev.legate.core.proto.Project;
+import dev.legate.core.proto.Project.Lifecycle;
 import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.proto.VersionVector;
 import dev.legate.federation.SiteMethod;
 import dev.legate.federation.link.SiteTransport;
 import dev.legate.federation.site.LocalSite;
 import dev.legate.federation.stream.HistoryUploader;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * Ends a project's two histories in favor of the primary's. A replica first has its own rescued.
@@ -29,24 +35,28 @@ public final class HistoryReplacer {
   private static final SiteMethod<Empty, Empty> RESUME =
       new SiteMethod<>("ResumeProject", Empty.parser(), Empty.parser());
   private static final String RESCUED_PREFIX = "federation/rescued-history/";
+  private static final String LOST_PREFIX = "federation/rescued-lost-project/";
 
   private final LocalSite site;
   private final SiteLog cluster;
   private final SiteTransport transport;
   private final DigestExchange digests;
   private final HistoryUploader uploader;
+  private final LostProjects lostProjects;
 
   public HistoryReplacer(
       LocalSite site,
       SiteLog cluster,
       SiteTransport transport,
       DigestExchange digests,
-      HistoryUploader uploader) {
+      HistoryUploader uploader,
+      LostProjects lostProjects) {
     this.site = site;
     this.cluster = cluster;
     this.transport = transport;
     this.digests = digests;
     this.uploader = uploader;
+    this.lostProjects = lostProjects;
     transport.register(
         RESUME,
         SiteTransport.Callers.PEERS,
@@ -67,31 +77,75 @@ public final class HistoryReplacer {
   }
 
   /** Runs on a node of a replica that holds the project, which stays read-only afterwards. */
-  public void rescueHistory(long projectId) {
-    site.requireWritable();
+  public void rescueHistory(Actor actor, long projectId) {
+    DigestPair catalog = compareWithPrimary(CATALOG_ID);
+    if (catalog.getStreamFault().isEmpty()) {
+      // With a stopped catalog, a recovery can depend on this rescue.
+      site.requireWritable();
+    }
+    boolean lost = lostProjects.isLost(projectId);
+    if (!lost && compareWithPrimary(projectId).getStreamFault().isEmpty()) {
+      throw new RefusedException(
+          Code.CONFLICT, "the project is not stopped here or at the primary");
+    }
+    long targetId = lost ? lostProjects.requestRescueTarget(actor, projectId) : projectId;
+    freezeHistory(projectId);
+    try (ProjectHandle project = cluster.read(projectId)) {
+      uploader.uploadHistory(project, targetId);
+      site.writeLocal(
+          CATALOG_ID,
+          LocalEntries.putMessage(
+              (lost ? LOST_PREFIX : RESCUED_PREFIX) + projectId,
+              project.view().log().getApplied()));
+    }
+  }
+
+  /**
+   * Refuses until a rolled-back primary has started its recovery, which needs the evidence and a
+   * peer that is not recovering.
+   */
+  DigestPair compareWithPrimary(long projectId) {
     if (site.topology().isPrimary()) {
       throw new RefusedException(
           Code.INVALID,
           "use the primary's history at each replica that has another, not at the primary");
     }
-    List<DigestPair> pairs =
-        digests.compare(site.topology().getPrimary(), List.of(CATALOG_ID, projectId), false);
-    if (!pairs.getFirst().getStreamFault().isEmpty()) {
+    String primary = site.topology().getPrimary();
+    DigestPair pair = digests.compare(primary, List.of(projectId), false).getFirst();
+    if (projectId == CATALOG_ID
+        && pair.remote().getRolledBack()
+        && cluster.syncCatalog().findSite(primary).orElseThrow().getIncarnation()
+            == site.getIncarnation(primary)) {
+      throw new RefusedException(
+          Code.UNAVAILABLE, primary + " was rolled back and has yet to recover; try again");
+    }
+    return pair;
+  }
+
+  /** Freezes the projects that the primary lacks, and refuses unless each is rescued or deleted. */
+  void requireLostProjectsRescued() {
+    List<String> remainingNames = new ArrayList<>();
+    for (Project project : lostProjects.listProjects()) {
+      String key = LOST_PREFIX + project.getId();
+      Optional<VersionVector> rescued =
+          cluster
+              .syncCatalog()
+              .local()
+              .find(key)
+              .map(value -> Messages.parse(VersionVector.parser(), value));
+      if (project.getLifecycle() == Lifecycle.DELETED
+          || project.getLifecycle() == Lifecycle.DELETING) {
+        site.writeLocal(
+            CATALOG_ID, LocalEntries.putMessage(key, freezeAndGetApplied(project.getId())));
+      } else if (rescued.isEmpty() || !rescued.get().equals(freezeAndGetApplied(project.getId()))) {
+        remainingNames.add(CatalogNames.formatFullName(project));
+      }
+    }
+    if (!remainingNames.isEmpty()) {
       throw new RefusedException(
           Code.CONFLICT,
-          "the catalog is stopped, so project %d may be another project at the primary: %s"
-              .formatted(projectId, pairs.getFirst().getStreamFault()));
-    }
-    if (pairs.getLast().getStreamFault().isEmpty()) {
-      throw new RefusedException(
-          Code.CONFLICT, "the project is not stopped here or at the primary");
-    }
-    requireAccepted(cluster.submit(site.newCommand(projectId).setFreezeHistory(true).build()));
-    try (ProjectHandle project = cluster.read(projectId)) {
-      uploader.uploadHistory(project);
-      site.writeLocal(
-          CATALOG_ID,
-          LocalEntries.putMessage(RESCUED_PREFIX + projectId, project.view().log().getApplied()));
+          "first run `legate site resume OWNER/NAME --use-primary-history` here for each project that the primary's catalog lacks: "
+              + String.join(", ", remainingNames));
     }
   }
 
@@ -101,26 +155,45 @@ public final class HistoryReplacer {
 
   /** Erases the rescued copies, so that the recovery in progress receives the primary's. */
   void discardRescuedHistories() {
+    discardProjects(RESCUED_PREFIX);
+  }
+
+  /** Needs the primary's catalog, or a project would arrive under the name that its ID had here. */
+  void discardLostProjects() {
+    discardProjects(LOST_PREFIX);
+  }
+
+  /** Erases this site's copy, unless it has other records than those of {@code applied}. */
+  void discardHistory(long projectId, VersionVector applied) {
+    Command step = site.newCommand(projectId).setDiscardHistory(applied).build();
+    for (CommandResult result = cluster.submit(step);
+        result.getRefusal().getCode() != Code.CONFLICT;
+        result = cluster.submit(step)) {
+      requireAccepted(result);
+    }
+  }
+
+  private void discardProjects(String keyPrefix) {
     cluster
         .syncCatalog()
         .local()
-        .list(RESCUED_PREFIX)
+        .list(keyPrefix)
         .forEach((key, value) -> {
           long projectId = Long.parseLong(key.substring(key.lastIndexOf('/') + 1));
-          Command step =
-              site.newCommand(projectId)
-                  .setDiscardHistory(Messages.parse(VersionVector.parser(), value))
-                  .build();
-          for (CommandResult result = cluster.submit(step);
-              result.getRefusal().getCode() != Code.CONFLICT;
-              result = cluster.submit(step)) {
-            requireAccepted(result);
-          }
+          discardHistory(projectId, Messages.parse(VersionVector.parser(), value));
           transport
               .openRoute(site.topology().getPrimary(), projectId)
               .send(RESUME, Empty.getDefaultInstance());
-          site.writeLocal(
-              CATALOG_ID, LocalEntries.deleteKey(RESCUED_PREFIX + projectId).toBuilder());
+          site.writeLocal(CATALOG_ID, LocalEntries.deleteKey(keyPrefix + projectId).toBuilder());
         });
+  }
+
+  private VersionVector freezeAndGetApplied(long projectId) {
+    freezeHistory(projectId);
+    return compareWithPrimary(projectId).local().getApplied();
+  }
+
+  private void freezeHistory(long projectId) {
+    requireAccepted(cluster.submit(site.newCommand(projectId).setFreezeHistory(true).build()));
   }
 }

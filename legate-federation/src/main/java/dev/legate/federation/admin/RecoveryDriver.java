@@ -42,6 +42,7 @@ final class RecoveryDriver implements Recovery.Environment {
   private final SiteTransport transport;
   private final DigestExchange digests;
   private final HistoryReplacer replacer;
+  private final CatalogReplacer catalogReplacer;
   private final Recovery recovery = new Recovery(this);
 
   RecoveryDriver(
@@ -49,7 +50,9 @@ final class RecoveryDriver implements Recovery.Environment {
       SiteLog log,
       SiteTransport transport,
       DigestExchange digests,
-      HistoryReplacer replacer) {
+      HistoryReplacer replacer,
+      CatalogReplacer catalogReplacer) {
+    this.catalogReplacer = catalogReplacer;
     this.replacer = replacer;
     this.site = site;
     this.log = log;
@@ -65,7 +68,15 @@ final class RecoveryDriver implements Recovery.Environment {
     recovery.start(
         site.getIncarnation(site.name()) + marker.getRestoreCount(), !marker.needsIncarnation());
     for (var effect = recovery.poll(); effect.isPresent(); effect = recovery.poll()) {
-      runEffect(effect.get(), marker);
+      // These effects follow the fencing, and the first commit would unfreeze the catalog.
+      boolean fenced =
+          effect.get() instanceof RecoveryEffect.Commit
+              || effect.get() instanceof RecoveryEffect.Pause;
+      if (fenced && catalogReplacer.replaceIfPrepared()) {
+        recovery.start(site.getIncarnation(site.name()), /* adopted= */ true);
+      } else {
+        runEffect(effect.get(), marker);
+      }
     }
   }
 

@@ -48,6 +48,7 @@ public final class SiteRecovery {
   private final LocalSite site;
   private final SiteCluster cluster;
   private final Scheduler scheduler;
+  private final CatalogReplacer catalogReplacer;
   private final RecoveryDriver driver;
   private volatile boolean readOnly;
 
@@ -62,7 +63,8 @@ public final class SiteRecovery {
     this.site = site;
     this.cluster = cluster;
     this.scheduler = scheduler;
-    this.driver = new RecoveryDriver(site, cluster, transport, digests, replacer);
+    this.catalogReplacer = new CatalogReplacer(site, cluster, transport, digests, replacer);
+    this.driver = new RecoveryDriver(site, cluster, transport, digests, replacer, catalogReplacer);
     Gauge.builder("legate.site.recovering", () -> readOnly ? 1 : 0).register(meters);
     cluster
         .rpcServer()
@@ -120,6 +122,21 @@ public final class SiteRecovery {
     requireIncarnationSource(newMarker, driver.listRequiredPeers());
     if (!newMarker.equals(marker)) {
       site.writeLocal(CATALOG_ID, marker.planReplacement(newMarker));
+    }
+  }
+
+  /** Makes the recovery in progress, or a new one, replace this replica's catalog. */
+  public void replaceCatalog() {
+    RestoreMarker marker = readMarker();
+    boolean startsRecovery = marker.getPhase() == RestoreMarker.Phase.NONE;
+    if (startsRecovery) {
+      Membership.requireUsableIncarnation(site.name(), site.getIncarnation(site.name()) + 1);
+    }
+    if (startsRecovery || !catalogReplacer.isPrepared()) {
+      site.writeLocal(
+          CATALOG_ID,
+          catalogReplacer.prepareReplacement(),
+          marker.planReplacement(startsRecovery ? RestoreMarker.ANNOUNCED : marker));
     }
   }
 

@@ -22,6 +22,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongFunction;
+import java.util.function.Supplier;
 
 /**
  * Sends one file in chunks, spread over the bulk connections. It starts at offset 0 without asking,
@@ -41,7 +42,7 @@ public final class FileTransfer {
   private final AtomicInteger referenceCount = new AtomicInteger(1);
 
   private FileTransfer(
-      SiteLog cluster,
+      FileStore files,
       Scheduler scheduler,
       Route route,
       StoredFile file,
@@ -50,7 +51,7 @@ public final class FileTransfer {
     this.route = route;
     this.file = file;
     this.listener = listener;
-    this.files = cluster.getObjects(route.projectId()).files();
+    this.files = files;
   }
 
   /**
@@ -75,9 +76,26 @@ public final class FileTransfer {
       List<StoredFile> files,
       LongFunction<Permit> window,
       ProgressListener listener) {
+    return sendAll(
+        () -> cluster.getObjects(route.projectId()).files(),
+        scheduler,
+        route,
+        files,
+        window,
+        listener);
+  }
+
+  /** Reads the files from {@code source}, which need not belong to the project of {@code route}. */
+  static CompletableFuture<Void> sendAll(
+      Supplier<FileStore> source,
+      Scheduler scheduler,
+      Route route,
+      List<StoredFile> files,
+      LongFunction<Permit> window,
+      ProgressListener listener) {
     List<CompletableFuture<Void>> transfers = new ArrayList<>();
     for (StoredFile file : files) {
-      FileTransfer transfer = new FileTransfer(cluster, scheduler, route, file, listener);
+      FileTransfer transfer = new FileTransfer(source.get(), scheduler, route, file, listener);
       transfer.sendChunks(window);
       transfers.add(transfer.completion);
       if (transfer.completion.isCompletedExceptionally()) {

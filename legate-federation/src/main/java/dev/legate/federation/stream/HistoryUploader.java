@@ -57,8 +57,11 @@ public final class HistoryUploader {
     transport.register(RESCUE, Callers.PEERS, this::commitRescue);
   }
 
-  /** Returns once the primary has all items of {@code project}. A repeat duplicates none. */
-  public void uploadHistory(ProjectHandle project) {
+  /**
+   * Returns once the primary's project {@code targetId} has all items of {@code project}. A repeat
+   * duplicates none.
+   */
+  public void uploadHistory(ProjectHandle project, long targetId) {
     RescueBatch.Builder batch = RescueBatch.newBuilder();
     AtomicLong byteCount = new AtomicLong();
     HistoryRescue.forEachItem(
@@ -67,16 +70,16 @@ public final class HistoryUploader {
           batch.addItems(item);
           if (byteCount.addAndGet(item.getSerializedSize()) >= MAX_BATCH_BYTES
               || batch.getItemsCount() == MAX_BATCH_ITEM_COUNT) {
-            uploadBatch(project, batch.build());
+            uploadBatch(project, targetId, batch.build());
             batch.clear();
             byteCount.set(0);
           }
         });
-    uploadBatch(project, batch.build());
+    uploadBatch(project, targetId, batch.build());
   }
 
-  private void uploadBatch(ProjectHandle project, RescueBatch batch) {
-    Route route = transport.openRoute(site.topology().getPrimary(), project.view().projectId());
+  private void uploadBatch(ProjectHandle project, long targetId, RescueBatch batch) {
+    Route route = transport.openRoute(site.topology().getPrimary(), targetId);
     MissingItems missing = route.sendBulk(SELECT_MISSING, batch);
     if (missing.getItemsCount() == 0) {
       return;
@@ -85,11 +88,12 @@ public final class HistoryUploader {
     Flow flow = new Flow();
     Blocking.await(
         FileTransfer.sendAll(
-            cluster,
+            project.objects()::files,
             scheduler,
             route,
             payload.getFilesList(),
-            chunkBytes -> route.link().flowControl().acquireLive(flow, chunkBytes)));
+            chunkBytes -> route.link().flowControl().acquireLive(flow, chunkBytes),
+            (_, _) -> {}));
     route.sendBulk(
         RESCUE,
         Command.newBuilder()

@@ -29,6 +29,12 @@ public final class Authorizer {
   public ProjectAccess authorize(
       Principal principal, String owner, String name, Permission required) {
     requireSiteReadable();
+    return authorizeInAnySiteState(principal, owner, name, required);
+  }
+
+  /** Like {@link #authorize}, for a caller that decides itself what a recovering site answers. */
+  public ProjectAccess authorizeInAnySiteState(
+      Principal principal, String owner, String name, Permission required) {
     Function<CatalogView, Optional<ProjectAccess>> query =
         view ->
             catalog

@@ -10,6 +10,7 @@ import dev.legate.core.proto.Refusal;
 import dev.legate.server.auth.Authenticator;
 import dev.legate.server.auth.Authorizer;
 import dev.legate.server.auth.Permission;
+import dev.legate.server.auth.Principal;
 import dev.legate.server.auth.ProjectAccess;
 import dev.legate.server.auth.SessionService;
 import java.security.MessageDigest;
@@ -33,6 +34,7 @@ public final class AccessControl {
           "/metrics",
           "/logout",
           "/api/legate/v1/recovery",
+          "/api/legate/v1/repos/{owner}/{repo}/outbox/resume",
           "/api/legate/v1/sites/{site}",
           "/api/legate/v1/sites/{site}/retire",
           "/api/legate/v1/nodes",
@@ -72,13 +74,7 @@ public final class AccessControl {
       }
       case PROJECT, PROJECT_METADATA ->
           request.setAccess(
-              findRepeatedAccess(route, request)
-                  .orElseGet(() ->
-                      authorizer.authorize(
-                          request.principal(),
-                          request.pathParam("owner"),
-                          request.pathParam("repo"),
-                          route.rule().permission())));
+              findRepeatedAccess(route, request).orElseGet(() -> authorizeProject(route, request)));
     }
     if (route.rule().permission() != Permission.NONE) {
       request.setRevalidator(authorizer.createRevalidator(request.access()));
@@ -123,6 +119,16 @@ public final class AccessControl {
 
   private static byte[] getSessionPart(String csrfToken) {
     return Splitter.on(CSRF_SEPARATOR).splitToList(csrfToken).getFirst().getBytes(UTF_8);
+  }
+
+  private ProjectAccess authorizeProject(Route route, RequestContext request) {
+    Principal principal = request.principal();
+    requireAvailable(route);
+    return authorizer.authorizeInAnySiteState(
+        principal,
+        request.pathParam("owner"),
+        request.pathParam("repo"),
+        route.rule().permission());
   }
 
   private void requireAvailable(Route route) {

@@ -115,7 +115,7 @@ final class ReplicationRoutes {
       if (!request.queryParam("history").get().equals("primary")) {
         throw HttpError.invalid("history must be primary");
       }
-      historyReplacer.rescueHistory(request.access().projectId());
+      historyReplacer.rescueHistory(request.principal().toActor(), request.access().projectId());
       getOutbox(request);
       return;
     }

@@ -37,6 +37,7 @@ final class SiteRoutes {
       @JsonProperty("restoresSinceBackup") @Nullable Integer restoresSinceBackup) {}
 
   private record RecoveryBody(
+      @JsonProperty("usePrimaryCatalog") @Nullable Boolean usePrimaryCatalog,
       @JsonProperty("restoresSinceBackup") @Nullable Integer restoresSinceBackup) {}
 
   private final FederationNode federation;
@@ -205,10 +206,14 @@ final class SiteRoutes {
   }
 
   private void startRecovery(RequestContext request) {
-    federation
-        .recovery()
-        .announceRestore(
-            Optional.ofNullable(request.readBody(RecoveryBody.class).restoresSinceBackup()));
+    RecoveryBody body = request.readBody(RecoveryBody.class);
+    if (!Boolean.TRUE.equals(body.usePrimaryCatalog())) {
+      federation.recovery().announceRestore(Optional.ofNullable(body.restoresSinceBackup()));
+    } else if (body.restoresSinceBackup() == null) {
+      federation.recovery().replaceCatalog();
+    } else {
+      throw HttpError.invalid("usePrimaryCatalog cannot be combined with restoresSinceBackup");
+    }
     request.respond(202, Json.object().put("recovering", true));
   }
 

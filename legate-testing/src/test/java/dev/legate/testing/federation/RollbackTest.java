@@ -11,7 +11,6 @@ import dev.legate.testing.cluster.TestCluster;
 import dev.legate.testing.cluster.TestProject;
 import dev.legate.testing.cluster.TestSite;
 import dev.legate.testing.cluster.TestUser;
-import dev.legate.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.List;
@@ -186,49 +185,5 @@ class RollbackTest {
             branch.project().apiPath("/issues/" + number + "/comments"),
             Map.of("body", branch.ref()));
     return number;
-  }
-
-  @Test
-  @ExpectedFailure(journal = "bug-rollback-reuses-numbers.md", message = "the catalog is stopped")
-  void catalogWithTwoHistoriesCanBeResumed() {
-    try (TestCluster cluster = TestCluster.builder().nodesPerSite(1).start()) {
-      TestSite primary = cluster.primary();
-      TestUser admin = cluster.admin();
-      TestProject project = cluster.createProject(admin);
-      cluster.killSite(primary);
-      cluster.saveDisk(primary.node(0));
-      cluster.startSite(primary);
-      primary.api(admin).post("/api/v3/admin/users", Map.of("login", "first"));
-      cluster.awaitConvergence();
-      cluster.cutLink();
-      cluster.rollBackDisk(primary.node(0));
-      cluster.startSite(primary);
-      primary.api(admin).post("/api/v3/admin/users", Map.of("login", "second"));
-      cluster.healLink();
-      waitUntil(
-          "the stopped catalog",
-          () ->
-              primary
-                  .api(admin)
-                  .get("/api/legate/v1/status")
-                  .findValuesAsText("project")
-                  .contains("(catalog)"));
-      waitUntil(
-          "the link",
-          () ->
-              cluster
-                  .replica()
-                  .api(admin)
-                  .get("/api/legate/v1/status")
-                  .findValue("connected")
-                  .asBoolean());
-
-      var result =
-          cluster
-              .replica()
-              .runCli(admin, "site", "resume", project.fullName(), "--use-primary-history");
-
-      assertThat(result.exitCode()).as(result.stderr()).isZero();
-    }
   }
 }

@@ -31,10 +31,7 @@ final class Rollbacks {
 
   static void healAndAwaitRecovery(TestCluster cluster, TestSite site) {
     cluster.healLink();
-    // A stopped catalog does not show the new incarnation.
-    waitUntil(
-        "the recovery",
-        () -> countLogLines(cluster, site, "has recovered, and accepts writes again") > 0);
+    awaitRecovery(cluster, site);
     for (TestSite observer : cluster.sites()) {
       waitUntil(
           "the links of " + observer.name(),
@@ -46,6 +43,14 @@ final class Rollbacks {
                   .stream()
                   .allMatch(JsonNode::asBoolean));
     }
+  }
+
+  static void awaitRecovery(TestCluster cluster, TestSite site) {
+    // A stopped catalog does not show the new incarnation.
+    waitUntil(
+        "the recovery",
+        () -> countLogLines(cluster, site, "has recovered, and accepts writes again") > 0);
+    waitUntil("readiness", site.node(0)::isReady);
   }
 
   static long countStartedRecoveries(TestCluster cluster, TestSite site) {
