@@ -82,7 +82,7 @@ final class CommentHandler {
               .setRevision(revision)
               .setBaseId(command.getBaseId())
               .setSummaryId(summaryId)
-              .setOrdered(true)
+              .setOrdered(!context.isFormat3())
               .build();
       castVote(command, vote).addAllCreatedIds(createdIds);
     } else {
