@@ -3,6 +3,8 @@
 - **Found by:** The developers, which were models.
 - **Symptom:** Archives ignored `export-ignore`.
 - **Cause:** They did not read `.gitattributes`.
-- **Fix:** They use the attribute parser of merges, which now also matches directories. `export-subst` is still not applied, and a file name
-  that is not UTF-8 is converted from Latin-1.
-- **Test:** `ClientAnswersTest.omitsTheFilesThatGitArchiveOmits`, and `expandsPlaceholdersInArchive`, which is expected to fail.
+- **Fix:** They use the attribute parser of merges, which now also matches directories. A file name that is not UTF-8 is converted from Latin-1.
+  `export-subst`, `eol=crlf`, `ident` and `working-tree-encoding` are not applied: that would be a new feature, with Git's whole language
+  of log formats. A response header names those that an archive lacks.
+- **Test:** `ClientAnswersTest.omitsTheFilesThatGitArchiveOmits`, `namesTheAttributesThatAnArchiveDoesNotApply`, and
+  `expandsPlaceholdersInArchive`, which is expected to fail.

@@ -293,6 +293,27 @@ class ClientAnswersTest {
   }
 
   @Test
+  void namesTheAttributesThatAnArchiveDoesNotApply() {
+    fixture.git.commitFile(
+        ".gitattributes",
+        "version export-subst\n*.bat eol=crlf\n*.c ident export-ignore\n",
+        "Add attributes");
+    fixture.git.commitFile("a.c", "$Id$", "Add an ignored file");
+    fixture.push(fixture.primary, "HEAD:refs/heads/exact");
+    fixture.git.commitFile("version", "$Format:%H$", "Add a version");
+    fixture.git.commitFile("run.bat", "a\r\n", "Add a script");
+    fixture.push(fixture.primary, "HEAD:refs/heads/inexact");
+
+    Map.of("exact", List.of(), "inexact", List.of("eol, export-subst"))
+        .forEach((branch, expected) ->
+            assertThat(
+                    api.send("GET", project.apiPath("/tarball/" + branch), null)
+                        .headers()
+                        .allValues("X-Legate-Unapplied-Attributes"))
+                .isEqualTo(expected));
+  }
+
+  @Test
   @ExpectedFailure(journal = "bug-archive-has-ignored-files.md", message = "Format:%H")
   void expandsPlaceholdersInArchive() throws IOException {
     fixture.git.commitFile(".gitattributes", "version export-subst\n", "Add attributes");
@@ -383,7 +404,7 @@ class ClientAnswersTest {
         fixture.formatPullPath(number, "/reviews/" + pending.path("id") + "/events"),
         Map.of("event", "APPROVE", "commit_id", headId));
 
-    assertThat(fixture.getReview(number, "").findValuesAsText("validity"))
+    assertThat(api.get(fixture.formatReviewPath(number, "")).findValuesAsText("validity"))
         .containsExactly("outdated");
   }
 
