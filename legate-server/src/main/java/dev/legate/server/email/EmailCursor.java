@@ -6,7 +6,9 @@ import dev.legate.core.LocalEntries;
 import dev.legate.core.Messages;
 import dev.legate.core.ProjectView;
 import dev.legate.core.proto.Command;
+import dev.legate.core.proto.LocalMutation;
 import dev.legate.core.proto.LocalWrite;
+import java.util.List;
 
 /**
  * The first change in a project's log whose message may still be due. It is stored with the
@@ -22,9 +24,10 @@ record EmailCursor(long position, int changeIndex) {
         Messages.readLocal(project, CHANGE_INDEX_KEY, Int32Value.parser()).getValue());
   }
 
-  Command toCommand(long projectId) {
+  Command toCommand(long projectId, List<LocalMutation> otherMutations) {
     LocalWrite.Builder write =
         LocalWrite.newBuilder()
+            .addAllMutations(otherMutations)
             .addMutations(
                 LocalEntries.putValue(POSITION_KEY, Int64Value.of(position).toByteString()))
             .addMutations(

@@ -10,6 +10,7 @@ import dev.legate.cluster.concurrent.Deadline;
 import dev.legate.cluster.concurrent.FailureIsolator;
 import dev.legate.core.ProjectView;
 import dev.legate.core.catalog.CatalogView;
+import dev.legate.core.proto.LocalMutation;
 import dev.legate.core.proto.ProjectRecord;
 import dev.legate.core.stream.LoggedRecord;
 import dev.legate.federation.Federation;
@@ -22,6 +23,7 @@ import io.micrometer.core.instrument.MeterRegistry;
 import java.time.Clock;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 
@@ -29,9 +31,6 @@ import java.util.Optional;
 public final class EmailWorker implements AutoCloseable {
   private static final Duration INTERVAL = Duration.ofMillis(500);
   private static final Duration RETRY_DELAY = Duration.ofSeconds(10);
-
-  /** A message that the server keeps deferring would otherwise stop its project's email. */
-  private static final int MAX_DEFERRAL_COUNT = 180;
 
   /** Also keeps a site that enables email from announcing its whole history. */
   private static final Duration MAX_EVENT_AGE = Duration.ofDays(14);
@@ -53,10 +52,8 @@ public final class EmailWorker implements AutoCloseable {
   private final PeriodicTask task;
 
   private final Map<Long, Long> nextPositionsByProject = new HashMap<>();
-  private final Map<Long, Deferral> deferralsByProject = new HashMap<>();
+  private final DeferredEmails deferredEmails = new DeferredEmails();
   private Deadline nextConnection = Deadline.after(Duration.ZERO);
-
-  private record Deferral(int count, Deadline nextAttempt) {}
 
   /** Must be created before {@code cluster} starts. */
   public EmailWorker(
@@ -102,25 +99,16 @@ public final class EmailWorker implements AutoCloseable {
     }
   }
 
-  /** Returns whether the message needs no further attempt. */
-  private boolean attemptDelivery(long projectId, AttentionEmail email) {
-    Deferral previous = deferralsByProject.getOrDefault(projectId, new Deferral(0, nextConnection));
-    if (!nextConnection.isExpired() || !previous.nextAttempt().isExpired()) {
-      return false;
+  private SmtpSender.Result attemptDelivery(AttentionEmail email) {
+    if (!nextConnection.isExpired()) {
+      return SmtpSender.Result.UNAVAILABLE;
     }
     SmtpSender.Result result = sender.sendEmail(email);
     meters.counter("legate.email.attempts", "result", Ascii.toLowerCase(result.name())).increment();
     if (result == SmtpSender.Result.UNAVAILABLE) {
       nextConnection = Deadline.after(RETRY_DELAY);
-      return false;
     }
-    if (result == SmtpSender.Result.DEFERRED && previous.count() < MAX_DEFERRAL_COUNT) {
-      deferralsByProject.put(
-          projectId, new Deferral(previous.count() + 1, Deadline.after(RETRY_DELAY)));
-      return false;
-    }
-    deferralsByProject.remove(projectId);
-    return true;
+    return result;
   }
 
   /** One pass over the next records of a project. */
@@ -130,6 +118,7 @@ public final class EmailWorker implements AutoCloseable {
     private EmailCursor stored;
     private long nextPosition;
     private int messageCount;
+    private boolean hasDeferral;
 
     Batch(CatalogView catalog, ProjectView project) {
       this.project = project;
@@ -142,8 +131,15 @@ public final class EmailWorker implements AutoCloseable {
               nextPositionsByProject.getOrDefault(project.projectId(), 0L));
     }
 
-    /** Returns whether the batch reached the end of the log. */
+    /** Returns whether the batch reached the end of the log, and no message is deferred. */
     boolean readRecords() {
+      List<EmailCursor> deferredChanges = DeferredEmails.listChanges(project);
+      hasDeferral = !deferredChanges.isEmpty();
+      deferredChanges.stream()
+          .filter(change -> deferredEmails.isDue(project.projectId(), change))
+          // The other half is for new messages.
+          .limit(MESSAGES_PER_BATCH / 2)
+          .forEach(this::retryMessage);
       long endPosition = nextPosition + RECORDS_PER_BATCH;
       project
           .log()
@@ -152,32 +148,72 @@ public final class EmailWorker implements AutoCloseable {
         storeCursor(new EmailCursor(nextPosition, 0));
       }
       nextPositionsByProject.put(project.projectId(), nextPosition);
-      return nextPosition > project.log().state().getPosition();
+      return !hasDeferral && nextPosition > project.log().state().getPosition();
+    }
+
+    private void retryMessage(EmailCursor change) {
+      project
+          .log()
+          .find(change.position())
+          .map(LoggedRecord::record)
+          .filter(this::isRecent)
+          .flatMap(record -> composeEmail(record, change.changeIndex()))
+          .ifPresentOrElse(
+              email -> sendMessage(email, change, stored),
+              () -> storeCursor(stored, deferredEmails.cancelRetry(project.projectId(), change)));
     }
 
     /** Returns whether the record has no further message. */
     private boolean sendMessages(LoggedRecord logged) {
       ProjectRecord record = logged.record();
-      if (record.getTimeMillis()
-          > Math.min(clock.millis(), cluster.getRetentionTime(MAX_EVENT_AGE).toEpochMilli())
-              - MAX_EVENT_AGE.toMillis()) {
+      long position = logged.position();
+      if (isRecent(record)) {
         homeSites.assignIfUnset(record);
-        int firstIndex = logged.position() == stored.position() ? stored.changeIndex() : 0;
+        int firstIndex = position == stored.position() ? stored.changeIndex() : 0;
         for (int index = firstIndex; index < record.getChangesCount(); index++) {
-          Optional<AttentionEmail> email =
-              composer.composeEmail(record, record.getChanges(index).getReview());
-          if (email.isPresent()) {
-            if (++messageCount > MESSAGES_PER_BATCH
-                || !isCursorCurrent()
-                || !attemptDelivery(project.projectId(), email.get())) {
-              return false;
-            }
-            storeCursor(new EmailCursor(logged.position(), index + 1));
+          Optional<AttentionEmail> email = composeEmail(record, index);
+          if (email.isPresent()
+              && !sendMessage(
+                  email.get(),
+                  new EmailCursor(position, index),
+                  new EmailCursor(position, index + 1))) {
+            return false;
           }
         }
       }
-      nextPosition = logged.position() + 1;
+      nextPosition = position + 1;
       return true;
+    }
+
+    private boolean isRecent(ProjectRecord record) {
+      return record.getTimeMillis()
+          > Math.min(clock.millis(), cluster.getRetentionTime(MAX_EVENT_AGE).toEpochMilli())
+              - MAX_EVENT_AGE.toMillis();
+    }
+
+    private Optional<AttentionEmail> composeEmail(ProjectRecord record, int changeIndex) {
+      // A deferred position names another record after the project's history was replaced.
+      return changeIndex < record.getChangesCount()
+          ? composer.composeEmail(record, record.getChanges(changeIndex).getReview())
+          : Optional.empty();
+    }
+
+    /** Returns whether the server answered, in which case {@code nextCursor} is stored. */
+    private boolean sendMessage(AttentionEmail email, EmailCursor change, EmailCursor nextCursor) {
+      if (++messageCount > MESSAGES_PER_BATCH || !isCursorCurrent()) {
+        return false;
+      }
+      SmtpSender.Result result = attemptDelivery(email);
+      switch (result) {
+        case SENT, REJECTED ->
+            storeCursor(nextCursor, deferredEmails.cancelRetry(project.projectId(), change));
+        case DEFERRED -> {
+          hasDeferral = true;
+          storeCursor(nextCursor, deferredEmails.scheduleRetry(project.projectId(), change));
+        }
+        case UNAVAILABLE -> {}
+      }
+      return result != SmtpSender.Result.UNAVAILABLE;
     }
 
     /** Another leader may have sent the message since this batch began. */
@@ -186,8 +222,9 @@ public final class EmailWorker implements AutoCloseable {
           && cluster.isLeader(cluster.locate(project.projectId()).shardId());
     }
 
-    private void storeCursor(EmailCursor cursor) {
-      requireAccepted(federation.execute(cursor.toCommand(project.projectId())));
+    private void storeCursor(EmailCursor cursor, LocalMutation... otherMutations) {
+      requireAccepted(
+          federation.execute(cursor.toCommand(project.projectId(), List.of(otherMutations))));
       stored = cursor;
     }
   }

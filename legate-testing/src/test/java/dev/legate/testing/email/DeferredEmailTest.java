@@ -7,14 +7,12 @@ import dev.legate.testing.benchmark.federation.TrackedBranch;
 import dev.legate.testing.cluster.TestCluster;
 import dev.legate.testing.cluster.TestSite;
 import dev.legate.testing.cluster.TestUser;
-import dev.legate.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 class DeferredEmailTest {
   @Test
-  @ExpectedFailure(journal = "bug-deferred-email-is-lost.md", message = "the other message")
   void deferredMessageDelaysNoOtherAndSurvivesRestart() throws IOException {
     try (var smtp = new DeferringSmtpServer();
         TestCluster cluster =
