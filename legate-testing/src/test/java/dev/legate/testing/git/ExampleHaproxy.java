@@ -47,7 +47,8 @@ final class ExampleHaproxy implements AutoCloseable {
     String config =
         Files.readString(EXAMPLE)
             .replace("/etc/haproxy", directory.toString())
-            .replace("bind :443", "bind 127.0.0.1:" + httpsPort)
+            // The default of HAProxy 2.8 and later, which the rest of the line can override.
+            .replace("bind :443", "bind 127.0.0.1:" + httpsPort + " alpn h2,http/1.1")
             .replace("bind :2022", "bind 127.0.0.1:" + sshPort)
             .replaceAll(":8080\\b", ":" + nodePort)
             .replaceAll("(?<=:|port )8081\\b", Integer.toString(healthPort))

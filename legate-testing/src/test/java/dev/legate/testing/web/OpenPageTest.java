@@ -1,0 +1,69 @@
+package dev.legate.testing.web;
+
+import static com.microsoft.playwright.assertions.PlaywrightAssertions.assertThat;
+import static dev.legate.testing.web.Chromium.fillField;
+import static dev.legate.testing.web.Chromium.findField;
+import static dev.legate.testing.web.Chromium.submitForm;
+import static dev.legate.testing.web.Chromium.triggerPoll;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.microsoft.playwright.Page;
+import dev.legate.cli.client.RestClient;
+import dev.legate.testing.cluster.TestSite;
+import dev.legate.testsupport.ExpectedFailure;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/** An open page is about what it loaded, whatever has changed since. */
+class OpenPageTest extends ReviewBrowserBase {
+  @Test
+  @ExpectedFailure(journal = "bug-open-page-after-rename.md", message = "email_disabled")
+  void emailSettingsSaveOnlyChangedFields() {
+    TestSite site = review.project().cluster().primary();
+    RestClient api = site.api(review.project().author());
+    api.patch("/api/v3/user", Map.of("home_site", "frankfurt"));
+    Page page = chromium.openPage(site, review.project().author(), "/settings/email");
+    api.patch("/api/v3/user", Map.of("email_disabled", true));
+
+    page.locator("select[name=home_site]").selectOption("bangalore");
+    submitForm(page, "Save");
+
+    JsonNode user = api.get("/api/v3/user");
+    assertThat(user.path("home_site").asText()).isEqualTo("bangalore");
+    assertThat(user.path("email_disabled").asBoolean()).as("email_disabled").isTrue();
+  }
+
+  @Test
+  @ExpectedFailure(journal = "bug-open-page-after-rename.md", message = "to have value")
+  void keepsUnsentTextThroughRenameOfProject() {
+    Page page = review.openPage("");
+    fillField(page, "Add a comment", "Unsent");
+
+    renameProject();
+    page.reload();
+
+    assertThat(findField(page, "Add a comment")).hasValue("Unsent");
+  }
+
+  @Test
+  @ExpectedFailure(journal = "bug-open-page-after-rename.md", message = "to be visible")
+  void doesNotPollAnotherProjectThatTookItsName() {
+    ProjectFixture project = review.project();
+    Page page = review.openPage("");
+
+    renameProject();
+    review.api().post("/api/v3/user/repos", Map.of("name", project.project().name()));
+    project.pushMain();
+    project.git().commitFile("other.txt", "a\n", "Change the other project");
+    assertThat(project.pushReview(project.cluster().replica(), "bangalore/other"))
+        .isEqualTo(review.number());
+    triggerPoll(page);
+
+    assertThat(page.locator("#outdated-banner")).isVisible();
+  }
+
+  private void renameProject() {
+    review.api().patch(review.getApiPath(""), Map.of("name", "renamed"));
+  }
+}
