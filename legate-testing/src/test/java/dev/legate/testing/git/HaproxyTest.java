@@ -12,7 +12,6 @@ import dev.legate.testing.cluster.TestNode;
 import dev.legate.testing.cluster.TestProject;
 import dev.legate.testing.cluster.TestSite;
 import dev.legate.testing.cluster.TestUser;
-import dev.legate.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -224,7 +223,6 @@ class HaproxyTest {
   }
 
   @Test
-  @ExpectedFailure(journal = "bug-haproxy-repeats-rest-write.md", message = "exited with 56")
   void givesCurlNoReasonToRepeatARestWrite() throws IOException {
     AtomicInteger writeCount = new AtomicInteger();
     HttpServer node =
