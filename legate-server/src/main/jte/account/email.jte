@@ -1,4 +1,5 @@
 @import dev.legate.core.proto.Account
+@import dev.legate.server.web.account.EmailPages
 @import dev.legate.server.web.page.Page
 @import java.util.List
 @param Page page
@@ -7,6 +8,7 @@
 !{String homeSite = sites.contains(user.getHomeSite()) ? user.getHomeSite() : page.primary();}
 @template.account.layout(page = page, title = "Email", content = @`
   @template.ui.form(page = page, action = "/settings/email", layout = "card card-body stack", requiredSite = page.primary(), content = @`
+    @template.ui.originals(EmailPages.toFormValues(user))
     @if(user.getEmail().isEmpty())
       <p>Your account has no address. Ask an administrator to add one.</p>
     @else

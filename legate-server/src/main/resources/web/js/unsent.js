@@ -6,6 +6,15 @@ const FORM_SELECTOR = "form:has(.editor, [data-keep-text])";
 const MAX_EXCERPT_LENGTH = 80;
 const OMITTED_MARK = "omitted";
 const KEY_PREFIX = `unsent ${document.body.dataset.user} `;
+const PROJECT_ID = document.body.dataset.csrfToken?.split(".")[1];
+
+/**
+ * Replaces the project's name in `path` with its ID, because names change and are reused.
+ * @param {string | null | undefined} path
+ */
+function toStablePath(path) {
+  return (PROJECT_ID ? path?.replace(/^\/[^/]+\/[^/?]+/, `/${PROJECT_ID}`) : path) ?? "";
+}
 
 /**
  * Identifies a form on every page that shows it: its action, with the `data-key` fields as a query.
@@ -16,7 +25,7 @@ export function getFormKey(form) {
     requireType(field, HTMLInputElement),
   );
   const query = new URLSearchParams(fields.map((field) => [field.name, field.value]));
-  return `${KEY_PREFIX}${form.getAttribute("action")}?${query}`;
+  return `${KEY_PREFIX}${toStablePath(form.getAttribute("action"))}?${query}`;
 }
 
 /**
@@ -25,7 +34,7 @@ export function getFormKey(form) {
  */
 export function listUnsentForms(prefix) {
   return Object.entries(sessionStorage)
-    .filter(([key]) => key.startsWith(KEY_PREFIX + prefix))
+    .filter(([key]) => key.startsWith(KEY_PREFIX + toStablePath(prefix)))
     .map(([key, value]) => {
       const url = new URL(key.slice(KEY_PREFIX.length), location.href);
       return {
@@ -195,7 +204,8 @@ function listOmittedForms(button) {
   const reviewUrl = button.dataset.publishes;
   return (reviewUrl ? listUnsentForms(`${reviewUrl}/`) : []).filter(
     ({ action, fields }) =>
-      action !== button.closest("form")?.getAttribute("action") && !fields.has(OMITTED_MARK),
+      action !== toStablePath(button.closest("form")?.getAttribute("action")) &&
+      !fields.has(OMITTED_MARK),
   );
 }
 

@@ -18,7 +18,6 @@ import org.junit.jupiter.api.Test;
 /** An open page is about what it loaded, whatever has changed since. */
 class OpenPageTest extends ReviewBrowserBase {
   @Test
-  @ExpectedFailure(journal = "bug-open-page-after-rename.md", message = "email_disabled")
   void emailSettingsSaveOnlyChangedFields() {
     TestSite site = review.project().cluster().primary();
     RestClient api = site.api(review.project().author());
@@ -35,7 +34,6 @@ class OpenPageTest extends ReviewBrowserBase {
   }
 
   @Test
-  @ExpectedFailure(journal = "bug-open-page-after-rename.md", message = "to have value")
   void keepsUnsentTextThroughRenameOfProject() {
     Page page = review.openPage("");
     fillField(page, "Add a comment", "Unsent");

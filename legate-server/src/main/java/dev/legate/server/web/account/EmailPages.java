@@ -9,6 +9,7 @@ import dev.legate.server.http.AccessRule;
 import dev.legate.server.http.RequestContext;
 import dev.legate.server.http.Routes;
 import dev.legate.server.web.page.Form;
+import dev.legate.server.web.page.FormValues;
 import dev.legate.server.web.page.PageRenderer;
 import java.net.URL;
 import java.util.List;
@@ -30,15 +31,19 @@ public record EmailPages(
         request, "account/email", Map.of("user", user, "sites", List.copyOf(federation.sites())));
   }
 
+  public static FormValues toFormValues(Account user) {
+    return new FormValues()
+        .addCheckbox("enabled", !user.getEmailDisabled())
+        .add("home_site", user.getHomeSite());
+  }
+
   private void updateSettings(RequestContext request) {
-    Form form = Form.fromBody(request);
-    UpdateAccount update =
-        UpdateAccount.newBuilder()
-            .setId(request.principal().id())
-            .setEmailDisabled(!form.has("enabled"))
-            .setHomeSite(form.get("home_site"))
-            .build();
-    users.updateUser(request.principal(), update, request.requestId());
+    Account user = catalog.syncView().requireAccount(request.principal().id());
+    Form form = toFormValues(user).readChanges(request);
+    UpdateAccount.Builder update = UpdateAccount.newBuilder().setId(user.getId());
+    form.findChange("enabled", form::has).ifPresent(enabled -> update.setEmailDisabled(!enabled));
+    form.findChange("home_site", form::get).ifPresent(update::setHomeSite);
+    users.updateUser(request.principal(), update.build(), request.requestId());
     pages.redirect(request, URL);
   }
 }
