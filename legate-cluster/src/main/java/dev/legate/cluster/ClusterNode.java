@@ -289,7 +289,11 @@ public final class ClusterNode implements SiteCluster, AutoCloseable {
 
   @Override
   public boolean confirmLocal(long projectId) {
-    return projectId == ProjectView.CATALOG_ID || router.getShardOf(projectId).confirmServing();
+    if (projectId == ProjectView.CATALOG_ID) {
+      return true;
+    }
+    Shard shard = router.getShardOf(projectId);
+    return !readiness.shouldProxyForDiskSpace(shard.id()) && shard.confirmServing();
   }
 
   @Override

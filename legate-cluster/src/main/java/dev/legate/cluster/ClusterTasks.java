@@ -1,6 +1,8 @@
 package dev.legate.cluster;
 
+import dev.legate.cluster.health.HealthMonitor;
 import dev.legate.cluster.proto.Topology;
+import dev.legate.cluster.proto.TopologyNode;
 import dev.legate.cluster.shard.NodeContext;
 import dev.legate.cluster.shard.PackCollector;
 import dev.legate.cluster.shard.PlacementRepair;
@@ -95,6 +97,18 @@ final class ClusterTasks implements AutoCloseable {
           if (!repair.isPending()) {
             mover.settleCopies();
           }
+        });
+    addTask(
+        "health-report",
+        HealthMonitor.PING_INTERVAL,
+        () -> {
+          HealthMonitor health = context.consensus().health();
+          health.setLeavingNodes(
+              context.topology().get().getNodesList().stream()
+                  .filter(TopologyNode::getLeaving)
+                  .map(TopologyNode::getName)
+                  .toList());
+          health.setDiskFull(!context.store().hasSpaceForUpload());
         });
     addTask(
         "leader-discovery",

@@ -1,6 +1,7 @@
 package dev.legate.cluster;
 
 import dev.legate.cluster.concurrent.Deadline;
+import dev.legate.cluster.health.HealthMonitor;
 import dev.legate.cluster.proto.ShardPlacement;
 import dev.legate.cluster.proto.Topology;
 import dev.legate.cluster.shard.CatalogCopy;
@@ -54,6 +55,21 @@ final class NodeReadiness {
         && Placements.findNode(topology, context.nodeName())
             .filter(node -> !node.getLeaving())
             .isPresent();
+  }
+
+  /** Returns whether this node would refuse an upload that another holder of the shard takes. */
+  boolean shouldProxyForDiskSpace(int shardId) {
+    if (context.store().hasSpaceForUpload()) {
+      return false;
+    }
+    HealthMonitor health = context.consensus().health();
+    ShardPlacement placement = context.topology().getPlacement(shardId);
+    return placement.getMembersList().stream()
+        .filter(Placements.listDesiredMembers(placement)::contains)
+        .anyMatch(node ->
+            !node.equals(context.nodeName())
+                && health.isReady(node)
+                && health.canServeShard(node, shardId));
   }
 
   private boolean hasStartedUp(ShardPlacement placement) {

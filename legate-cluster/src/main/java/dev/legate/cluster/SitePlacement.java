@@ -9,7 +9,8 @@ public interface SitePlacement {
 
   /**
    * Like {@link #isLocal}, but first waits briefly for the copy to reach the leader, so that a
-   * request can go to another node before it discovers a lag.
+   * request can go to another node before it discovers a lag. A node with a full disk returns false
+   * if another holder has space.
    */
   boolean confirmLocal(long projectId);
 

@@ -45,4 +45,22 @@ class FaultyDiskTest {
           .isZero();
     }
   }
+
+  @Test
+  void nodeWithFullDiskTakesRequestsOnlyIfNoOtherHolderHasSpace() throws IOException {
+    try (TestSite site = TestSite.create(directory, "a", "b", "c")) {
+      site.write("a", PROJECT_ID, "key", "value");
+      site.stop("b", "c");
+      site.simulateFullDisk("b");
+      site.simulateFullDisk("c");
+      site.start("b", "c");
+      site.awaitReady("a", "b", "c");
+      ClusterNode node = site.getNode("c");
+
+      TestSite.waitUntil(() -> !node.confirmLocal(PROJECT_ID) && node.isLocal(PROJECT_ID));
+
+      site.stop("a");
+      TestSite.waitUntil(() -> node.confirmLocal(PROJECT_ID));
+    }
+  }
 }

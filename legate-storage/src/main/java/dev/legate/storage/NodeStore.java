@@ -144,6 +144,10 @@ public final class NodeStore implements AutoCloseable {
     return resources.disk().getFreeBytes() - config().minimumFreeBytes();
   }
 
+  public boolean hasSpaceForUpload() {
+    return resources.disk().hasSpaceForUpload();
+  }
+
   /** Throws a refusal if the disk is nearly full. */
   public void requireFreeSpace() {
     resources.disk().requireSpaceForUpload();

@@ -47,6 +47,7 @@ public final class HealthMonitor implements AutoCloseable {
   private volatile BooleanSupplier readiness = () -> false;
   private volatile Supplier<List<Integer>> servingShards = List::of;
   private volatile List<String> rpcUnreachablePeers = List.of();
+  private volatile boolean diskFull;
   private volatile NodeHealth own = NodeHealth.getDefaultInstance();
   private final Stopwatch sinceLastRound = Stopwatch.createUnstarted();
   private long roundCount;
@@ -132,6 +133,15 @@ public final class HealthMonitor implements AutoCloseable {
     rpcUnreachablePeers = peers;
   }
 
+  /** A node with a full disk reports no serving shards, because it refuses uploads. */
+  public void setDiskFull(boolean diskFull) {
+    this.diskFull = diskFull;
+  }
+
+  public void setLeavingNodes(List<String> names) {
+    policy.setLeavingNodes(names);
+  }
+
   /** Returns whether {@code node} is connected, and could serve requests. */
   public boolean isReady(String node) {
     return findHealth(node).filter(NodeHealth::getReady).isPresent();
@@ -214,7 +224,7 @@ public final class HealthMonitor implements AutoCloseable {
             .clearRpcUnreachablePeers()
             .addAllRpcUnreachablePeers(rpcUnreachablePeers)
             .clearServingShards()
-            .addAllServingShards(servingShards.get())
+            .addAllServingShards(diskFull ? List.of() : servingShards.get())
             .clearLinkLatencyMicros();
     if (health.getReady()) {
       health.setWarmUpProgress(

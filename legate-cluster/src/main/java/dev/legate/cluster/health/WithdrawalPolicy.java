@@ -33,6 +33,7 @@ final class WithdrawalPolicy {
   private Duration slowDiskTime = Duration.ZERO;
   private Duration unreachableTime = Duration.ZERO;
   private int diskTolerance = 1;
+  private volatile List<String> leavingNodes = List.of();
 
   WithdrawalPolicy(String self) {
     this.self = self;
@@ -78,7 +79,13 @@ final class WithdrawalPolicy {
                         && (!peer.getValue().getWithdrawn()
                             || (own.getWithdrawn() && peer.getKey().compareTo(self) > 0)))
             .size();
-    return reason.filter(_ -> servingCount > nodeCount / 2);
+    long leavingCount = leavingNodes.stream().filter(peers::containsKey).count();
+    return reason.filter(_ -> servingCount > (nodeCount - leavingCount) / 2);
+  }
+
+  /** Leaving nodes are never ready, so those that answer do not count towards the site's size. */
+  void setLeavingNodes(List<String> names) {
+    leavingNodes = names;
   }
 
   /**

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.legate.cluster.proto.NodeHealth;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -92,6 +93,17 @@ class WithdrawalPolicyTest {
     last.setWithdrawn(false);
     first.setWithdrawn(true);
     assertThat(evaluateAfter(INTERVAL)).isFalse();
+  }
+
+  @Test
+  void withdrawsWhileBothOtherNodesAreBeingReplaced() {
+    own.setDiskLatencyMicros(50_000);
+    NodeHealth leaving = createHealth("a", "b").setReady(false).build();
+    policy.setLeavingNodes(List.of("old-1", "old-2"));
+    Map<String, NodeHealth> peers =
+        Map.of("a", first.build(), "c", last.build(), "old-1", leaving, "old-2", leaving);
+
+    assertThat(policy.evaluateHealth(own.build(), peers, 5, INTERVAL)).isPresent();
   }
 
   private boolean evaluateAfter(Duration elapsed) {

@@ -122,6 +122,10 @@ public final class Disk {
     }
   }
 
+  public boolean hasSpaceForUpload() {
+    return recentFreeBytes.get() >= minimumFreeBytes;
+  }
+
   public void requireSpaceForUpload() {
     requireFreeBytes(recentFreeBytes.get(), minimumFreeBytes);
   }

@@ -1,0 +1,28 @@
+# Partly open: a faulty node passed `/readyz`
+
+**Found by** independent testers, which were models.
+
+## While two of three nodes were being replaced
+
+**Symptom.** The third node stayed ready with a failed disk.
+
+**Cause.** A node withdraws only while more than half of the site's nodes are ready. The two leaving nodes counted towards the site's size
+but are never ready, so even both new nodes were too few.
+
+**Fix.** Leaving nodes that answer do not count. Until both new nodes are ready, the faulty one still stays, and proxies its requests.
+
+**Cost.** None.
+
+**Test.** `WithdrawalPolicyTest.withdrawsWhileBothOtherNodesAreBeingReplaced`, written with the fix.
+
+## For five seconds after its isolation (open)
+
+**Symptom.** With one of three nodes isolated from its peers for 15 s, 10 of 87 local writes failed after 8 to 15 s.
+
+**Cause.** All ten went through the load balancer, and began no later than 4.4 s after the fault. The isolated node passes `/readyz` until its
+catalog is older than `cluster.maxCatalogStaleness`. No write that was sent directly to a healthy node failed for lack of a majority.
+
+**Open.** Not attempted. Failing `/readyz` sooner would only shorten the window, and a brief stall of the site's network would then mark all
+nodes as down at once.
+
+**Test.** None.
