@@ -43,6 +43,9 @@ public final class Replicator {
   /** The default heap allocates arrays of two parts or more as humongous objects. */
   private static final double MAX_PARTS_PER_CHUNK = 1.875;
 
+  /** Bounds what the peer holds beyond the window. */
+  private static final long MAX_UNCHARGED_BYTES = 16 << 20;
+
   private static final int MIN_REQUESTS_PER_WINDOW = 8;
   private static final int MIN_REQUESTS_PER_SECOND = 2;
 
@@ -70,12 +73,23 @@ public final class Replicator {
   private static final class Entry {
     final long projectId;
     final ProjectStream stream;
+    final Set<Charge> deliveryCharges = new LinkedHashSet<>();
     long sentBytes;
     long resumeMillis;
 
     Entry(long projectId, ProjectStream stream) {
       this.projectId = projectId;
       this.stream = stream;
+    }
+  }
+
+  /** A request's share of the window. */
+  private static final class Charge {
+    final long byteCount;
+    boolean released;
+
+    Charge(long byteCount) {
+      this.byteCount = byteCount;
     }
   }
 
@@ -92,6 +106,7 @@ public final class Replicator {
   private long creditBytesPerSecond = BacklogCredit.INITIAL.bytesPerSecond();
   private double nextCreditMillis;
   private long urgentLeadBytes;
+  private long unchargedBytes;
   private long nextStoreMillis;
   private long lingerEndMillis;
 
@@ -233,6 +248,9 @@ public final class Replicator {
                 Math.min(requestBytes, (int) (MAX_PARTS_PER_CHUNK * partBytes))),
             entry);
     changed.add(entry);
+    if (request.effect() instanceof Effect.BuildClosure) {
+      releaseWindow(entry);
+    }
     if (demand == Demand.IMMEDIATE) {
       return Optional.of(request);
     }
@@ -240,7 +258,7 @@ public final class Replicator {
     if (demand == Demand.WINDOW_AND_CREDIT) {
       chargeCredit(request.costBytes(), wasUrgent);
     }
-    return Optional.of(chargeWindow(request, demand == Demand.WINDOW_AND_CREDIT));
+    return Optional.of(chargeWindow(entry, request, demand == Demand.WINDOW_AND_CREDIT));
   }
 
   private Request resumeAfter(Request request, Entry entry) {
@@ -278,13 +296,33 @@ public final class Replicator {
             MAX_LEAD_BYTES);
   }
 
-  private Request chargeWindow(Request request, boolean isBacklog) {
+  /** The deliveries in flight wait at the peer for a closure, which needs the window itself. */
+  private void releaseWindow(Entry entry) {
+    for (Charge charge : entry.deliveryCharges) {
+      if (!charge.released && unchargedBytes + charge.byteCount <= MAX_UNCHARGED_BYTES) {
+        charge.released = true;
+        unchargedBytes += charge.byteCount;
+        window.recordRequest(-charge.byteCount);
+      }
+    }
+  }
+
+  private Request chargeWindow(Entry entry, Request request, boolean isBacklog) {
+    Charge charge = new Charge(request.costBytes());
+    if (request.effect() instanceof Effect.Deliver) {
+      entry.deliveryCharges.add(charge);
+    }
     long startMillis = context.nowMillis();
     window.recordRequest(request.costBytes());
     return afterCompletion(
         request,
         () -> {
-          window.recordReply(request.costBytes(), context.nowMillis() - startMillis);
+          entry.deliveryCharges.remove(charge);
+          if (charge.released) {
+            unchargedBytes -= charge.byteCount;
+          } else {
+            window.recordReply(charge.byteCount, context.nowMillis() - startMillis);
+          }
           environment.countBytes(request.costBytes(), isBacklog);
         });
   }

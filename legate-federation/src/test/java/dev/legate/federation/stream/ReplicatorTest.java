@@ -1,5 +1,6 @@
 package dev.legate.federation.stream;
 
+import dev.legate.federation.proto.MissingContent;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
@@ -144,6 +145,35 @@ class ReplicatorTest {
   }
 
   @Example
+  void sendsAClosureWhileTheDeliveriesThatNeedItFillTheWindow() {
+    Link link = new Link();
+    for (int index = 0; index < 1000; index++) {
+      link.addFile(1, 0, /* live= */ false);
+    }
+    link.runRoundTrips(3, _ -> true);
+    List<Request> deliveries = new ArrayList<>();
+    for (int round = 0; round < 20; round++) {
+      link.poll(200);
+      for (Request request : link.inFlight) {
+        if (request.effect() instanceof Effect.Deliver) {
+          deliveries.add(request);
+        } else {
+          request.completion().accept(link.answer(request.effect()));
+        }
+      }
+      link.inFlight.clear();
+    }
+    DeliveryResult missing =
+        DeliveryResult.newBuilder().setApplied(((Effect.Deliver) deliveries.getFirst().effect()).batch().after()).setMissing(MissingContent.getDefaultInstance()).build();
+
+    // A late reply shrinks the window by the room that it makes.
+    deliveries.getFirst().completion().accept(new Reply.Delivered(missing));
+    link.runRoundTrips(40, _ -> true);
+
+    assertThat(link.listPendingProjects()).isEmpty();
+  }
+
+  @Example
   void startsNoSecondSnapshotWhileOneOutlastsACut() {
     Link link = new Link();
     link.addFile(1, 0, /* live= */ true);
@@ -280,7 +310,7 @@ class ReplicatorTest {
           yield new Reply.Delivered(
               DeliveryResult.newBuilder().setApplied(positions.get(projectId)).build());
         }
-        default -> throw new AssertionError("Unexpected effect=" + effect);
+        case Effect.BuildClosure build -> new Reply.Built(build.payload());
       };
     }
 
