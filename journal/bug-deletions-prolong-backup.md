@@ -8,13 +8,23 @@
 "admin is backing up shard 0", which ends a pass, 17 times. The two sites acknowledged 65 deletions of projects meanwhile, and each changed
 the [hash of its shard's settings](bug-backup-splits-settings.md).
 
+In a run with three sites on `e63c6661`, a backup of 17 passes took 280 s, and a move did not end either.
+
 **Fix.** The hash treats a deleted project as an active one. A backup can therefore have a project that is deleted in the catalog and open in its shard, so bringing
 a deleted project back first closes it, if it is open.
 
-**Cost.** Bringing a project back needs its shard at the primary.
+**A regression,** found by an independent tester, a model: a project that was brought back and unarchived during a backup was active but
+read-only after a restore without peers. `ProjectInitializer` at a restored primary now reopens each active project.
+
+**Cost.** Bringing a project back needs its shard at the primary. A restored primary evaluates one more command for each project that was
+ever updated, and such a project stays read-only until then.
 
 **Open.** Archiving still repeats a pass. So does deleting an archived project, or one with another default branch than `main` that was
 never updated. From reading: a project that is created and deleted after its shard's copy has no rows to close,
 so it may accept a push if it is brought back after a restore without peers.
 
-**Test.** `ChangeDuringBackupTest.projectDeletionDoesNotRepeatTheCopy`.
+Closing archived projects in `ProjectInitializer` would leave them writable for a moment, so the recovery itself must do it before the
+hash can ignore archiving. `site add` needs no repeat, because [the list of sites is applied again](bug-backup-splits-retirement.md) (read).
+
+**Tests.** `ChangeDuringBackupTest.projectDeletionDoesNotRepeatTheCopy` and `restoreCompletesAnUndeletion`.
+`archivingAndUnarchivingDoNotRepeatTheCopy` is expected to fail.

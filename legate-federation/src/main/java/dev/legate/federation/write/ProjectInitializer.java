@@ -103,6 +103,8 @@ public final class ProjectInitializer {
     int incarnation = site.getIncarnation(site.name());
     MembershipCursor cursor = readCursor(topology, incarnation);
     MembershipCursor.Builder next = cursor.toBuilder();
+    // Read before the projects, so that any later closing has a higher version.
+    long catalogVersion = site.catalog().getVersion();
     List<Project> projects =
         site.catalog()
             .streamProjectsById(cursor.getLastProjectId())
@@ -125,7 +127,8 @@ public final class ProjectInitializer {
     List<Command> commands =
         projects.stream()
             .filter(project -> !project.getPurged())
-            .flatMap(project -> createCommands(project, topology, cursor.getSites()).stream())
+            .flatMap(project ->
+                createCommands(project, topology, cursor.getSites(), catalogVersion).stream())
             .toList();
     next.addAllFailedProjectIds(site.evaluateAll(commands));
     site.writeLocal(
@@ -160,7 +163,8 @@ public final class ProjectInitializer {
         : MembershipCursor.newBuilder().setSites(sites).build();
   }
 
-  private List<Command> createCommands(Project project, Topology topology, JoinSites sites) {
+  private List<Command> createCommands(
+      Project project, Topology topology, JoinSites sites, long catalogVersion) {
     List<Command> commands = new ArrayList<>();
     for (String retiredSite : topology.listRetiredSites()) {
       commands.add(site.newCommand(project.getId()).setRetireSite(retiredSite).build());
@@ -175,6 +179,17 @@ public final class ProjectInitializer {
                     .setExistingOnly(erasable)
                     .setDefaultBranch(project.getDefaultBranch()))
             .build());
+    // A backup's shard can lack a reopening that its catalog has. A stopped catalog can be older.
+    if (project.getLifecycle() == Project.Lifecycle.ACTIVE
+        && project.getUpdatedAtMillis() != project.getCreatedAtMillis()
+        && site.getIncarnation(site.name()) > 0
+        && cluster.catalog().log().state().getStreamFault().isEmpty()) {
+      commands.add(
+          site.newCommand(project.getId())
+              .setLifecycleVersion(catalogVersion)
+              .setSetClosed(false)
+              .build());
+    }
     return commands;
   }
 }

@@ -1,6 +1,5 @@
 package dev.legate.federation.stream;
 
-import dev.legate.federation.proto.MissingContent;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
@@ -14,6 +13,7 @@ import dev.legate.core.stream.VersionVectors;
 import dev.legate.federation.link.AdaptiveWindow;
 import dev.legate.federation.link.ByteBudget;
 import dev.legate.federation.proto.DeliveryResult;
+import dev.legate.federation.proto.MissingContent;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -164,7 +164,10 @@ class ReplicatorTest {
       link.inFlight.clear();
     }
     DeliveryResult missing =
-        DeliveryResult.newBuilder().setApplied(((Effect.Deliver) deliveries.getFirst().effect()).batch().after()).setMissing(MissingContent.getDefaultInstance()).build();
+        DeliveryResult.newBuilder()
+            .setApplied(((Effect.Deliver) deliveries.getFirst().effect()).batch().after())
+            .setMissing(MissingContent.getDefaultInstance())
+            .build();
 
     // A late reply shrinks the window by the room that it makes.
     deliveries.getFirst().completion().accept(new Reply.Delivered(missing));

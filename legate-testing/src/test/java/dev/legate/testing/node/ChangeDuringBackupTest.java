@@ -186,6 +186,36 @@ class ChangeDuringBackupTest {
   }
 
   @Test
+  void restoreCompletesAnUndeletion(@TempDir Path directory) throws IOException {
+    try (TestCluster cluster = TestCluster.builder().sites("frankfurt").nodesPerSite(1).start()) {
+      TestSite site = cluster.primary();
+      RestClient api = site.api(cluster.admin());
+      TestProject project = cluster.createProjectWithMain(cluster.admin());
+      long projectId = api.get(project.apiPath("")).path("id").asLong();
+      String id = api.get(project.apiPath("/git/refs/heads/main")).at("/object/sha").asText();
+      assertThat(api.send("DELETE", project.apiPath(""), null).status()).isEqualTo(204);
+      BackupSource source =
+          new InterruptedSource(
+              new RestBackupSource(api),
+              () -> {
+                api.post("/api/legate/v1/deleted-repos/" + projectId + "/restore", null);
+                api.patch(project.apiPath(""), Map.of("archived", false));
+              });
+
+      var _ = new BackupWriter(source, new BackupDirectory(directory), 2, _ -> {}).writeBackup();
+
+      cluster.restoreSite(site, directory);
+      cluster.startNode(site.node(0));
+      Awaitility.await().atMost(TestCluster.TIMEOUT).until(() -> api.isAvailable("/api/v3/user"));
+      site.runCli(cluster.admin(), "site", "recover", "--restores-since-backup=0").requireSuccess();
+      Map<String, String> branch = Map.of("ref", "refs/heads/next", "sha", id);
+      Awaitility.await("the reopening")
+          .atMost(TestCluster.TIMEOUT)
+          .until(() -> api.send("POST", project.apiPath("/git/refs"), branch).status() == 201);
+    }
+  }
+
+  @Test
   void failsIfSettingsChangeDuringEveryPass(@TempDir Path directory) {
     try (TestCluster cluster = TestCluster.builder().sites("frankfurt").nodesPerSite(1).start()) {
       RestClient api = cluster.primary().api(cluster.admin());
