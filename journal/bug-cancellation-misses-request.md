@@ -10,3 +10,6 @@
 - **Cost:** A cancellation on another site's review always takes a round trip, and gets 504 instead of 204 in a cut.
 - **Regression:** A new tester showed that a repeat with the same key withdrew a colleague's later request. The withdrawal's ID now
   depends only on the key: `ReviewThroughCutTest.repeatedCancellationLeavesALaterRequestActive`.
+- **Second regression:** Another tester, also a model, showed the same after the cut, when the repeat reaches the owner under its own ID.
+  While the site sees a request that is later than the withdrawal, the repeat now changes nothing and answers 504 again. Otherwise it
+  completes the cancellation: `cancellationThatIsRepeatedAfterTheCutEndsOnlyEarlierRequests`.

@@ -5,6 +5,7 @@ import static dev.legate.testing.review.ReviewFixture.listValues;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import dev.legate.testsupport.ExpectedFailure;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.legate.cli.client.RestClient;
 import dev.legate.testing.cluster.ClusterClient;
@@ -161,6 +162,32 @@ class ReviewThroughCutTest {
       assertThat(ben.send("DELETE", path, null, headers).status()).isEqualTo(504);
       assertThat(fixture.getReview(number, "").required("auto_merges")).hasSize(expectedCount);
     }
+  }
+
+  @Test
+  @ExpectedFailure(journal = "bug-cancellation-misses-request.md", message = "but was")
+  void cancellationThatIsRepeatedAfterTheCutEndsOnlyEarlierRequests() {
+    int number = fixture.openReview(primary, "work", "a.txt", "a\n");
+    String path = fixture.formatReviewPath(number, "/auto-merge");
+    Map<String, String> firstKey = Map.of("Idempotency-Key", "first");
+    Map<String, String> secondKey = Map.of("Idempotency-Key", "second");
+    primary.api(fixture.ben).put(path, null);
+    fixture.cluster.awaitConvergence();
+    fixture.cluster.cutLinkAndAwaitDetection();
+    for (Map<String, String> headers : List.of(firstKey, secondKey)) {
+      ben.put(path, null);
+      assertThat(ben.send("DELETE", path, null, headers).status()).isEqualTo(504);
+    }
+    fixture.cluster.healLink();
+    fixture.cluster.awaitConvergence();
+    assertThat(ben.send("DELETE", path, null, firstKey).status()).isEqualTo(204);
+    assertThat(fixture.getReview(number, "").required("auto_merges")).isEmpty();
+
+    replica.api(fixture.chen).put(path, null);
+
+    assertRefused(ben.send("DELETE", path, null, secondKey), 504, "a later request");
+    assertThat(ben.send("DELETE", path, null, firstKey).status()).isEqualTo(204);
+    assertThat(fixture.getReview(number, "").required("auto_merges")).hasSize(1);
   }
 
   @Test

@@ -1,0 +1,15 @@
+# A review confused its target with another branch of that name
+
+- **Found by:** A tester, which was a model. Two earlier fixes had each covered one case.
+- **Symptom:** A review of a deleted target moved to `main`, with its approval, when a later branch of that name merged. An approval also
+  survived a retarget because an earlier branch had been fast-forwarded. After a rename in a cut, a review merged into a new branch with
+  the former name.
+- **Cause:** `TargetSuccessors`, `VoteCounter` and the rename identified a target by its name.
+- **Fix:** A revision records the version of its target's ref. `BranchLifetime` follows the ref's history from there, through renames and
+  restorations, and all three use it. A review cannot merge into another branch of that name until it gets a revision for that branch.
+  For older revisions the version is inferred from the tip and the time.
+- **Test:** `ReusedTargetNameTest`.
+- **Cost:** Three optional fields in the format. A review whose target is deleted and created at another commit needs a push or a retarget,
+  and new approvals. A restored target looks like an unrelated branch from the same commit, so its reviews follow only the merge of a
+  review from before the deletion. Counting an approval after a retarget reads the old target's updates since the approved revision.
+- **Limit:** While a name that was reused before this fix exists, its reviews can still merge into it.
