@@ -172,13 +172,15 @@ public final class VoteRoutes {
                       draft.getRevision() == 0
                           ? null
                           : snapshot.reviews().getRevision(review, draft.getRevision()).getHeadId();
+                  String commitId = nullToEmpty(input.commitId());
                   // The user may not have seen a retarget, whose revision has the same head.
                   if (input.revision() != null
-                      || (input.commitId() != null
-                          && !input.commitId().equalsIgnoreCase(draftHeadId))) {
+                      || (!commitId.isEmpty() && !commitId.equalsIgnoreCase(draftHeadId))) {
                     boolean approves = draft.getVerdict() == Verdict.APPROVE;
                     draft.setRevision(
                         resolveRevision(request, snapshot, input, approves).getNumber());
+                  } else if (draft.getRevision() == 0) {
+                    draft.setRevision(DraftService.getCommentedRevision(draft));
                   }
                   return draft.build();
                 });

@@ -53,6 +53,15 @@ public final class DraftService {
         .removeFrom(Drafts.getStored(project, number, userId));
   }
 
+  /** Returns the latest revision on which {@code draft} starts a thread, or 0. */
+  public static int getCommentedRevision(ReviewDraftOrBuilder draft) {
+    return draft.getCommentsList().stream()
+        .filter(comment -> comment.getReplyToId() == 0)
+        .mapToInt(comment -> comment.getAnchor().getRevision())
+        .max()
+        .orElse(0);
+  }
+
   /** Gives a draft ID to the summary and to each comment that has none. */
   static PublishComments assignIds(PublishComments batch, String requestId) {
     PublishComments.Builder identified =
@@ -197,10 +206,10 @@ public final class DraftService {
           draft -> {
             List<NewComment> remaining =
                 subtractComments(draft.getCommentsList(), publishedComments);
+            draft.clearComments().addAllComments(remaining);
             if (PublishedDrafts.isSummaryOf(published.getFirst(), batch)) {
               removeSummary(draft, batch);
             }
-            draft.clearComments().addAllComments(remaining);
           });
     } catch (RefusedException | OutcomeUnknownException e) {
       // The comments are published, so the request must not be reported as refused.
@@ -215,12 +224,17 @@ public final class DraftService {
   private static void removeSummary(ReviewDraft.Builder draft, PublishComments published) {
     if (published.getVerdict() != Verdict.NO_VERDICT) {
       draft.clearVerdict();
+    } else if (draft.getBody().isEmpty() && published.getDraftId() == 0) {
+      // A separate review without a vote leaves a pending review, and its revision, unchanged.
+      return;
     }
     if (hasSummary(draft, published)) {
       draft.clearBody();
     }
     if (draft.getVerdict() == Verdict.NO_VERDICT && draft.getBody().isEmpty()) {
-      draft.clear();
+      List<NewComment> comments = List.copyOf(draft.getCommentsList());
+      int revision = comments.isEmpty() ? 0 : draft.getRevision();
+      draft.clear().addAllComments(comments).setRevision(revision);
     }
   }
 

@@ -2,7 +2,6 @@ package dev.legate.testing.review;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.legate.testsupport.ExpectedFailure;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.legate.cli.client.RestClient;
 import java.nio.file.Path;
@@ -28,7 +27,6 @@ class DraftRevisionTest {
   }
 
   @Test
-  @ExpectedFailure(journal = "bug-draft-loses-revision.md", message = "but was")
   void pendingCommentsKeepTheirCommitAfterASeparateReview() {
     Map<String, ?> comment = Map.of("path", "a.txt", "line", 1, "body", "Rename this");
     ben.post(votesPath, Map.of("commit_id", reviewedId, "comments", List.of(comment)));
@@ -39,7 +37,6 @@ class DraftRevisionTest {
   }
 
   @Test
-  @ExpectedFailure(journal = "bug-draft-loses-revision.md", message = "but was")
   void emptyPendingReviewKeepsItsCommitUntilItIsPublished() {
     ben.post(votesPath, Map.of("commit_id", reviewedId));
     ben.post(votesPath, Map.of("event", "COMMENT", "body", "A question"));
@@ -50,7 +47,6 @@ class DraftRevisionTest {
   }
 
   @Test
-  @ExpectedFailure(journal = "bug-draft-loses-revision.md", message = "but was")
   void draftWithoutSummaryHasTheCommitOfItsComments() {
     ben.post(
         fixture.formatReviewPath(number, "/draft/comments"),
@@ -61,7 +57,6 @@ class DraftRevisionTest {
   }
 
   @Test
-  @ExpectedFailure(journal = "bug-draft-loses-revision.md", message = "but was")
   void emptyCommitIdCountsAsOmitted() {
     ben.post(votesPath, Map.of("commit_id", reviewedId, "body", "Correct"));
     pushRevision();
