@@ -15,6 +15,7 @@ import dev.legate.core.proto.LowerReview;
 import dev.legate.core.proto.MergeOptions;
 import dev.legate.core.proto.MergeRequest;
 import dev.legate.core.proto.Project;
+import dev.legate.core.proto.ProjectRecord;
 import dev.legate.core.proto.Refusal;
 import dev.legate.core.proto.Review;
 import dev.legate.core.proto.ReviewCommand;
@@ -23,6 +24,7 @@ import dev.legate.core.review.MergeRules;
 import dev.legate.core.review.ReviewLimits;
 import dev.legate.core.review.ReviewStack;
 import dev.legate.core.review.Reviews;
+import dev.legate.core.stream.LogView;
 import dev.legate.federation.Federation;
 import dev.legate.server.auth.Permission;
 import dev.legate.server.auth.ProjectAccess;
@@ -196,6 +198,11 @@ public final class MergeService {
   /** Cancels the requests of all sites, or refuses if one of them has merged or still may. */
   public void cancelAutoMerge(ProjectAccess access, int number, String requestId) {
     access.require(Permission.WRITE);
+    if (store.read(access.projectId(), snapshot -> hasLaterRequest(snapshot, number, requestId))) {
+      throw new OutcomeUnknownException(
+          "an earlier attempt canceled the request of %s, but a later request can merge review #%d; to cancel it too, use a new Idempotency-Key"
+              .formatted(federation.site(), number));
+    }
     try {
       store.execute(
           access,
@@ -210,6 +217,21 @@ public final class MergeService {
       }
       throw e;
     }
+  }
+
+  /** Returns whether completing a partial cancellation would end a request that was made since. */
+  private static boolean hasLaterRequest(ReviewSnapshot snapshot, int number, String requestId) {
+    LogView log = snapshot.project().log();
+    Optional<ProjectRecord> withdrawal = log.findRecord(deriveWithdrawalId(requestId));
+    return withdrawal.isPresent()
+        && log.findRecord(requestId).isEmpty()
+        && snapshot.reviews().listAutoMerges(snapshot.reviews().getReview(number)).stream()
+            .anyMatch(
+                request -> request.getStamp().getLogicalTime() > withdrawal.get().getLogicalTime());
+  }
+
+  private static String deriveWithdrawalId(String requestId) {
+    return requestId.isEmpty() ? "" : requestId + "/withdrawal";
   }
 
   /** Returns whether this site has canceled its own request in place of a disconnected owner. */
@@ -230,7 +252,7 @@ public final class MergeService {
       }
       ReviewCommand.Builder command = ReviewCommand.newBuilder().setNumber(number);
       command.getCancelAutoMergeBuilder().setStamp(request.get().getStamp());
-      store.execute(access, command, requestId.isEmpty() ? "" : requestId + "/withdrawal");
+      store.execute(access, command, deriveWithdrawalId(requestId));
       return true;
     } catch (RefusedException e) {
       // This refusal must not replace an unknown outcome of the cancellation at the owner.

@@ -5,7 +5,6 @@ import static dev.legate.testing.review.ReviewFixture.listValues;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import dev.legate.testsupport.ExpectedFailure;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.legate.cli.client.RestClient;
 import dev.legate.testing.cluster.ClusterClient;
@@ -165,7 +164,6 @@ class ReviewThroughCutTest {
   }
 
   @Test
-  @ExpectedFailure(journal = "bug-cancellation-misses-request.md", message = "but was")
   void cancellationThatIsRepeatedAfterTheCutEndsOnlyEarlierRequests() {
     int number = fixture.openReview(primary, "work", "a.txt", "a\n");
     String path = fixture.formatReviewPath(number, "/auto-merge");
