@@ -28,6 +28,8 @@ public final class RefView {
   /** Keyed by (name, version). */
   static final Table<RefHistoryEntry> HISTORY = Table.ofMessages(0x04, RefHistoryEntry.parser());
 
+  private static final int HISTORY_PAGE_SIZE = 256;
+
   private final Tables tables;
 
   public RefView(Tables tables) {
@@ -102,6 +104,24 @@ public final class RefView {
   public List<RefHistoryEntry> listHistory(String name, long firstVersion, int limit) {
     return tables.listRange(
         HISTORY, Key.of(name).add(firstVersion), Key.of(name), ScanOrder.ASCENDING, limit);
+  }
+
+  /** Streams the updates of {@code name} from {@code firstVersion}, oldest first. */
+  public Stream<RefHistoryEntry> streamHistory(String name, long firstVersion) {
+    long lastVersion = getState(name).getVersion();
+    return Stream.iterate(
+            firstVersion, first -> first <= lastVersion, first -> first + HISTORY_PAGE_SIZE)
+        .flatMap(first -> listHistory(name, first, HISTORY_PAGE_SIZE).stream());
+  }
+
+  /** Streams the updates of {@code name}, newest first. */
+  public Stream<RefHistoryEntry> streamHistoryBackward(String name) {
+    return Stream.iterate(
+            getState(name).getVersion(), last -> last > 0, last -> last - HISTORY_PAGE_SIZE)
+        .flatMap(last -> {
+          int count = (int) Math.min(last, HISTORY_PAGE_SIZE);
+          return listHistory(name, last - count + 1, count).reversed().stream();
+        });
   }
 
   /** Returns the updates of {@code name} since {@code timeMillis}, newest first. */

@@ -58,6 +58,7 @@ public final class Refs {
     }
     if (oldId.isEmpty()) {
       requireCreatable(context, name);
+      change.setRecreation(current.getVersion() > 0 && context.command().getFormatVersion() >= 5);
     }
     context.emit(
         Change.newBuilder()
@@ -102,6 +103,8 @@ public final class Refs {
             .setName(name)
             .setObjectId(change.getNewId())
             .setVersion(change.getVersion())
+            .setRecreationVersion(
+                change.getRecreation() ? change.getVersion() : previous.getRecreationVersion())
             .setUpdatedAtMillis(context.record().getTimeMillis())
             .addAllRecentWriterSites(
                 writers.subList(

@@ -4,6 +4,7 @@ import dev.legate.core.CommandContext;
 import dev.legate.core.RefusedException;
 import dev.legate.core.lease.Scopes;
 import dev.legate.core.proto.CreateReview;
+import dev.legate.core.proto.RefState;
 import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.proto.Review;
 import dev.legate.core.proto.ReviewEdit;
@@ -82,7 +83,9 @@ final class BranchReviews {
     // An earlier release could give a review the same source and target.
     Set<Review> reviews = new LinkedHashSet<>(view.listOpenBySource(oldName));
     reviews.forEach(Reviews::requireNoLoan);
-    reviews.addAll(view.listOpenByTarget(oldName));
+    view.listOpenByTarget(oldName).stream()
+        .filter(review -> targetsLatestBranch(view, review))
+        .forEach(reviews::add);
     List<String> foreignScopes =
         reviews.stream()
             .filter(review -> !view.getOwner(review).equals(context.site()))
@@ -99,6 +102,16 @@ final class BranchReviews {
       writer.renameBranch(oldName, newName);
       writer.commit();
     }
+  }
+
+  /** Returns false if {@code review} targets an earlier branch with its target's name. */
+  private static boolean targetsLatestBranch(ReviewView view, Review review) {
+    RefState target = view.project().refs().getState(Reviews.getTargetRef(review));
+    return target.getRecreationVersion() == 0
+        || BranchLifetime.ofTarget(view, review)
+            .findLastUpdate(target.getName())
+            .filter(update -> update.getVersion() == target.getVersion())
+            .isPresent();
   }
 
   /** Open reviews can still target {@code newName}, from the time before it was deleted. */

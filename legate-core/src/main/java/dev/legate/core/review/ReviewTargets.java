@@ -1,11 +1,13 @@
 package dev.legate.core.review;
 
+import dev.legate.core.CommandContext;
 import dev.legate.core.ProjectView;
 import dev.legate.core.RefusedException;
 import dev.legate.core.proto.RefState;
 import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.proto.Review;
 import dev.legate.core.proto.ReviewOrBuilder;
+import dev.legate.core.proto.Revision;
 import dev.legate.core.ref.Protection;
 import java.util.List;
 import java.util.Optional;
@@ -15,12 +17,41 @@ import java.util.stream.Stream;
 final class ReviewTargets {
   private ReviewTargets() {}
 
-  /** A push must succeed after its review's target was deleted, so the last known tip stands in. */
-  static String findTip(ProjectView view, ReviewOrBuilder review) {
-    return view.refs()
-        .find(Reviews.getTargetRef(review))
-        .map(RefState::getObjectId)
-        .orElse(review.getCurrentRevision().getTargetTipId());
+  /** Records in {@code revision} the branch that now has the name of {@code review}'s target. */
+  static void bindTarget(
+      CommandContext context, ReviewOrBuilder review, Revision.Builder revision) {
+    RefState target = context.view().refs().getState(Reviews.getTargetRef(review));
+    revision
+        .setTargetBranch(review.getTargetBranch())
+        .setTargetVersion(context.command().getFormatVersion() >= 5 ? target.getVersion() : 0)
+        // A push must succeed after the target was deleted, so the last known tip stands in.
+        .setTargetTipId(
+            target.getObjectId().isEmpty()
+                ? review.getCurrentRevision().getTargetTipId()
+                : target.getObjectId());
+  }
+
+  /** Like {@link #bindTarget}, but keeps a target that is deleted or has yet to be followed. */
+  static void inheritTarget(CommandContext context, Review review, Revision.Builder revision) {
+    bindTarget(context, review, revision);
+    if (context.command().getFormatVersion() < 5 || !review.hasCurrentRevision()) {
+      return;
+    }
+    ReviewView view = new ReviewView(context.view());
+    String ref = Reviews.getTargetRef(review);
+    boolean isMissing = context.view().refs().find(ref).isEmpty();
+    if (!isMissing && !BranchLifetime.isTargetReplaced(view, review)) {
+      return;
+    }
+    BranchLifetime target = BranchLifetime.ofTarget(view, review);
+    if (isMissing || target.findName().isPresent() || target.findLastMerge().isPresent()) {
+      target
+          .findLastUpdate(ref)
+          .ifPresent(deletion ->
+              revision
+                  .setTargetVersion(deletion.getVersion())
+                  .setTargetTipId(review.getCurrentRevision().getTargetTipId()));
+    }
   }
 
   /** A merge moves the review's target, and can delete its source. */

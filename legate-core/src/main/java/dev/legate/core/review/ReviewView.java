@@ -146,12 +146,6 @@ public final class ReviewView {
     }
   }
 
-  /** Returns the review of the source {@code branch} that merged last. */
-  public Optional<Review> findLastMergedBySource(String branch) {
-    return listMergedBySource(branch).stream()
-        .max(Comparator.comparing(Review::getClosed, StampOrder.ASCENDING));
-  }
-
   public List<Review> listMergedBySource(String branch) {
     return listIndexed(ReviewIndex.bySource(branch).add(Review.State.MERGED_VALUE));
   }

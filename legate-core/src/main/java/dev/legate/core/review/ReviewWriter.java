@@ -85,15 +85,11 @@ final class ReviewWriter {
     Reviews.requireOpen(review);
     Reviews.requireNoLoan(review);
     int number = review.getCurrentRevision().getNumber() + 1;
+    ReviewTargets.inheritTarget(context, review.build(), revision);
     review
         .setMergeEpoch(review.getMergeEpoch() + 1)
         .setCurrentRevision(
-            revision
-                .setNumber(number)
-                .setTargetBranch(review.getTargetBranch())
-                .setTargetTipId(ReviewTargets.findTip(context.view(), review))
-                .setUploader(actor)
-                .setCreated(WriteStamps.create(context)));
+            revision.setNumber(number).setUploader(actor).setCreated(WriteStamps.create(context)));
     addEvent(number == 1 ? Kind.OPENED : Kind.REVISION_ADDED, "");
     attention.remove(actor);
     notifyReviewers(review.getReviewersList(), "uploaded revision " + number);
@@ -140,7 +136,7 @@ final class ReviewWriter {
     if (reopened) {
       reopen();
     }
-    if (edit.hasTargetBranch() && !edit.getTargetBranch().equals(review.getTargetBranch())) {
+    if (edit.hasTargetBranch() && isOtherTarget(edit.getTargetBranch())) {
       retarget(edit.getTargetBranch());
     } else if (reopened) {
       ReviewTargets.requireValid(context.view(), review);
@@ -268,6 +264,12 @@ final class ReviewWriter {
     }
   }
 
+  private boolean isOtherTarget(String branch) {
+    return !branch.equals(review.getTargetBranch())
+        || (Reviews.isOpen(review)
+            && BranchLifetime.isTargetReplaced(new ReviewView(context.view()), review.build()));
+  }
+
   private void retarget(String branch) {
     Reviews.requireOpen(review);
     addEvent(Kind.RETARGETED, review.getTargetBranch());
@@ -277,12 +279,9 @@ final class ReviewWriter {
     Revision.Builder revision = review.getCurrentRevision().toBuilder();
     if (revision.getNumber() == previous.getCurrentRevision().getNumber()) {
       addRevision(revision);
-    } else {
-      review.setCurrentRevision(
-          revision
-              .setTargetBranch(branch)
-              .setTargetTipId(ReviewTargets.findTip(context.view(), review)));
     }
+    ReviewTargets.bindTarget(context, review, revision);
+    review.setCurrentRevision(revision);
   }
 
   private void setDraft(boolean draft) {

@@ -17,8 +17,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads the pushes that led to a review's head, under every name that its source branch had. */
 public final class SourceHistory extends AbstractIterator<RefHistoryEntry> {
-  private static final int PAGE_SIZE = 256;
-
   private final ReviewView reviews;
   private final RefView refs;
   private final Review review;
@@ -31,7 +29,7 @@ public final class SourceHistory extends AbstractIterator<RefHistoryEntry> {
     this.refs = reviews.project().refs();
     this.review = review;
     this.entries =
-        streamEntries(Reviews.getSourceRef(review))
+        refs.streamHistoryBackward(Reviews.getSourceRef(review))
             .dropWhile(entry -> !entry.getNewId().equals(Reviews.getHeadId(review)))
             .iterator();
   }
@@ -89,7 +87,7 @@ public final class SourceHistory extends AbstractIterator<RefHistoryEntry> {
             ? streamFormerRefs(reviews, review).distinct().toList()
             : List.of(creation.getRenamedFrom());
     for (String name : names) {
-      Iterator<RefHistoryEntry> candidates = streamEntries(name).iterator();
+      Iterator<RefHistoryEntry> candidates = refs.streamHistoryBackward(name).iterator();
       if (Iterators.any(
           candidates,
           entry ->
@@ -100,14 +98,5 @@ public final class SourceHistory extends AbstractIterator<RefHistoryEntry> {
       }
     }
     return Optional.empty();
-  }
-
-  private Stream<RefHistoryEntry> streamEntries(String name) {
-    return Stream.iterate(
-            refs.getState(name).getVersion(), last -> last > 0, last -> last - PAGE_SIZE)
-        .flatMap(last -> {
-          int count = (int) Math.min(last, PAGE_SIZE);
-          return refs.listHistory(name, last - count + 1, count).reversed().stream();
-        });
   }
 }

@@ -4,8 +4,10 @@ import dev.legate.core.CommandContext;
 import dev.legate.core.RefusedException;
 import dev.legate.core.proto.Actor;
 import dev.legate.core.proto.RefHistoryEntry;
+import dev.legate.core.proto.RefState;
 import dev.legate.core.proto.Review;
 import dev.legate.core.proto.ReviewEdit;
+import dev.legate.core.proto.ReviewUser;
 import dev.legate.core.ref.RefNames;
 import dev.legate.core.ref.RefView;
 import java.util.Comparator;
@@ -18,8 +20,11 @@ import java.util.concurrent.atomic.AtomicReference;
  * answer follows from stored state, so the review's owner can act on it at any later time.
  */
 public record TargetSuccessors(ReviewView view) {
-  /** Names can be reused, so the steps can form a cycle. */
+  /** Branches can be merged into each other, so the steps can form a cycle. */
   private static final int MAX_STEP_COUNT = 32;
+
+  private static final Comparator<Review> MERGE_ORDER =
+      Comparator.comparing(Review::getClosed, StampOrder.ASCENDING);
 
   /**
    * A review's next target.
@@ -47,7 +52,8 @@ public record TargetSuccessors(ReviewView view) {
 
   /** Returns the open reviews of the target {@code branch} for which it has a successor. */
   public List<Review> listOutdatedReviews(String branch) {
-    return exists(branch) && findMergedReview(branch).isEmpty()
+    RefState state = getRefs().getState(RefNames.BRANCH_PREFIX + branch);
+    return exists(branch) && state.getRecreationVersion() == 0 && listMergesOfTip(branch).isEmpty()
         ? List.of()
         : view.listOpenByTarget(branch).stream()
             .filter(review -> findSuccessor(review).isPresent())
@@ -59,24 +65,45 @@ public record TargetSuccessors(ReviewView view) {
     if (!Reviews.isOpen(review)) {
       return Optional.empty();
     }
-    Optional<Successor> step = findStep(review, review.getTargetBranch());
-    boolean renamed = true;
-    for (int count = 0; step.isPresent() && count < MAX_STEP_COUNT; count++) {
-      String branch = step.get().branch();
-      renamed &= step.get().renamed();
-      if (exists(branch)) {
-        return isValidTarget(review, branch)
-            ? Optional.of(new Successor(branch, renamed, step.get().actor()))
-            : Optional.empty();
-      }
-      step = findStep(review, branch);
+    BranchLifetime target = BranchLifetime.ofTarget(view, review);
+    Optional<String> name = target.findName();
+    Optional<Successor> successor;
+    if (name.isEmpty()) {
+      successor = target.findLastMerge().flatMap(this::findDestination);
+    } else if (name.get().equals(review.getTargetBranch())) {
+      successor =
+          listMergesOfTip(name.get()).stream()
+              .filter(target::isSourceOf)
+              .max(MERGE_ORDER)
+              .filter(parent -> isTopicBranch(parent) && isStacked(review, parent))
+              .flatMap(this::findDestination)
+              .filter(next -> !next.branch().equals(name.get()));
+    } else {
+      successor =
+          target
+              .findLastUpdate(Reviews.getTargetRef(review))
+              .map(rename -> toActor(rename.getUserId(), rename.getUser()))
+              .map(actor -> new Successor(name.get(), /* renamed= */ true, actor));
     }
-    return Optional.empty();
+    return successor.filter(next -> isValidTarget(review, next.branch()));
   }
 
-  /** A merge into a branch whose own merge is under way or done would not get any further. */
+  /**
+   * Blocks a merge into another branch with the target's name, and one into a branch whose own
+   * merge is under way or done, which would not get any further.
+   */
   Optional<MergeBlocker> findBlocker(Review review) {
     String target = review.getTargetBranch();
+    if (BranchLifetime.isTargetReplaced(view, review)) {
+      String remedy =
+          findSuccessor(review)
+              .map(successor -> "the review is about to move to " + successor.branch())
+              .orElse("push a revision or set the target again");
+      return Optional.of(
+          new MergeBlocker(
+              MergeBlocker.Kind.STALE,
+              "the target's name %s now belongs to another branch; %s".formatted(target, remedy)));
+    }
     if (!exists(target) || isProtected(target)) {
       return Optional.empty();
     }
@@ -94,37 +121,31 @@ public record TargetSuccessors(ReviewView view) {
         .map(message -> new MergeBlocker(MergeBlocker.Kind.STALE, message));
   }
 
-  private Optional<Successor> findStep(Review review, String branch) {
-    Optional<RefHistoryEntry> rename =
-        findLastUpdate(branch).filter(update -> !update.getRenamedTo().isEmpty());
-    if (rename.isPresent()) {
-      return Optional.of(
-          new Successor(
-              RefNames.shortenBranch(rename.get().getRenamedTo()),
-              /* renamed= */ true,
-              toActor(rename.get().getUserId(), rename.get().getUser())));
-    }
-    return findMergedReview(branch)
-        .filter(parent -> !exists(branch) || (isTopicBranch(parent) && isStacked(review, parent)))
-        .map(parent ->
+  /** Follows merges from {@code first} until a branch that exists. */
+  private Optional<Successor> findDestination(Review first) {
+    Optional<Review> merged = Optional.of(first);
+    for (int count = 0; merged.isPresent() && count < MAX_STEP_COUNT; count++) {
+      BranchLifetime target = BranchLifetime.ofMergeTarget(view, merged.get());
+      Optional<String> name = target.findName();
+      if (name.isPresent()) {
+        ReviewUser user = merged.get().getClosedBy();
+        return Optional.of(
             new Successor(
-                parent.getTargetBranch(),
-                /* renamed= */ false,
-                toActor(parent.getClosedBy().getId(), parent.getClosedBy().getLogin())));
+                name.get(), /* renamed= */ false, toActor(user.getId(), user.getLogin())));
+      }
+      merged = target.findLastMerge();
+    }
+    return Optional.empty();
   }
 
-  /** Returns the latest review that merged the last tip of {@code branch}, if that is obsolete. */
-  private Optional<Review> findMergedReview(String branch) {
-    if (exists(branch) && (isProtected(branch) || !view.listOpenBySource(branch).isEmpty())) {
-      return Optional.empty();
-    }
-    return findLastUpdate(branch).stream()
-        .map(update -> update.getNewId().isEmpty() ? update.getOldId() : update.getNewId())
-        .flatMap(tipId ->
-            view.listByHead(tipId).stream().filter(other -> Reviews.getHeadId(other).equals(tipId)))
-        .filter(other ->
-            other.getState() == Review.State.MERGED && other.getSourceBranch().equals(branch))
-        .max(Comparator.comparing(Review::getClosed, StampOrder.ASCENDING));
+  /** Returns the reviews that merged the tip of the existing {@code branch}, if it is obsolete. */
+  private List<Review> listMergesOfTip(String branch) {
+    return isProtected(branch) || !view.listOpenBySource(branch).isEmpty()
+        ? List.of()
+        : BranchLifetime.streamMergedByHead(
+                view, getRefs().getObjectId(RefNames.BRANCH_PREFIX + branch))
+            .filter(merged -> merged.getSourceBranch().equals(branch))
+            .toList();
   }
 
   /**
@@ -173,11 +194,6 @@ public record TargetSuccessors(ReviewView view) {
     } catch (RefusedException _) {
       return false;
     }
-  }
-
-  private Optional<RefHistoryEntry> findLastUpdate(String branch) {
-    String ref = RefNames.BRANCH_PREFIX + branch;
-    return getRefs().listHistory(ref, getRefs().getState(ref).getVersion(), 1).stream().findFirst();
   }
 
   private boolean exists(String branch) {

@@ -2,18 +2,14 @@ package dev.legate.server.merge;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
-import com.google.common.collect.Iterables;
 import dev.legate.core.proto.Project;
 import dev.legate.core.proto.Review;
-import dev.legate.core.proto.ReviewEvent;
-import dev.legate.core.proto.ReviewEvent.Kind;
 import dev.legate.core.proto.Revision;
 import dev.legate.core.proto.Verdict;
 import dev.legate.core.proto.Vote;
+import dev.legate.core.review.BranchLifetime;
 import dev.legate.core.review.MergeRules;
-import dev.legate.core.review.ReviewLimits;
 import dev.legate.core.review.ReviewView;
-import dev.legate.core.review.Reviews;
 import dev.legate.server.auth.Permission;
 import dev.legate.server.diff.CommitRange;
 import dev.legate.server.merge.MergeCheck.CountedVote;
@@ -24,9 +20,7 @@ import dev.legate.server.review.RevisionRanges;
 import dev.legate.storage.WritableQuarantine;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import org.eclipse.jgit.lib.ObjectId;
 import org.eclipse.jgit.lib.ObjectReader;
 import org.eclipse.jgit.revwalk.RevWalk;
@@ -73,7 +67,7 @@ final class VoteCounter {
     Revision current = review.getCurrentRevision();
 
     Revision approved = snapshot.reviews().getRevision(review, vote.getRevision());
-    if (!hasSameDestination(snapshot, review, approved)) {
+    if (!hasSameDestination(snapshot.reviews(), review, approved)) {
       return Validity.OUTDATED;
     }
     RangePair pair =
@@ -101,82 +95,11 @@ final class VoteCounter {
   }
 
   /** An approval holds for its target, and for the branch into which that target was merged. */
-  private static boolean hasSameDestination(
-      ReviewSnapshot snapshot, Review review, Revision approved) throws IOException {
+  private static boolean hasSameDestination(ReviewView reviews, Review review, Revision approved) {
     Revision current = review.getCurrentRevision();
-    if (approved.getTargetBranch().equals(current.getTargetBranch())) {
-      return true;
-    }
-    String approvedTarget = findLastTargetName(snapshot.reviews(), review, approved);
-    List<String> currentNames = List.of(current.getTargetBranch(), review.getTargetBranch());
-    return approvedTarget.equals(review.getTargetBranch())
-        || wasMergedInto(
-            snapshot,
-            approved,
-            approvedTarget,
-            approved.getTargetTipId(),
-            currentNames,
-            new HashSet<>());
-  }
-
-  /** Follows the merges that carried {@code tipId} of {@code branch} to one of {@code targets}. */
-  private static boolean wasMergedInto(
-      ReviewSnapshot snapshot,
-      Revision approved,
-      String branch,
-      String tipId,
-      List<String> targets,
-      Set<Integer> visitedNumbers)
-      throws IOException {
-    List<Review> reviewsOfTip = snapshot.reviews().listByHead(tipId);
-    for (Review parent :
-        Iterables.concat(
-            reviewsOfTip, snapshot.reviews().findLastMergedBySource(branch).stream().toList())) {
-      if (parent.getState() == Review.State.MERGED
-          && parent.getSourceBranch().equals(branch)
-          && visitedNumbers.size() < ReviewLimits.MAX_STACK_SIZE
-          && visitedNumbers.add(parent.getNumber())
-          // An earlier merge may be that of another branch with the same name.
-          && (reviewsOfTip.contains(parent)
-              || (parent.getClosed().getLogicalTime() > approved.getCreated().getLogicalTime()
-                  && containsCommit(snapshot, parent, tipId)))
-          && (targets.contains(parent.getTargetBranch())
-              || wasMergedInto(
-                  snapshot,
-                  approved,
-                  parent.getTargetBranch(),
-                  parent.getMergeCommitId(),
-                  targets,
-                  visitedNumbers))) {
-        return true;
-      }
-    }
-    return false;
-  }
-
-  private static boolean containsCommit(ReviewSnapshot snapshot, Review review, String commitId) {
-    ObjectId id = ObjectId.fromString(commitId);
-    ObjectId headId = ObjectId.fromString(Reviews.getHeadId(review));
-    return snapshot.runTransientStep(
-        _ -> snapshot.reader().has(id) && RevisionRanges.isAncestor(snapshot.reader(), id, headId));
-  }
-
-  /** Returns the name of {@code revision}'s target, after any renames while it was the target. */
-  private static String findLastTargetName(ReviewView reviews, Review review, Revision revision) {
-    List<ReviewEvent> events =
-        reviews
-            .streamEvents(review.getNumber())
-            .filter(event ->
-                event.getKind() == Kind.BRANCH_RENAMED || event.getKind() == Kind.RETARGETED)
-            .filter(event -> event.getRevision() >= revision.getNumber())
-            // A push that retargets creates its revision for the new target.
-            .filter(event -> !event.getStamp().equals(revision.getCreated()))
-            .toList();
-    return events.stream()
-        .filter(event -> event.getKind() == Kind.RETARGETED)
-        .map(ReviewEvent::getDetail)
-        .findFirst()
-        .orElse(events.isEmpty() ? revision.getTargetBranch() : review.getTargetBranch());
+    return approved.getNumber() == current.getNumber()
+        || BranchLifetime.ofTarget(reviews, review, approved)
+            .reachesBranch(BranchLifetime.ofTarget(reviews, review, current));
   }
 
   /**

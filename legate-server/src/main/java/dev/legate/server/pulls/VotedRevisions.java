@@ -5,6 +5,7 @@ import dev.legate.core.proto.ReviewUser;
 import dev.legate.core.proto.Revision;
 import dev.legate.core.proto.Verdict;
 import dev.legate.core.proto.Vote;
+import dev.legate.core.review.BranchLifetime;
 import dev.legate.server.http.HttpError;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
@@ -40,7 +41,7 @@ record VotedRevisions(RenderContext context, Review review, ReviewUser voter) {
   private void requireUnambiguous(Revision latest) throws IOException {
     for (Revision earlier : context.reviews().listRevisions(review.getNumber())) {
       if (earlier.getHeadId().equals(latest.getHeadId())
-          && !earlier.getTargetBranch().equals(latest.getTargetBranch())
+          && !traceTarget(earlier).isSameBranch(traceTarget(latest))
           && !wouldApprovalCount(earlier)
           && wouldApprovalCount(latest)) {
         throw HttpError.invalid(
@@ -53,6 +54,10 @@ record VotedRevisions(RenderContext context, Review review, ReviewUser voter) {
                     latest.getTargetBranch()));
       }
     }
+  }
+
+  private BranchLifetime traceTarget(Revision revision) {
+    return BranchLifetime.ofTarget(context.reviews(), review, revision);
   }
 
   private boolean wouldApprovalCount(Revision revision) throws IOException {

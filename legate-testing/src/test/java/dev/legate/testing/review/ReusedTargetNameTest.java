@@ -4,7 +4,6 @@ import static dev.legate.testing.review.ReviewFixture.assertRefused;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import dev.legate.testsupport.ExpectedFailure;
 import dev.legate.testing.client.StockGit;
 import dev.legate.testing.cluster.TestCluster;
 import dev.legate.testing.cluster.TestSite;
@@ -28,13 +27,11 @@ class ReusedTargetNameTest {
   }
 
   @Test
-  @ExpectedFailure(journal = "bug-target-name-is-reused.md", message = "but was")
   void reviewIgnoresTheMergeOfALaterBranch() {
     assertLaterMergeIsIgnored(openReviewOfDeletedTarget());
   }
 
   @Test
-  @ExpectedFailure(journal = "bug-target-name-is-reused.md", message = "but was")
   void reviewIgnoresTheMergeOfALaterBranchFromTheSameCommit() {
     int number = openReviewOfDeletedTarget();
     fixture.push(replica, "main:refs/heads/" + TARGET);
@@ -43,7 +40,6 @@ class ReusedTargetNameTest {
   }
 
   @Test
-  @ExpectedFailure(journal = "bug-target-name-is-reused.md", message = "but was")
   void approvalIgnoresTheFastForwardOfAnEarlierBranch() {
     mergeUnrelatedBranch();
     fixture.push(replica, "HEAD:refs/heads/" + TARGET);
@@ -55,7 +51,6 @@ class ReusedTargetNameTest {
   }
 
   @Test
-  @ExpectedFailure(journal = "bug-target-name-is-reused.md", message = "but was")
   void laterBranchMustBeChosenAndApproved() {
     int number = openReviewOfDeletedTarget();
     commitUnrelatedFile();
@@ -69,7 +64,6 @@ class ReusedTargetNameTest {
   }
 
   @Test
-  @ExpectedFailure(journal = "bug-target-name-is-reused.md", message = "but was")
   void reviewIgnoresTheRenameOfALaterBranch() {
     int number = openReviewOfDeletedTarget();
     commitUnrelatedFile();
@@ -95,7 +89,6 @@ class ReusedTargetNameTest {
   }
 
   @Test
-  @ExpectedFailure(journal = "bug-target-name-is-reused.md", message = "but was")
   void reviewFollowsARenameInACutAfterWhichTheNameWasReused() {
     fixture.push(fixture.primary, "main:refs/heads/frankfurt/next");
     fixture.cluster.awaitConvergence();
