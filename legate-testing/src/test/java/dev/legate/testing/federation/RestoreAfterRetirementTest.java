@@ -1,5 +1,6 @@
 package dev.legate.testing.federation;
 
+import dev.legate.testsupport.ExpectedFailure;
 import static dev.legate.testing.federation.Conditions.STATUS_PATH;
 import static dev.legate.testing.federation.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -77,6 +78,52 @@ class RestoreAfterRetirementTest {
           () -> frankfurt.smartHttp(admin, project).listRefs("refs/rescue/").size() == 1);
       assertThat(frankfurt.smartHttp(admin, project).listRefs("refs/heads/bangalore/")).isEmpty();
       assertThat(api.get(STATUS_PATH).path("stoppedStreams")).isEmpty();
+    }
+  }
+
+  @Test
+  @ExpectedFailure(journal = "bug-recovery-from-retired-site.md", message = "stopped streams")
+  void retiredSiteThatFirstReturnsDuringTheRecoveryIsRescued(@TempDir Path backup)
+      throws IOException {
+    try (TestCluster cluster =
+        TestCluster.builder().sites("frankfurt", "bangalore", "austin").nodesPerSite(1).start()) {
+      TestSite frankfurt = cluster.primary();
+      TestSite bangalore = cluster.site("bangalore");
+      TestSite austin = cluster.site("austin");
+      TestUser admin = cluster.admin();
+      RestClient api = frankfurt.api(admin);
+      TestProject project = cluster.createProject(admin);
+      TrackedBranch main = new TrackedBranch(admin, project, "main");
+      main.push(frankfurt);
+      cluster.awaitConvergence();
+      frankfurt.runCli(admin, "backup", "create", backup.toString()).requireSuccess();
+      cluster.cutLinkAndAwaitDetection();
+      main.fork("bangalore/topic").push(bangalore);
+      cluster.killSite(bangalore);
+      cluster.healLink();
+      frankfurt.runCli(admin, "site", "retire", "bangalore", "--confirm=bangalore").requireSuccess();
+      TrackedBranch topic = main.fork("bangalore/topic");
+      topic.push(frankfurt);
+      waitUntil("the push at austin", () -> austin.smartHttp(admin, project).listRefs().containsKey(topic.ref()));
+      frankfurt.runCli(admin, "site", "status", "--wait").requireSuccess();
+      cluster.killSite(austin);
+
+      cluster.restoreSite(frankfurt, backup);
+      cluster.startNode(frankfurt.node(0));
+      cluster.startSite(bangalore);
+      waitUntil(
+          "the wait for austin",
+          () -> api.get(STATUS_PATH).path("recoveryWaitReason").asText().contains("austin"));
+      cluster.startSite(austin);
+
+      waitUntil(
+          "the recovery's end or a fault",
+          () -> frankfurt.node(0).isReady() || !api.get(STATUS_PATH).path("stoppedStreams").isEmpty());
+      assertThat(api.get(STATUS_PATH).path("stoppedStreams")).as("stopped streams").isEmpty();
+      topic.verifyContent(frankfurt);
+      waitUntil(
+          "the rescue",
+          () -> frankfurt.smartHttp(admin, project).listRefs("refs/rescue/").size() == 1);
     }
   }
 }

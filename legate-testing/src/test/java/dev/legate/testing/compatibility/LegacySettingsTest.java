@@ -1,0 +1,111 @@
+package dev.legate.testing.compatibility;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import com.google.protobuf.ByteString;
+import dev.legate.cli.client.RestClient;
+import dev.legate.cluster.SiteCluster;
+import dev.legate.core.LocalEntries;
+import dev.legate.core.RefusedException;
+import dev.legate.core.ShardStateMachine;
+import dev.legate.core.kv.WriteBuffer;
+import dev.legate.core.proto.Command;
+import dev.legate.core.proto.LocalWrite;
+import dev.legate.federation.proto.LeaseDefault;
+import dev.legate.server.config.NodeConfig;
+import dev.legate.server.webhook.proto.Webhook;
+import dev.legate.storage.NodeStore;
+import dev.legate.storage.ShardStore;
+import dev.legate.storage.StorageConfig;
+import dev.legate.storage.admission.Admission;
+import dev.legate.storage.admission.AdmissionConfig;
+import dev.legate.storage.scheduler.Scheduler;
+import dev.legate.testing.cluster.TestCluster;
+import dev.legate.testing.cluster.TestNode;
+import dev.legate.testing.cluster.TestSite;
+import dev.legate.testing.cluster.TestUser;
+import dev.legate.testsupport.ExpectedFailure;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Format 3 stored a site's settings as local entries, which no peer receives. */
+class LegacySettingsTest {
+  private static final String HOOK_URL = "https://ci.example.com/hook";
+  private static final String SCOPE = "refs/heads/team";
+
+  @Test
+  @ExpectedFailure(journal = "bug-restore-loses-legacy-settings.md", message = "webhook.set")
+  void restoreOfEarlierBackupKeepsSettingsOfFormat3(@TempDir Path backup) throws IOException {
+    try (TestCluster cluster = TestCluster.builder().nodesPerSite(1).start()) {
+      TestSite site = cluster.primary();
+      TestUser admin = cluster.admin();
+      RestClient api = site.api(admin);
+      TestUser user = cluster.createUser("asha");
+      long userId = api.get("/api/v3/users/" + user.login()).path("id").asLong();
+      long organizationId =
+          api.post("/api/v3/admin/organizations", Map.of("login", "acme", "admin", admin.login()))
+              .path("id")
+              .asLong();
+      cluster.awaitConvergence();
+      site.runCli(admin, "backup", "create", backup.toString()).requireSuccess();
+      cluster.killSite(site);
+      Webhook.Builder hook = Webhook.newBuilder().setId(1).setTargetId(organizationId).setUrl(HOOK_URL);
+      LeaseDefault.Builder leaseDefault =
+          LeaseDefault.newBuilder().setOrganizationId(organizationId).setScope(SCOPE).setSite("bangalore");
+      writeLocalEntries(
+          cluster,
+          site.node(0),
+          Map.of(
+              "webhook/" + organizationId + "/00000001", hook.build().toByteString(),
+              "suspension/" + userId, ByteString.copyFromUtf8(user.login()),
+              "federation/lease-default/" + organizationId + "/" + SCOPE, leaseDefault.build().toByteString()));
+      cluster.startSite(site);
+      await()
+          .atMost(Duration.ofSeconds(30))
+          .untilAsserted(() ->
+              assertThat(api.get("/api/legate/v1/audit-log").findValuesAsText("action"))
+                  .contains("webhook.set", "suspension.set", "lease_default.set"));
+      cluster.awaitConvergence();
+
+      cluster.restoreSite(site, backup);
+      cluster.startSite(site);
+
+      assertThat(api.get("/api/v3/orgs/acme/hooks").findValuesAsText("url")).contains(HOOK_URL);
+      assertThat(api.get("/api/legate/v1/orgs/acme/lease-defaults").findValuesAsText("scope"))
+          .containsExactly(SCOPE);
+      assertThat(site.api(user).send("GET", "/api/v3/user", null).status()).isIn(401, 403);
+    }
+  }
+
+  private static void writeLocalEntries(
+      TestCluster cluster, TestNode node, Map<String, ByteString> entries) throws IOException {
+    LocalWrite.Builder write = LocalWrite.newBuilder();
+    entries.forEach((key, value) -> write.addMutations(LocalEntries.putValue(key, value)));
+    NodeConfig config = NodeConfig.load(cluster.local().getDirectory().configFile(node.name()));
+    SimpleMeterRegistry meters = new SimpleMeterRegistry();
+    try (Scheduler scheduler = Scheduler.withSystemClock();
+        NodeStore store =
+            NodeStore.open(
+                config.toNodeSettings().storeDirectory(),
+                StorageConfig.defaults(),
+                new Admission(AdmissionConfig.defaults(), meters),
+                scheduler,
+                meters)) {
+      ShardStore shard = store.openShard(SiteCluster.METADATA_SHARD_ID);
+      WriteBuffer buffer = new WriteBuffer(shard.reader());
+      RefusedException.requireAccepted(
+          new ShardStateMachine(node.site(), SiteCluster.METADATA_SHARD_ID)
+              .apply(buffer, Command.newBuilder().setLocalWrite(write).build())
+              .result());
+      shard.commit(buffer, List.of(), shard.getAppliedPosition());
+      shard.flush();
+    }
+  }
+}
