@@ -12,6 +12,12 @@ and only after its recovery. `legate site status` tells the administrator to ret
 
 **Cost.** That command is now needed. The primary's own records are not recovered if only the retired site has them; they stay readable there.
 
-**Limit.** A retired site that first returns during the recovery does not know of its retirement, and still counts as a peer.
+**A site that first returns during the recovery** does not know of its retirement. The developers, who are models, read this, and a test
+then stopped a project with it. Peers now name the retired sites in their answers, and the recovering primary refuses the records of
+those. It accepts no records until all peers have answered.
+
+**Limit.** If neither the backup nor any site that the primary hears from has the retirement, nothing distinguishes the retired site from
+a current one. A replica that joined after the backup can also call too late. Keep the retired site stopped
+until `legate site list` shows every current replica.
 
 **Test.** `RestoreAfterRetirementTest`.

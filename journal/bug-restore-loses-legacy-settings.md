@@ -6,7 +6,8 @@
 everything from its peer except the hook.
 
 **Cause:** Format 3 stored hooks as local entries, which no peer receives. Later formats read those entries, but replicated a setting only
-when it changed. Local suspensions and lease defaults had the same gap.
+when it changed. Local suspensions and lease defaults had the same gap. So had, until format 5, the addresses from `legate site add`,
+without which a restored primary waits for that replica.
 
 **Fix:** After an upgrade, a site writes each such entry once as a replicated setting, unless a setting already overrides it.
 

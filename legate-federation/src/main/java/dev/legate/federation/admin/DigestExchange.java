@@ -68,6 +68,7 @@ public final class DigestExchange {
     this.queries =
         new ShardQueries<>(
             site, cluster, DIGEST, config.progressTimeout(), this::digestHeldProjects);
+    transport.setDeliveryCheck(this::requireConfirmedPeer);
     transport.register(
         LIST_RESCUE_POSITIONS,
         SiteTransport.Callers.PEERS_AND_RETIRED_SITES,
@@ -152,6 +153,20 @@ public final class DigestExchange {
         .toList();
   }
 
+  /**
+   * Until all peers have answered a restored primary, one may yet report the sender's retirement.
+   */
+  private void requireConfirmedPeer(String sender) {
+    if (site.topology().isPrimary()
+        && site.isRecovering()
+        && (RestoreMarker.read(cluster.catalog()).needsIncarnation()
+            || site.hasLostRetirement(sender))) {
+      throw new RefusedException(
+          Code.UNAVAILABLE,
+          "%s is recovering, and accepts no records from %s yet".formatted(site.name(), sender));
+    }
+  }
+
   private void requireFenced(DigestRequest request) {
     if (site.isRecovering()
         && Handshake.awaitsFence(
@@ -159,7 +174,9 @@ public final class DigestExchange {
             RestoreMarker.read(cluster.catalog()).needsIncarnation(),
             site.getIncarnation(site.name()))) {
       throw new RefusedException(
-          Code.UNAVAILABLE, site.name() + " is recovering and has not announced its incarnation");
+          Code.UNAVAILABLE,
+          "%1$s is recovering and has not announced its incarnation; if the sites were restored together, run `legate site recover` with a restore count at %1$s too"
+              .formatted(site.name()));
     }
   }
 

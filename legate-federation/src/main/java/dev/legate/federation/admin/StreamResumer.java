@@ -21,8 +21,10 @@ public final class StreamResumer {
     this.cluster = cluster;
   }
 
+  /** Also starts the other step of an upgrade, the {@link LegacySettingsPublisher}. */
   public void start(Scheduler scheduler) {
     scheduler.repeat("resume-streams-after-upgrade", POLL_INTERVAL, this::resumeShards);
+    new LegacySettingsPublisher(site, cluster).start(scheduler);
   }
 
   private void resumeShards() {

@@ -3,6 +3,7 @@ package dev.legate.federation.link;
 import com.google.protobuf.Message;
 import dev.legate.core.Messages;
 import dev.legate.core.OutcomeUnknownException;
+import dev.legate.core.RefusedException;
 import dev.legate.federation.SiteMethod;
 import dev.legate.federation.proto.SiteRequest;
 import dev.legate.federation.proto.SiteResponse;
@@ -57,6 +58,11 @@ public final class Route {
       throw new OutcomeUnknownException(
           "%s answered as its replaced incarnation %d"
               .formatted(link.peer(), response.getIncarnation()));
+    }
+    try {
+      response.getRetiredSitesList().forEach(site::recordLostRetirement);
+    } catch (RefusedException e) {
+      throw new OutcomeUnknownException("cannot store a retirement reported by " + link.peer(), e);
     }
     link.setPreferredNode(projectId, response.getNode());
     return Messages.parse(method.responseParser(), response.getBody());

@@ -17,6 +17,7 @@ import dev.legate.federation.site.LocalSite;
 import dev.legate.federation.site.Topology;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 
 /**
  * Delivers a request to a node that holds its project. Sites place projects independently, so the
@@ -47,6 +48,7 @@ public final class SiteTransport {
   private final Links links;
   private final MethodTable methods = new MethodTable();
   private final Map<String, Callers> callersByMethod = new ConcurrentHashMap<>();
+  private volatile Consumer<String> deliveryCheck = _ -> {};
 
   public SiteTransport(LocalSite site, SiteCluster cluster, FederationConfig config, Links links) {
     this.site = site;
@@ -60,6 +62,11 @@ public final class SiteTransport {
       SiteMethod<Q, R> method, Callers callers, SiteMethod.Handler<Q, R> handler) {
     callersByMethod.put(method.name(), callers);
     methods.register(method, handler);
+  }
+
+  /** Lets {@code check} refuse the sender of any method that a retired site may call too. */
+  public void setDeliveryCheck(Consumer<String> check) {
+    deliveryCheck = check;
   }
 
   /** Returns a route to the next site towards {@code destination}, or refuses during a cut. */
@@ -111,8 +118,9 @@ public final class SiteTransport {
     Topology topology = site.loadTopology();
     boolean peer = topology.listPeers().contains(sender) && !request.getSenderRetired();
     boolean current = request.getSenderIncarnation() >= site.getIncarnation(sender);
+    Callers callers = callersByMethod.getOrDefault(request.getMethod(), Callers.PEERS);
     boolean authorized =
-        switch (callersByMethod.getOrDefault(request.getMethod(), Callers.PEERS)) {
+        switch (callers) {
           case LOCAL_NODES -> false;
           case PEERS -> peer && current;
           case PEERS_AND_RETIRED_SITES -> current && (peer || canRescue(topology, sender));
@@ -123,6 +131,9 @@ public final class SiteTransport {
           Code.FORBIDDEN,
           "%s does not accept %s from incarnation %d of site %s"
               .formatted(site.name(), request.getMethod(), request.getSenderIncarnation(), sender));
+    }
+    if (callers == Callers.PEERS_AND_RETIRED_SITES) {
+      deliveryCheck.accept(sender);
     }
   }
 
@@ -160,6 +171,7 @@ public final class SiteTransport {
     int incarnation = site.getIncarnation(site.name());
     return SiteResponse.newBuilder()
         .setIncarnation(incarnation)
+        .addAllRetiredSites(site.topology().listRetiredSites())
         .setNode(cluster.locate(request.getProjectId()).nodes().getFirst())
         .setBody(
             methods.dispatch(

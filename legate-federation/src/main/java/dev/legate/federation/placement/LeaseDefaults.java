@@ -145,8 +145,23 @@ public final class LeaseDefaults {
     boolean unfinished = false;
     for (LeaseDefault leaseDefault : readDefaults(cluster.catalog(), "")) {
       unfinished |= applyToNextProjects(leaseDefault);
+      publishLegacyDefault(leaseDefault);
     }
     return unfinished;
+  }
+
+  /** Gives a default of format version 3 the setting from which a restore can recover it. */
+  private void publishLegacyDefault(LeaseDefault cursor) {
+    String key = SETTING_PREFIX + toKey(cursor);
+    if (new SiteSettings(cluster.catalog()).find(key).isEmpty()) {
+      requireAccepted(
+          router.execute(
+              site.newCommand(CATALOG_ID)
+                  .setWriteSetting(
+                      LocalEntries.putMessage(key, clearProgress(cursor))
+                          .setExpectedValue(ByteString.EMPTY))
+                  .build()));
+    }
   }
 
   /** Returns whether any project was due. */
@@ -248,17 +263,17 @@ public final class LeaseDefaults {
       defaults.merge(
           toKey(stored),
           stored,
-          (cursor, setting) ->
-              cursor.toBuilder()
-                      .clearLastProjectId()
-                      .clearLastTransferVersion()
-                      .clearInactiveProjectIds()
-                      .build()
-                      .equals(setting)
-                  ? cursor
-                  : setting);
+          (cursor, setting) -> clearProgress(cursor).equals(setting) ? cursor : setting);
     }
     return defaults.values().stream().filter(stored -> !stored.getSite().isEmpty()).toList();
+  }
+
+  private static LeaseDefault clearProgress(LeaseDefault cursor) {
+    return cursor.toBuilder()
+        .clearLastProjectId()
+        .clearLastTransferVersion()
+        .clearInactiveProjectIds()
+        .build();
   }
 
   private static String toKey(LeaseDefault leaseDefault) {

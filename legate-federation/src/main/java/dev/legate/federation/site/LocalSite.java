@@ -48,6 +48,7 @@ public final class LocalSite {
   private static final Logger logger = LoggerFactory.getLogger(LocalSite.class);
   private static final String RETIRED_KEY = "federation/retired";
   private static final String SUCCESSOR_KEY = "federation/successor";
+  private static final String LOST_RETIREMENT_PREFIX = "federation/lost-retirement/";
   private static final String LATER_PEER_PREFIX = "federation/later-peer/";
   private static final String INCARNATION_PREFIX = "federation/incarnation/";
 
@@ -108,6 +109,19 @@ public final class LocalSite {
         LocalEntries.putMessage(
             LATER_PEER_PREFIX + peer, SiteState.newBuilder().setName(peer).build()));
     loadTopology(cluster.syncCatalog());
+  }
+
+  /** Stores that a peer knows {@code replica} as retired, if a recovering primary does not. */
+  public void recordLostRetirement(String replica) {
+    if (topology.listPeers().contains(replica) && isRecovering() && !hasLostRetirement(replica)) {
+      writeLocal(
+          CATALOG_ID,
+          LocalEntries.putMessage(LOST_RETIREMENT_PREFIX + replica, BoolValue.of(true)));
+    }
+  }
+
+  public boolean hasLostRetirement(String replica) {
+    return cluster.catalog().local().find(LOST_RETIREMENT_PREFIX + replica).isPresent();
   }
 
   /** Lets this node serve users, once its peers could tell it that its site lacks records. */

@@ -13,6 +13,7 @@ import dev.legate.core.kv.WriteBuffer;
 import dev.legate.core.proto.Command;
 import dev.legate.core.proto.LocalWrite;
 import dev.legate.federation.proto.LeaseDefault;
+import dev.legate.federation.proto.SiteAddresses;
 import dev.legate.server.config.NodeConfig;
 import dev.legate.server.webhook.proto.Webhook;
 import dev.legate.storage.NodeStore;
@@ -25,7 +26,6 @@ import dev.legate.testing.cluster.TestCluster;
 import dev.legate.testing.cluster.TestNode;
 import dev.legate.testing.cluster.TestSite;
 import dev.legate.testing.cluster.TestUser;
-import dev.legate.testsupport.ExpectedFailure;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -41,7 +41,6 @@ class LegacySettingsTest {
   private static final String SCOPE = "refs/heads/team";
 
   @Test
-  @ExpectedFailure(journal = "bug-restore-loses-legacy-settings.md", message = "webhook.set")
   void restoreOfEarlierBackupKeepsSettingsOfFormat3(@TempDir Path backup) throws IOException {
     try (TestCluster cluster = TestCluster.builder().nodesPerSite(1).start()) {
       TestSite site = cluster.primary();
@@ -56,22 +55,35 @@ class LegacySettingsTest {
       cluster.awaitConvergence();
       site.runCli(admin, "backup", "create", backup.toString()).requireSuccess();
       cluster.killSite(site);
-      Webhook.Builder hook = Webhook.newBuilder().setId(1).setTargetId(organizationId).setUrl(HOOK_URL);
+      Webhook.Builder hook =
+          Webhook.newBuilder().setId(1).setTargetId(organizationId).setUrl(HOOK_URL);
       LeaseDefault.Builder leaseDefault =
-          LeaseDefault.newBuilder().setOrganizationId(organizationId).setScope(SCOPE).setSite("bangalore");
+          LeaseDefault.newBuilder()
+              .setOrganizationId(organizationId)
+              .setScope(SCOPE)
+              .setSite("bangalore");
       writeLocalEntries(
           cluster,
           site.node(0),
           Map.of(
-              "webhook/" + organizationId + "/00000001", hook.build().toByteString(),
-              "suspension/" + userId, ByteString.copyFromUtf8(user.login()),
-              "federation/lease-default/" + organizationId + "/" + SCOPE, leaseDefault.build().toByteString()));
+              "webhook/" + organizationId + "/00000001",
+              hook.build().toByteString(),
+              "federation/addresses/bangalore",
+              SiteAddresses.newBuilder()
+                  .putAddressesByNode("bangalore-1", "unused.invalid:7400")
+                  .build()
+                  .toByteString(),
+              "suspension/" + userId,
+              ByteString.copyFromUtf8(user.login()),
+              "federation/lease-default/" + organizationId + "/" + SCOPE,
+              leaseDefault.build().toByteString()));
       cluster.startSite(site);
       await()
           .atMost(Duration.ofSeconds(30))
           .untilAsserted(() ->
               assertThat(api.get("/api/legate/v1/audit-log").findValuesAsText("action"))
-                  .contains("webhook.set", "suspension.set", "lease_default.set"));
+                  .contains(
+                      "webhook.set", "suspension.set", "lease_default.set", "site_addresses.set"));
       cluster.awaitConvergence();
 
       cluster.restoreSite(site, backup);

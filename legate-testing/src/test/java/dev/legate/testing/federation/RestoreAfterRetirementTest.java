@@ -1,6 +1,5 @@
 package dev.legate.testing.federation;
 
-import dev.legate.testsupport.ExpectedFailure;
 import static dev.legate.testing.federation.Conditions.STATUS_PATH;
 import static dev.legate.testing.federation.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -82,7 +81,6 @@ class RestoreAfterRetirementTest {
   }
 
   @Test
-  @ExpectedFailure(journal = "bug-recovery-from-retired-site.md", message = "stopped streams")
   void retiredSiteThatFirstReturnsDuringTheRecoveryIsRescued(@TempDir Path backup)
       throws IOException {
     try (TestCluster cluster =
@@ -101,10 +99,14 @@ class RestoreAfterRetirementTest {
       main.fork("bangalore/topic").push(bangalore);
       cluster.killSite(bangalore);
       cluster.healLink();
-      frankfurt.runCli(admin, "site", "retire", "bangalore", "--confirm=bangalore").requireSuccess();
+      frankfurt
+          .runCli(admin, "site", "retire", "bangalore", "--confirm=bangalore")
+          .requireSuccess();
       TrackedBranch topic = main.fork("bangalore/topic");
       topic.push(frankfurt);
-      waitUntil("the push at austin", () -> austin.smartHttp(admin, project).listRefs().containsKey(topic.ref()));
+      waitUntil(
+          "the push at austin",
+          () -> austin.smartHttp(admin, project).listRefs().containsKey(topic.ref()));
       frankfurt.runCli(admin, "site", "status", "--wait").requireSuccess();
       cluster.killSite(austin);
 
@@ -118,7 +120,9 @@ class RestoreAfterRetirementTest {
 
       waitUntil(
           "the recovery's end or a fault",
-          () -> frankfurt.node(0).isReady() || !api.get(STATUS_PATH).path("stoppedStreams").isEmpty());
+          () ->
+              frankfurt.node(0).isReady()
+                  || !api.get(STATUS_PATH).path("stoppedStreams").isEmpty());
       assertThat(api.get(STATUS_PATH).path("stoppedStreams")).as("stopped streams").isEmpty();
       topic.verifyContent(frankfurt);
       waitUntil(
