@@ -25,6 +25,7 @@ import dev.legate.core.proto.SiteChange;
 import dev.legate.core.proto.SiteSetting;
 import dev.legate.core.proto.StatusReporter;
 import dev.legate.core.proto.Team;
+import dev.legate.server.catalog.DeployKeyService;
 import dev.legate.server.http.Json;
 import java.util.List;
 import java.util.stream.Stream;
@@ -214,7 +215,10 @@ final class AuditEvents {
                   change.getSshKey().getDeployKey() ? "project" : "user",
                   getName(change.getSshKey().getUserId()))
               .put("id", change.getSshKey().getId())
-              .put("fingerprint", change.getSshKey().getFingerprint());
+              .put("fingerprint", change.getSshKey().getFingerprint())
+              .put(
+                  "read_only",
+                  change.getRemoved() ? null : DeployKeyService.isReadOnly(change.getSshKey()));
       case TEAM ->
           event
               .put("id", change.getTeam().getId())
@@ -232,6 +236,10 @@ final class AuditEvents {
               .put("project", CatalogNames.formatFullName(change.getProject()))
               .put("visibility", formatEnum(change.getProject().getVisibility()))
               .put("default_branch", change.getProject().getDefaultBranch())
+              .put("allow_merge_commit", !change.getProject().getMergeCommitDisabled())
+              .put("allow_squash_merge", !change.getProject().getSquashDisabled())
+              .put("allow_rebase_merge", !change.getProject().getRebaseDisabled())
+              .put("max_blob_bytes", change.getProject().getMaxBlobBytes())
               .put("lifecycle", formatEnum(change.getProject().getLifecycle()));
       case GRANT ->
           event

@@ -45,6 +45,17 @@ class AuditLogTest {
   }
 
   @Test
+  void listsMergeMethodsOfAProject(@TempDir Path directory) {
+    ReviewFixture fixture = new ReviewFixture(directory);
+    RestClient api = fixture.replica.api(fixture.asha);
+
+    api.patch(fixture.project.apiPath(""), Map.of("allow_squash_merge", false));
+
+    JsonNode entries = api.get(fixture.project.legateApiPath("/audit-log"));
+    assertThat(entries.findValuesAsText("allow_squash_merge")).containsExactly("false", "true");
+  }
+
+  @Test
   void listsStatusReportersOfARule(@TempDir Path directory) {
     ReviewFixture fixture = new ReviewFixture(directory);
     Map<String, ?> check = Map.of("context", "ci", "reporters", List.of(fixture.ben.login()));

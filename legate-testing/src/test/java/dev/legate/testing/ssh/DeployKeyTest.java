@@ -81,7 +81,7 @@ class DeployKeyTest {
     assertThat(primary.get(project.legateApiPath("/audit-log?flagged=true")).toString())
         .contains("key_removed", "refs/heads/bangalore/a");
     assertThat(primary.get(project.legateApiPath("/audit-log")).toString())
-        .contains("ssh_key.set", "ssh_key.remove");
+        .contains("ssh_key.set", "ssh_key.remove", "\"read_only\":false");
   }
 
   @Test
