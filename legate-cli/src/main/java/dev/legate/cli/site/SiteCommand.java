@@ -34,6 +34,7 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
+import dev.legate.core.number.ReviewNumbers;
 import picocli.CommandLine.Parameters;
 
 /** The {@code legate site} commands. */
@@ -163,6 +164,13 @@ public final class SiteCommand {
             restoreCount.toBody().put("confirm", confirmation));
     // A recovering primary retires the site as the last step of its recovery.
     awaitRecovery(options);
+    JsonNode sites = options.createClient().get(SITES_PATH).path("sites");
+    if (sites.path(0).path("incarnation").asInt() >= ReviewNumbers.MAX_INCARNATION && sites.valueStream()
+        .noneMatch(entry -> entry.path("site").asText().equals(site) && entry.path("role").asText().equals("retired"))) {
+      throw new CommandException(
+          "the primary has recovered without %s and serves reads, but could not record the retirement; see \"Too many restores\" in the runbook"
+              .formatted(site));
+    }
     options.printResult(
         awaitProjectUpdates(options),
         "Retired %1$s. If it returns, its undelivered pushes go to refs/rescue/%1$s/."

@@ -4,6 +4,11 @@ import dev.legate.cluster.DurableFiles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.Collection;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 
 /**
@@ -35,8 +40,25 @@ public final class DataLossMarker {
     return present;
   }
 
+  /** Returns the nodes that may have acknowledged the lost writes, or none if they are unknown. */
+  public List<String> listWriters() {
+    try {
+      return present ? Files.readAllLines(file) : List.of();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
   void create() throws IOException {
-    DurableFiles.write(file, new byte[0]);
+    create(List.of());
+  }
+
+  void create(Collection<String> writers) throws IOException {
+    Set<String> names = new TreeSet<>(listWriters());
+    if (!present || !names.isEmpty()) {
+      names.addAll(writers);
+    }
+    DurableFiles.write(file, String.join("\n", names).getBytes(StandardCharsets.UTF_8));
     present = true;
   }
 

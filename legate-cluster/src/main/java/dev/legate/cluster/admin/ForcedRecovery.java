@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import org.slf4j.Logger;
+import java.util.HashSet;
 import org.slf4j.LoggerFactory;
 
 /** The operator's override for shards that wait for nodes which will not return. */
@@ -84,7 +85,10 @@ public final class ForcedRecovery {
   }
 
   private void continueFromThisCopy(int shardId) throws IOException {
-    dataLossMarker.create();
+    Set<String> writers = new HashSet<>(lostNodes);
+    writers.add(self);
+    writers.addAll(node.createApplier(shardId).getMembership().getMembersList());
+    dataLossMarker.create(writers);
     placementMarker.create();
     node.getDirectory(shardId).beginForcedRecovery();
     try {

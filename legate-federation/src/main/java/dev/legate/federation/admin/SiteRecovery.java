@@ -50,6 +50,7 @@ public final class SiteRecovery {
   private final Scheduler scheduler;
   private final CatalogReplacer catalogReplacer;
   private final RecoveryDriver driver;
+  private final StoppedNodes stoppedNodes;
   private volatile boolean readOnly;
 
   public SiteRecovery(
@@ -63,6 +64,7 @@ public final class SiteRecovery {
     this.site = site;
     this.cluster = cluster;
     this.scheduler = scheduler;
+    this.stoppedNodes = new StoppedNodes(site, cluster);
     this.catalogReplacer = new CatalogReplacer(site, cluster, transport, digests, replacer);
     this.driver = new RecoveryDriver(site, cluster, transport, digests, replacer, catalogReplacer);
     Gauge.builder("legate.site.recovering", () -> readOnly ? 1 : 0).register(meters);
@@ -114,7 +116,10 @@ public final class SiteRecovery {
     if (marker.getPhase() == RestoreMarker.Phase.ADOPTED) {
       return;
     }
-    Membership.requireUsableIncarnation(site.name(), site.getIncarnation(site.name()) + 1);
+    // A recovery that has begun must be able to end, even if the site then only serves reads.
+    if (marker.getPhase() == RestoreMarker.Phase.NONE) {
+      Membership.requireUsableIncarnation(site.name(), site.getIncarnation(site.name()) + 1);
+    }
     RestoreMarker newMarker =
         restoresSinceBackup
             .map(this::createCountMarker)
@@ -193,7 +198,7 @@ public final class SiteRecovery {
   }
 
   private RestoreMarker createCountMarker(int restoresSinceBackup) {
-    int maxCount = ReviewNumbers.MAX_INCARNATION - site.getIncarnation(site.name()) - 1;
+    int maxCount = Math.max(0, ReviewNumbers.MAX_INCARNATION - site.getIncarnation(site.name()) - 1);
     if (restoresSinceBackup < 0 || restoresSinceBackup > maxCount) {
       throw new RefusedException(
           Code.INVALID,
@@ -215,6 +220,7 @@ public final class SiteRecovery {
     if (cluster.dataLossMarker().isPresent()) {
       announceDataLoss();
     }
+    stoppedNodes.removeLocalNode();
     if (!recovering || !site.isCoordinator() || !site.isStartupCheckComplete()) {
       return;
     }
@@ -230,9 +236,12 @@ public final class SiteRecovery {
   /** The lost writes may have used numbers and released leases, as those after a backup have. */
   private void announceDataLoss() {
     RestoreMarker marker = readMarker();
-    // A recovery that has taken its incarnation starts again, because it may be past this shard.
-    if (!marker.needsIncarnation()) {
-      site.writeLocal(CATALOG_ID, marker.planReplacement(RestoreMarker.ANNOUNCED));
+    if (!stoppedNodes.isLossAnnounced()) {
+      List<LocalMutation.Builder> mutations = new ArrayList<>(stoppedNodes.planAnnouncement());
+      // A recovery that has taken its incarnation starts again, because it may be past this shard.
+      mutations.add(
+          marker.planReplacement(marker.needsIncarnation() ? marker : RestoreMarker.ANNOUNCED));
+      site.writeLocal(CATALOG_ID, mutations.toArray(LocalMutation.Builder[]::new));
       cluster.syncCatalog();
     }
     cluster.dataLossMarker().delete();
