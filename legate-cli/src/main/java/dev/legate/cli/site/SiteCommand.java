@@ -17,6 +17,7 @@ import dev.legate.cli.client.ClientOptions;
 import dev.legate.cli.client.Column;
 import dev.legate.cli.client.RestClient;
 import dev.legate.cluster.concurrent.Deadline;
+import dev.legate.core.number.ReviewNumbers;
 import java.io.Console;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -34,7 +35,6 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
-import dev.legate.core.number.ReviewNumbers;
 import picocli.CommandLine.Parameters;
 
 /** The {@code legate site} commands. */
@@ -165,8 +165,12 @@ public final class SiteCommand {
     // A recovering primary retires the site as the last step of its recovery.
     awaitRecovery(options);
     JsonNode sites = options.createClient().get(SITES_PATH).path("sites");
-    if (sites.path(0).path("incarnation").asInt() >= ReviewNumbers.MAX_INCARNATION && sites.valueStream()
-        .noneMatch(entry -> entry.path("site").asText().equals(site) && entry.path("role").asText().equals("retired"))) {
+    if (sites.path(0).path("incarnation").asInt() >= ReviewNumbers.MAX_INCARNATION
+        && sites
+            .valueStream()
+            .noneMatch(entry ->
+                entry.path("site").asText().equals(site)
+                    && entry.path("role").asText().equals("retired"))) {
       throw new CommandException(
           "the primary has recovered without %s and serves reads, but could not record the retirement; see \"Too many restores\" in the runbook"
               .formatted(site));

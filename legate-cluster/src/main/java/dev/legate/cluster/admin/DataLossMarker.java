@@ -3,13 +3,13 @@ package dev.legate.cluster.admin;
 import dev.legate.cluster.DurableFiles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Collection;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.Collection;
-import java.nio.charset.StandardCharsets;
-import java.nio.file.Path;
 
 /**
  * A file that says that a shard continues from this node's copy, which may lack acknowledged

@@ -8,12 +8,12 @@ import dev.legate.storage.NodeStore;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import org.slf4j.Logger;
-import java.util.HashSet;
 import org.slf4j.LoggerFactory;
 
 /** The operator's override for shards that wait for nodes which will not return. */

@@ -62,7 +62,8 @@ final class DiscardedHistories {
         .listAtAllSites("discarded_history/").stream()
             .map(value -> Messages.parse(DiscardedHistory.parser(), value))
             .filter(history -> history.getSite().equals(site.name()))
-            .filter(history -> history.getIncarnation() > readLocalIncarnation(catalog, history.getProjectId()))
+            .filter(history ->
+                history.getIncarnation() > readLocalIncarnation(catalog, history.getProjectId()))
             .map(DiscardedHistory::getProjectId)
             .toList();
   }

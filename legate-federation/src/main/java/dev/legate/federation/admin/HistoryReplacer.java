@@ -153,7 +153,8 @@ public final class HistoryReplacer {
   }
 
   boolean hasRescuedHistories() {
-    return !cluster.syncCatalog().local().list(RESCUED_PREFIX).isEmpty() || !listRestoredHistories().isEmpty();
+    return !cluster.syncCatalog().local().list(RESCUED_PREFIX).isEmpty()
+        || !listRestoredHistories().isEmpty();
   }
 
   /** Erases the rescued copies, so that the recovery in progress receives the primary's. */
@@ -199,7 +200,10 @@ public final class HistoryReplacer {
           transport
               .openRoute(site.topology().getPrimary(), projectId)
               .send(RESUME, Empty.getDefaultInstance());
-          site.writeLocal(CATALOG_ID, LocalEntries.deleteKey(keyPrefix + projectId).toBuilder(), discarded.planLocalEntry(projectId));
+          site.writeLocal(
+              CATALOG_ID,
+              LocalEntries.deleteKey(keyPrefix + projectId).toBuilder(),
+              discarded.planLocalEntry(projectId));
         });
   }
 

@@ -198,7 +198,8 @@ public final class SiteRecovery {
   }
 
   private RestoreMarker createCountMarker(int restoresSinceBackup) {
-    int maxCount = Math.max(0, ReviewNumbers.MAX_INCARNATION - site.getIncarnation(site.name()) - 1);
+    int maxCount =
+        Math.max(0, ReviewNumbers.MAX_INCARNATION - site.getIncarnation(site.name()) - 1);
     if (restoresSinceBackup < 0 || restoresSinceBackup > maxCount) {
       throw new RefusedException(
           Code.INVALID,

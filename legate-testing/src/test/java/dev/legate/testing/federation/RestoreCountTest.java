@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.legate.testing.benchmark.federation.TrackedBranch;
+import dev.legate.testing.client.ProcessResult;
 import dev.legate.testing.cluster.TestCluster;
 import dev.legate.testing.cluster.TestNode;
 import dev.legate.testing.cluster.TestSite;
@@ -16,7 +17,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
-import dev.legate.testing.client.ProcessResult;
 import org.junit.jupiter.api.io.TempDir;
 
 /** The incarnations that restores and recoveries use. */
@@ -77,7 +77,10 @@ class RestoreCountTest {
         cluster.startSite(site);
         site.runCli(admin, "site", "recover", "--restores-since-backup=1").requireSuccess();
         userIds.add(
-            site.api(admin).post("/api/v3/admin/users", Map.of("login", login)).path("id").asLong());
+            site.api(admin)
+                .post("/api/v3/admin/users", Map.of("login", login))
+                .path("id")
+                .asLong());
       }
 
       assertThat(userIds).as("user IDs").doesNotHaveDuplicates();
@@ -97,11 +100,19 @@ class RestoreCountTest {
       assertThatThrownBy(() -> cluster.restoreSite(site, backup))
           .hasMessageContaining("more than 20 restores");
       cluster.startNode(site.node(0));
-      waitUntil("the recovery", () -> site.api(admin).get(STATUS_PATH).path("recovering").asBoolean());
+      waitUntil(
+          "the recovery", () -> site.api(admin).get(STATUS_PATH).path("recovering").asBoolean());
 
-      assertThat(site.runCli(
-              admin, "site", "retire", "bangalore", "--confirm=bangalore", "--restores-since-backup=0")
-          .stderr()).contains("has recovered without bangalore");
+      assertThat(
+              site.runCli(
+                      admin,
+                      "site",
+                      "retire",
+                      "bangalore",
+                      "--confirm=bangalore",
+                      "--restores-since-backup=0")
+                  .stderr())
+          .contains("has recovered without bangalore");
 
       waitUntil("readiness", site.node(0)::isReady);
       main.verifyContent(site.node(0));
@@ -111,14 +122,24 @@ class RestoreCountTest {
   }
 
   private ProcessResult forceRecovery(TestCluster cluster, TestNode survivor) {
-    return cluster.primary().runCli(cluster.admin(), "node", "force-recovery",
-        "--config=" + cluster.local().getDirectory().configFile(survivor.name()),
-        "--lost=frankfurt-1,frankfurt-2,frankfurt-4", "--reports=" + directory, "--accept-data-loss");
+    return cluster
+        .primary()
+        .runCli(
+            cluster.admin(),
+            "node",
+            "force-recovery",
+            "--config=" + cluster.local().getDirectory().configFile(survivor.name()),
+            "--lost=frankfurt-1,frankfurt-2,frankfurt-4",
+            "--reports=" + directory,
+            "--accept-data-loss");
   }
 
   private Path createBackup(TestCluster cluster) {
     Path backup = directory.resolve("backup");
-    cluster.primary().runCli(cluster.admin(), "backup", "create", backup.toString()).requireSuccess();
+    cluster
+        .primary()
+        .runCli(cluster.admin(), "backup", "create", backup.toString())
+        .requireSuccess();
     return backup;
   }
 
