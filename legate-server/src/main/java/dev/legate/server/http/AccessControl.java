@@ -3,6 +3,7 @@ package dev.legate.server.http;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Splitter;
+import com.google.common.base.Strings;
 import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Iterables;
 import dev.legate.core.RefusedException;
@@ -87,7 +88,12 @@ public final class AccessControl {
 
   /** Refuses a write that another web site made the user's browser send. */
   void checkForgery(Route route, RequestContext request) {
-    if (route.client() != Route.Client.BROWSER || !route.isWrite()) {
+    if (route.client() != Route.Client.BROWSER) {
+      return;
+    }
+    String header = request.http().header(CSRF_HEADER);
+    if (!route.isWrite()) {
+      requireSameProject(Strings.nullToEmpty(header), request);
       return;
     }
     // The sign-in form has no session to derive a token from, so it relies on this header alone.
@@ -98,7 +104,6 @@ public final class AccessControl {
     if (route.rule().equals(AccessRule.PUBLIC)) {
       return;
     }
-    String header = request.http().header(CSRF_HEADER);
     String token =
         header != null
             ? header
@@ -108,9 +113,15 @@ public final class AccessControl {
         || !MessageDigest.isEqual(getSessionPart(token), getSessionPart(request.csrfToken()))) {
       throw HttpError.forbidden("The form's CSRF token is missing or stale; reload the page");
     }
-    if (token.indexOf(CSRF_SEPARATOR) >= 0
-        && route.rule().permission() != Permission.NONE
-        && !token.equals(request.csrfToken())) {
+    requireSameProject(token, request);
+  }
+
+  private static void requireSameProject(String pageToken, RequestContext request) {
+    String pageProject = getProjectPart(pageToken);
+    String currentProject = getProjectPart(request.csrfToken());
+    if (!pageProject.isEmpty()
+        && !currentProject.isEmpty()
+        && !pageProject.equals(currentProject)) {
       throw new RefusedException(
           Refusal.Code.CONFLICT,
           "the page shows another project than the one that now has this name; reload the page");
@@ -129,6 +140,11 @@ public final class AccessControl {
         request.pathParam("owner"),
         request.pathParam("repo"),
         route.rule().permission());
+  }
+
+  private static String getProjectPart(String csrfToken) {
+    int separatorIndex = csrfToken.indexOf(CSRF_SEPARATOR);
+    return separatorIndex < 0 ? "" : csrfToken.substring(separatorIndex + 1);
   }
 
   private void requireAvailable(Route route) {

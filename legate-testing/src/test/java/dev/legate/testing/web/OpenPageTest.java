@@ -11,7 +11,6 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.microsoft.playwright.Page;
 import dev.legate.cli.client.RestClient;
 import dev.legate.testing.cluster.TestSite;
-import dev.legate.testsupport.ExpectedFailure;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
@@ -45,7 +44,6 @@ class OpenPageTest extends ReviewBrowserBase {
   }
 
   @Test
-  @ExpectedFailure(journal = "bug-open-page-after-rename.md", message = "to be visible")
   void doesNotPollAnotherProjectThatTookItsName() {
     ProjectFixture project = review.project();
     Page page = review.openPage("");
