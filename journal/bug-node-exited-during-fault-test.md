@@ -11,3 +11,6 @@ was stopped and continued. An `OutOfMemoryError` or a failed restart prints a li
 **Not ruled out.** A signal from outside, to a reused process ID: the machine had 32,768 IDs, which threads share.
 
 The log now gets each node's exit status, and the violation quotes the end of the log.
+
+**Seen again** in a long run on `f4312fca`, on a machine that other clusters shared: a node got SIGTERM two seconds after it began to listen,
+and stopped in order. The checker had scheduled no stop of it, and compares a process's arguments before it sends a signal. The sender is unknown.

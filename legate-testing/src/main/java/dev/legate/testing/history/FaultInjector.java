@@ -104,7 +104,7 @@ final class FaultInjector {
     }
     String target = isSiteFault ? node.name() : "link";
     if (kind == Kind.RESTORE_SITE) {
-      operator.awaitRecovery();
+      operator.awaitRestore();
       target = node.site();
     }
     List<String> servingNodes =

@@ -14,6 +14,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -22,6 +23,8 @@ import java.util.stream.Stream;
 
 /** Follows the runbook at one site. A command that fails aborts the run. */
 final class SiteOperator {
+  private static final Duration LATE_RECOVERY_TIMEOUT = Duration.ofMinutes(10);
+
   private static final YAMLMapper YAML = new YAMLMapper();
 
   private final TestCluster cluster;
@@ -101,6 +104,19 @@ final class SiteOperator {
   /** Waits until the site has no problem, and every shard is on the nodes that should hold it. */
   void awaitRecovery() {
     awaitCondition("recover", () -> listProblems().isEmpty());
+  }
+
+  /** A late recovery is a violation, but the run goes on, so that its history is still checked. */
+  void awaitRestore() {
+    try {
+      awaitRecovery();
+    } catch (AssertionError e) {
+      recorder.addViolation(
+          Violation.of(Promise.RECOVERY, "A restored site recovered late", e.toString()));
+      if (!Polling.waitUntil(LATE_RECOVERY_TIMEOUT, () -> listProblems().isEmpty())) {
+        throw e;
+      }
+    }
   }
 
   /** Waits until {@code nodes} serve all of their shards without the third member. */
