@@ -7,68 +7,63 @@ models. Each `bug-*.md` file here gives one bug's state.
 
 ### With a test that is expected to fail
 
-- [A site that is rolled back during a cut reuses numbers](bug-rollback-reuses-numbers.md), and a catalog with two histories stays stopped;
-  a fix for the latter was undone
-- [A stacked branch shows the files of its squashed parent](bug-squashed-parent-stays-in-child.md); no fix was tried
+- [A site that is rolled back during a cut reuses numbers](bug-rollback-reuses-numbers.md), and so does
+  [an exact restore count after an excessive one](bug-true-restore-count-reuses-ids.md)
 - [A restore loses an undelivered queued vote](bug-restore-loses-drafts.md)
+- [A lost pack that an undelivered push names cannot be repaired](bug-content-repair-fails.md); no fix was tried
+- [Archiving prolongs a backup](bug-deletions-prolong-backup.md), which holds moves; no fix was tried
 - [Inexact upgrades](bug-inexact-upgrade.md)
-- [Archives ignore `export-subst`](bug-archive-has-ignored-files.md)
 - [Two equal creations are both acknowledged, and a late copy of a push applies](bug-push-copies.md)
 - [An equal push that is run again can fail once](bug-reruns-never-succeed.md)
+- [A wrong clock can hide an audit flag](bug-fast-clock-drops-events.md)
+- [Archives convert no files](bug-archive-has-ignored-files.md)
+- [The boundary of a shallow fetch can differ from Git's](bug-shallow-boundary-differs.md)
 
 ### Without a test
 
-- **Old nodes can serve beside a site that was restored without them,** and acknowledge pushes that are then lost. The restored node had
-  been excluded by the two old ones. Unlike [a forced recovery](bug-lost-nodes-form-majority.md), a restore names no abandoned lineage.
-  No fix was tried.
 - Under repeated cuts, [a recovery can exceed three minutes](bug-recovery-exceeds-timeout.md).
-  [A move can force a snapshot](bug-move-forces-snapshot.md), during which one more fault stops the shard.
-  [A large push timed out](bug-large-push-times-out.md). [Archiving prolongs a backup](bug-deletions-prolong-backup.md), which holds moves.
-- `backup verify` calls a backup intact that omits a lost LFS object.
-- [An approval that names only a commit covers an unseen retarget](bug-approval-after-unseen-retarget.md).
-- [A retired site that first returns during the primary's recovery counts as a peer](bug-recovery-from-retired-site.md) (read).
-- With two replicas, [resuming a project can make the primary recover again](bug-resume-starts-recoveries.md).
-- [A snapshot's Git pack can start again](bug-snapshot-restarts.md) after an election.
-  [An LFS object that no node has](bug-lost-lfs-object-blocks-copies.md) blocks a snapshot for another site (read).
-- A wrong clock can [hide an audit flag](bug-fast-clock-drops-events.md), and
-  [delete history at a site of one node](bug-wrong-clock-deletes-history.md).
-- A node that pauses while it changes the default branch [can add its rule late](bug-unchanged-write-applies-later.md).
+  [A large push timed out](bug-large-push-times-out.md).
+- [Old nodes that reach neither a restored node nor another site serve beside the restored site](bug-old-nodes-serve-after-restore.md).
+  No fix exists. A site that they stop raises no alert, and `site recover` does not say what it waits for.
+- [Replacing a catalog](bug-catalog-stays-stopped.md) discards the changes that the primary lost, including revocations.
+  [A backup from before it](bug-restore-revives-discarded-history.md) needs the procedure again (read).
+- [`force-recovery` needs no report from a node that it does not know](bug-survivors-plan-alone.md), and trusts a report for an hour (read).
+- [A retired site counts as a restored primary's peer](bug-recovery-from-retired-site.md) if no other replica has the retirement.
+- [A restore brings back a setting that format 3 deleted](bug-restore-loses-legacy-settings.md) after the backup.
+- [A snapshot's pack of commits and trees can start again](bug-snapshot-restarts.md) after an election.
+  [An undelivered record waits for an LFS object that no node has](bug-lost-lfs-object-blocks-copies.md) (read).
+- A site whose clocks are all far behind [stamps records that another site trims early](bug-wrong-clock-deletes-history.md) (read).
+  After a restore, a hook from after the backup restarts by its activation time, so a wrong clock can skip events or add earlier ones (read).
+- A refused change of the default branch that pauses [can remove the rule of a concurrent repeat](bug-unchanged-write-applies-later.md) (read).
+- While a catalog lags over 1.5 s, [a revoked token reads purge states](bug-read-after-revocation.md), and
+  [a new reviewer's event is truncated](bug-review-webhook-omissions.md) (read).
+- With sites on different formats, [a queued approval counts after a later veto was dismissed](bug-dismissal-revives-queued-approval.md) (read).
 - Some [proxied writes](bug-proxied-write-fails.md) get no second attempt. A merge or a site administrator's write that gets no memory
   [is unknown](bug-memory-refusal-unknown.md).
-- A blocked RPC port takes about 5 s to detect. While two of three nodes are being replaced, the third passes `/readyz` with a failed disk.
-- A site that was added but never started blocks merges to protected branches until it is retired.
+- [An isolated node passes `/readyz` for five seconds](bug-faulty-node-stays-ready.md), and the writes that reach it meanwhile fail.
+- A site that receives a project as a snapshot sends no email about its events.
+  [`/commits/SHA/pulls` can miss a review](bug-commit-pulls-misses-review.md) if two committers' clocks were a week ahead.
 - [Blame's alignment of equal lines](bug-blame-misses-rename.md), and [a viewed mark after a rename](bug-pages-state-untrue-things.md).
   Text after a review's first MiB is not searched.
-- Earlier damage that the upgrade does not undo: a shard whose pack was deleted on every node stays stopped. A project with a revision
-  that no clone has is never pruned or purged. A purge can [empty a review that merged earlier](bug-pruning-changes-reviews.md).
+- Earlier damage that the upgrade does not undo: a project with a revision that no clone has is never pruned or purged. A purge can
+  [empty a review that merged earlier](bug-pruning-changes-reviews.md). A review can
+  [merge into a branch that took its target's name](bug-target-name-is-reused.md).
 
 ### Leads
 
 - Seen once: a forwarded push that waited longer than `orphanGracePeriod` (40 s) lost its pack and got 500. At a round trip of 1.2 s,
-  reconnecting took 22 s. In a joint restore, `site recover` waited without saying that the replica needs a count.
+  reconnecting took 22 s.
 - Seen once, with sites on different versions: an atomic push took 46 s to end as unknown, and revoking all of a user's tokens at the
-  upgraded replica answered 422. An approval that format 4 queued counted after its voter's later veto was dismissed.
-- Seen once: a revoked token read the primary's flagged audit list as the link returned. Import missed an LFS object when a branch was
-  named `refs/notes/x`.
-- Read: a repair that races a project's drop can leave an outdated manifest.
-- Seen once: a clean rebase is refused when the target already has part of a colleague's edit.
-- Read: a rename expires old copies of the catalog only at the site that took it. Merges that wait can fill `AutoMergeWorker`.
+  upgraded replica answered 422.
+- Seen once: import missed an LFS object when a branch was named `refs/notes/x`. A purge was still `pending` after 45 s under load.
+- Seen once, and not in a second run: a primary that was restored from before a third site joined was not ready after 90 s.
+- Seen twice: a repack failed with `MissingObjectException`, probably beside a prune. No damage followed.
+- Seen: `git review -l` and `-d` crash without `.gitreview`, and `gh repo list` fails. A recovering site logs "Closing is delayed" four
+  times a second for each closing project.
+- Read: the blockers for a merged parent also apply to commands of format 4. `HistoryUploader` may fail on a purged target tip.
 - The handshake at a site's start took 6.4 s for 3,000 projects, and its pages are sequential. Requests get 503 after 20 s.
-- Seen once: a purge stayed `pending`.
-- Read: a redirect of format 4 can lose its guard.
-- Seen once: a primary that was restored from before a third site joined was not ready after 90 s. A restore lost an organization's hook
-  of format 3.
-- Read: `site add` or unarchiving during a backup may be split. Some review webhooks look users up when they render.
-- Seen again: a revoked token read the flagged audit list as the link returned, and a restore lost hooks of format 3.
-- Seen once: a revoked token's queued approval completed another user's merge when ready, and was flagged. For a branch name with a C1
-  character, Git prints only "remote failed to report status". `review show --json` prints C1 characters raw.
-- Seen once: 10 of 87 local writes failed while one of three nodes was isolated. With five nodes, a push was refused for another node's
-  full disk, and a large push ended as unknown in a stall of 10 s. A non-voter is ready although its copies have an old lineage.
-- Seen once: with two replicas, revisions that a resume rescued read as pending. `/pulls?head=OWNER:PROJECT:BRANCH` finds nothing.
-- Read: `Handoff` and `MergeQueue` compare wall clocks. `HistoryUploader` may fail on a purged target tip. `protection.update` audit
-  events omit status reporters. Renaming a review's target sends no `pull_request` event.
-- Not tested: a forced recovery of five nodes, more than five nodes, power loss that drops directory entries, project snapshots with large
-  records, and a proxied write whose first attempt is forced to commit.
+- Not tested: a forced recovery of seven nodes, the faults of twelve alerts, project snapshots with large records, and a proxied write
+  whose first attempt is forced to commit.
 
 ### Checks
 
@@ -77,11 +72,9 @@ models. Each `bug-*.md` file here gives one bug's state.
   while the link was cut every 15 s or so. [Three possible causes](bug-snapshot-restarts.md) are fixed.
 - With 120 readers of a 7 MiB file on a 160 MiB heap, a busy machine refused six after `git.queueTimeout`. `NodeLifecycleTest` therefore
   requires success only of 24, and of 120 that none is refused earlier.
-- The cost of all fixes together, from `scripts/benchmark latency --cores 3 --servers legate --warm-up 1000 --pushes 150 --link-pushes 10`
-  in three alternating runs: a push's median was 37.4, 40.7 and 42.6 ms on `ebfcabeb`, against 40.6, 44.0 and 43.5 ms on `9f4fdfa5`.
-  With the link, of ten pushes each, it was 65, 78 and 82 ms against 57, 73 and 73.
-- **No long run of the history checker has passed.** Each violation concerned availability or the time of a recovery; aborted runs had
-  no final comparison. The long runs shared the machine, at load averages of up to 330.
+BENCH
+- **No run of the history checker longer than 14 minutes has passed.** Each violation concerned availability or the time of a recovery;
+  aborted runs had no final comparison. The runs shared the machine, at load averages of up to 450.
 
   | Commit | Cluster | Minutes | Operations | Faults | Violations |
   |---|---|---|---|---|---|
@@ -89,9 +82,15 @@ models. Each `bug-*.md` file here gives one bug's state.
   | `e63c6661` | [Short retention](short-retention-checker.md) | 20, aborted | 89,513 | 261 | 1: a recovery of 197 s |
   | `e63c6661` | Three sites | 20 | 81,772 | 344 | 2, undiagnosed: a push failed while a node was rolled back, and a move did not end |
   | Before `d5ee5c08` | Five nodes | 4 | 23,188 | 39 | 0 |
+  | `fcd0a4cf` | Default | 13 of 60 | 71,735 | 193 | 1: a recovery of 212 s |
+  | With `7f6adde8`'s fix and more logging | Default | 14 | 83,104 | 247 | 0 |
+  | `c70ce253` | Five nodes | 20, aborted | 96,370 | 171 | 27: a recovery that had not ended, and 25 forwarded requests without an answer in 120 s |
+  | `f4312fca` | Default | 22 of 60 | 103,927 | 308 | 2: a recovery of 223 s, and a node that got SIGTERM |
+  | With `22327831`'s fix | Short retention | 17, stopped unchecked | | | A recovery had not ended after 166 s |
 
 - Testers' own checkers found no violation in 69,121 pushes under 103 faults inside a site, or in 15,774 ref updates under 58 faults
-  and cuts with pruning confirmed on every node. Both ran on `827079dc`.
+  and cuts with pruning confirmed on every node. Both ran on `827079dc`. On `fcd0a4cf`, another found none in 27,154 pushes under 56
+  faults, with pruning, emulated power losses and up to seven nodes a site. All 96 final clones passed `git fsck`.
 - Many tests of the fixes for restores, clients and merge rules were written with their fixes, and never seen to fail.
 - A test that a second reader found weaker: `SimulatedPush.isMistakenFor`
   accepts [a rerun that fails once](bug-reruns-never-succeed.md).
@@ -110,14 +109,8 @@ The sections below date from format version 4. Where a `bug-*.md` file records a
 
 No checker run lost an acknowledged write. [Testing](../docs/testing.md) lists the runs.
 
-- **No one-hour run has passed.** The longest aborted after 43 minutes, 187,355 operations and 639 faults, because a restored primary
-  needed over 180 s. After further speed-ups, 1 of 13 restores still took 197 s: a project snapshot restarts when its sender's leader changes.
-- Of four runs on `756f888`, one was checked to its end (20 minutes, no violation), one aborted on that restore, and two were stopped
-  before their final comparison. None includes the last two fixes of the recovery.
 - **The [Raft core](raft-core.md) is our own, and new.** Its random simulation missed lost writes in the first draft, which an exhaustive
   search then found. That search's largest case did not finish.
-- A paused node can apply a REST request after its repeat under the same `Idempotency-Key` was refused. The first attempt had ended as
-  unknown. The checker saw this once in 1.5 million operations, and now exempts it.
 - A commit that is already proposed when a restored peer announces its incarnation is not stopped. The project then stops until an operator
   [resumes it](bug-rollback-reuses-numbers.md).
 - An acknowledged or unknown atomic push with several owners locks its borrowed branches if the link drops within a round trip and its
@@ -125,8 +118,7 @@ No checker run lost an acknowledged write. [Testing](../docs/testing.md) lists t
 
 ### Load and nodes
 
-- **Peak load directly after a drain failed 1,450 pushes and 24,376 fetches** in one run with one 3-core node a site. The printed
-  failures had status 429. 0.1.0 was slow there, but failed nothing. Undiagnosed. Four runs with three nodes a site had no failure.
+- [Peak load directly after a drain failed pushes](bug-failures-after-drain.md) in one run. Not reproduced.
 - **With one core a node, the only run was slower than 0.1.0:** 125 pushes a second against 180.
 - Peak load on 14,000 projects, with one node a site, had a push p99 of 274 to 1,338 ms. Undiagnosed.
 - With one node down, a restart of a second stops the site for 8 to 16 s, in which up to 943 requests failed.
@@ -158,7 +150,7 @@ No checker run lost an acknowledged write. [Testing](../docs/testing.md) lists t
 - [A push that was pruned before its review opened](bug-pruning-changes-reviews.md) makes its pusher a contributor.
 - Of two edits of one field within a replication delay the later one wins, except for protection rules.
 - Without a named reporter, an author can report success before CI reports anything.
-- `/commits/SHA/pulls` can miss a commit dated over seven days ahead. `sparse:oid=` is refused.
+- `sparse:oid=` is refused.
 - An open page does not show new comments. Text search has no index and was not timed.
 - Every site stores all webhook secrets in plaintext.
 - A disconnected replica cannot change LFS locks or deploy keys, or create tags, so semantic-release cannot publish there in a cut.
@@ -220,4 +212,4 @@ No target was measured on the final commit. Figures are one to three runs of rec
 - Deletion in steps and the shedding of shards from a full disk are tested in one JVM only. The Raft and import-list parsers are not fuzzed.
 - The 80 GB run had a link delay only in its drain, and imported by pushes.
 - The upgrade was not tested with a restore of the replica, or with sites on different versions.
-- Our use of gRPC and RocksDB was not read against their source again. The examples for deployment and the runbook were not run.
+- Our use of gRPC and RocksDB was not read against their source again.
