@@ -8,3 +8,5 @@
   takes the latest revision on which it starts a thread. An empty `commit_id` counts as omitted.
 - **Test:** `DraftRevisionTest`.
 - **Cost:** To approve a newer commit with older draft comments, an API client must name that commit.
+- **Regression:** `legate review approve` then voted on the revision of an older draft, which a new tester, a model, showed. It now names
+  the current one (`ReviewCommandTest.approvesCurrentRevisionDespiteOlderDraft`).

@@ -193,6 +193,8 @@ public final class ReviewCommand {
       VoteOptions vote,
       String event,
       String action) {
+    RestClient client = options.createClient();
+    String reviewPath = project.getReviewPath(vote.number);
     ObjectNode body =
         JsonNodeFactory.instance
             .objectNode()
@@ -201,8 +203,11 @@ public final class ReviewCommand {
             .put("commit_id", vote.commitId)
             .put("revision", vote.revision)
             .put("queue", true);
-    JsonNode result =
-        options.createClient().post(project.getReviewPath(vote.number) + "/draft/publish", body);
+    if (vote.commitId == null && vote.revision == null) {
+      // The server's default is the revision of the user's draft.
+      body.set("revision", client.get(reviewPath).path("revision"));
+    }
+    JsonNode result = client.post(reviewPath + "/draft/publish", body);
     options.printResult(
         result,
         result.path("queued").asBoolean()

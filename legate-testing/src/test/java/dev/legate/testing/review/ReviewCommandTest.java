@@ -76,6 +76,24 @@ class ReviewCommandTest {
         .contains("[remote rejected]");
   }
 
+  @Test
+  void approvesCurrentRevisionDespiteOlderDraft() {
+    int number = fixture.openReview(fixture.replica, "draft", "a.txt", "a\n");
+    fixture
+        .replica
+        .api(fixture.ben)
+        .post(
+            fixture.formatReviewPath(number, "/draft/comments"),
+            Map.of("path", "a.txt", "line", 1, "body", "Rename this"));
+    fixture.git.commitFile("b.txt", "b\n", "Add b");
+    fixture.push(fixture.replica, "HEAD");
+
+    runCommand(fixture.ben, "approve", Integer.toString(number)).requireSuccess();
+
+    assertThat(fixture.getReview(number, "").findValuesAsText("validity"))
+        .containsExactly("current");
+  }
+
   private ProcessResult runCommand(TestUser user, String... arguments) {
     ProcessBuilder process =
         fixture.replica.prepareCli(user, Lists.asList("review", arguments).toArray(String[]::new));
