@@ -42,7 +42,6 @@ public final class HistoryReplacer {
   private final SiteTransport transport;
   private final DigestExchange digests;
   private final HistoryUploader uploader;
-  private final DiscardedHistories discarded;
   private final LostProjects lostProjects;
 
   public HistoryReplacer(
@@ -57,7 +56,6 @@ public final class HistoryReplacer {
     this.transport = transport;
     this.digests = digests;
     this.uploader = uploader;
-    this.discarded = new DiscardedHistories(site, cluster);
     this.lostProjects = lostProjects;
     transport.register(
         RESUME,
@@ -65,7 +63,6 @@ public final class HistoryReplacer {
         (replica, projectId, request) -> {
           // A rolled-back primary must take its new incarnation before it writes the project.
           site.requireWritable();
-          discarded.recordAtPrimary(replica, projectId);
           // Together, because another replica can stop the project before the recovery rewinds it.
           cluster
               .submitAll(
@@ -153,25 +150,12 @@ public final class HistoryReplacer {
   }
 
   boolean hasRescuedHistories() {
-    return !cluster.syncCatalog().local().list(RESCUED_PREFIX).isEmpty()
-        || !listRestoredHistories().isEmpty();
+    return !cluster.syncCatalog().local().list(RESCUED_PREFIX).isEmpty();
   }
 
   /** Erases the rescued copies, so that the recovery in progress receives the primary's. */
   void discardRescuedHistories() {
-    for (long projectId : listRestoredHistories()) {
-      site.writeLocal(
-          CATALOG_ID,
-          LocalEntries.putMessage(RESCUED_PREFIX + projectId, freezeAndGetApplied(projectId)));
-    }
     discardProjects(RESCUED_PREFIX);
-  }
-
-  /** Returns the stopped projects whose history was rescued and discarded after the backup. */
-  private List<Long> listRestoredHistories() {
-    return discarded.listUndoneProjectIds().stream()
-        .filter(id -> !site.isPurged(id) && !compareWithPrimary(id).getStreamFault().isEmpty())
-        .toList();
   }
 
   /** Needs the primary's catalog, or a project would arrive under the name that its ID had here. */
@@ -200,10 +184,7 @@ public final class HistoryReplacer {
           transport
               .openRoute(site.topology().getPrimary(), projectId)
               .send(RESUME, Empty.getDefaultInstance());
-          site.writeLocal(
-              CATALOG_ID,
-              LocalEntries.deleteKey(keyPrefix + projectId).toBuilder(),
-              discarded.planLocalEntry(projectId));
+          site.writeLocal(CATALOG_ID, LocalEntries.deleteKey(keyPrefix + projectId).toBuilder());
         });
   }
 

@@ -155,10 +155,6 @@ public final class Recovery {
         yield Phase.RECOVERING_PROJECTS;
       }
       case RECOVERING_PROJECTS -> {
-        // The exchanges can reveal that the backup has a history which was discarded later.
-        if (environment.hasRescuedHistories()) {
-          yield Phase.RECOVERING_CATALOG;
-        }
         finishRecovery();
         yield Phase.FINISHED;
       }

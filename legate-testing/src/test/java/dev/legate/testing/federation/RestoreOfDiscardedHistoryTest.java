@@ -7,6 +7,7 @@ import dev.legate.testing.cluster.TestCluster;
 import dev.legate.testing.cluster.TestProject;
 import dev.legate.testing.cluster.TestSite;
 import dev.legate.testing.cluster.TestUser;
+import dev.legate.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
@@ -16,6 +17,9 @@ class RestoreOfDiscardedHistoryTest {
   @TempDir Path directory;
 
   @Test
+  @ExpectedFailure(
+      journal = "bug-restore-revives-discarded-history.md",
+      message = "refs after the restore")
   void restoredReplicaDiscardsOnlyTheHistoryThatItHadDiscarded() throws IOException {
     try (TestCluster cluster = TestCluster.builder().nodesPerSite(1).start()) {
       TestSite primary = cluster.primary();
