@@ -13,7 +13,8 @@ cannot make them expire early. That left a site of one node, and a site whose cl
 
 **Second fix:** `RetentionClock` stores the node's total monotonic running time, and the offsets of the site's time from it. A retention
 uses the lowest offset within that much running time. So neither a jump forward nor the correction of a slow clock adds age.
-The ages of webhook deliveries and emails use it too. A site of one node deletes nothing before it has run for the retention,
+The age of a webhook delivery uses it too. That of an email does not: a new tester, a model, showed that a site of one node then
+announced events of any age. No test covers that. A site of one node deletes nothing before it has run for the retention,
 because after a restore or an upgrade it has no earlier offsets.
 
 **Rejected:** A bound on the rate at which the time catches up, and a waiting period after a jump. Both still delete early if the

@@ -187,7 +187,7 @@ public final class EmailWorker implements AutoCloseable {
 
     private boolean isRecent(ProjectRecord record) {
       return record.getTimeMillis()
-          > Math.min(clock.millis(), cluster.getRetentionTime(MAX_EVENT_AGE).toEpochMilli())
+          > Math.min(clock.millis(), cluster.getMajorityTime().toEpochMilli())
               - MAX_EVENT_AGE.toMillis();
     }
 
