@@ -9,5 +9,8 @@
   command fails with the object's hash.
   A project snapshot for another site sends the object's row without the file, so `site verify` names it until it is uploaded at each site.
 - **Not covered:** a record that has not been delivered waits until its object is uploaded again. That was read, and not run.
+- **Regression, open:** with three sites, a restored primary can take the snapshot of the replica that lacks an object, although the other
+  has it. A new tester, a model, showed this. Downloads at the primary then answer 500, and `site verify` fails. The fix stays, because
+  without it a site with one such peer never recovered.
 - **Cost:** one `stat` for each LFS object in a backup or snapshot.
 - **Tests:** `LostFileTest`, `MissingContentTest.restoredSiteRecoversFromAPeerThatLostAnLfsObject`.
