@@ -7,8 +7,8 @@
 - **Fix:** `CopiedParents` derives the base that Git would find had the parent merged with a merge commit. The diff, the votes and the
   merge all use it. We had assumed that a fix needs a new commit on the author's branch, but reviews of one commit were already replayed in this
   way. Nothing is stored, so existing reviews and manual retargets are covered.
-- **Limits:** Git's base applies if the child never targeted the parent, or has merged a commit of the target that lacks the squash and
-  that the parent lacks. The method `merge` still brings the parent's original commits into the history. Copying the child's commits
+- **Limits:** Git's base applies if the child never targeted the parent, or in some cases of
+  [two bases](bug-squashed-parent-with-two-bases.md). The method `merge` still brings the parent's original commits into the history. Copying the child's commits
   instead would refuse a branch with a resolved conflict.
 - **Test:** `SquashedParentTest` and `ReviewTargetTest.childOfASquashedParentShowsOnlyItsOwnFiles`.
 - **Cost:** A request that needs the base of a branch with several revisions lists them once. The merged tree can differ from that of

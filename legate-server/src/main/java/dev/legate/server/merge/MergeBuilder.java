@@ -41,7 +41,6 @@ final class MergeBuilder implements AutoCloseable {
 
   MergeBuilder(ReviewSnapshot snapshot, ObjectInserter inserter, Review review, ObjectId targetId)
       throws IOException {
-    this.revision = RevisionRanges.followTarget(snapshot, review, review.getCurrentRevision());
     this.inserter = inserter;
     this.reader = inserter.newReader();
     this.walk = new RevWalk(reader);
@@ -49,6 +48,12 @@ final class MergeBuilder implements AutoCloseable {
     this.review = review;
     this.target = walk.parseCommit(targetId);
     this.head = walk.parseCommit(ObjectId.fromString(Reviews.getHeadId(review)));
+    // In a merge queue or a stack, targetId is not the tip of the target branch.
+    this.revision =
+        snapshot.excludeCopiedParents(
+            reader,
+            review,
+            review.getCurrentRevision().toBuilder().setTargetTipId(targetId.name()).build());
   }
 
   /** Returns the tree that the target has after the merge, by any method. */
@@ -70,7 +75,8 @@ final class MergeBuilder implements AutoCloseable {
       throws IOException, MergeConflictException {
     boolean hasOtherBase =
         (Reviews.isSingleCommit(review) && head.getParentCount() > 1)
-            || RevisionRanges.listMergeBases(reader, head, target).size() > 1;
+            || RevisionRanges.listMergeBases(reader, head, target).size() > 1
+            || hasOtherCopiedParent(base);
     if (hasOtherBase && !isReplayResult(treeId, base)) {
       throw new MergeConflictException(
           "merging would not give the reviewed content; rebase onto the target", List.of());
@@ -138,6 +144,13 @@ final class MergeBuilder implements AutoCloseable {
     return !Reviews.isSingleCommit(review)
         && !revision.getParentId().isEmpty()
         && !isInTarget(ObjectId.fromString(revision.getParentId()));
+  }
+
+  /** Returns whether the merge and the diff from {@code base} exclude different copied commits. */
+  private boolean hasOtherCopiedParent(ObjectId base) throws IOException {
+    return hasCopiedParent()
+        ? !revision.getParentId().equals(base.name())
+        : !Reviews.isSingleCommit(review) && !isInTarget(base);
   }
 
   private boolean isReplayResult(ObjectId treeId, ObjectId base) throws IOException {
@@ -211,8 +224,7 @@ final class MergeBuilder implements AutoCloseable {
   private List<RevCommit> listCommits() throws IOException {
     return Reviews.isSingleCommit(review)
         ? List.of(head)
-        : RevisionRanges.listCommits(
-            reader, revision.toBuilder().setTargetTipId(target.name()).build());
+        : RevisionRanges.listCommits(reader, revision);
   }
 
   /** Copies {@code commit} with another tree and another first parent. */

@@ -20,6 +20,7 @@ import org.eclipse.jgit.lib.ObjectId;
 import org.eclipse.jgit.lib.ObjectReader;
 import org.eclipse.jgit.revwalk.RevCommit;
 import org.eclipse.jgit.revwalk.RevWalk;
+import org.eclipse.jgit.treewalk.TreeWalk;
 
 /**
  * Finds the base of a branch that was stacked on reviews which merged by squash or rebase. The
@@ -27,6 +28,9 @@ import org.eclipse.jgit.revwalk.RevWalk;
  * that Git would find had they merged with merge commits.
  */
 final class CopiedParents {
+  /** Bounds a comparison of trees. Beyond it, Git's merge base applies. */
+  private static final int MAX_COMPARED_SUBTREE_COUNT = 1000;
+
   private static final Comparator<Review> LATEST_MERGE_FIRST =
       Comparator.comparing(Review::getClosed, StampOrder.ASCENDING)
           .thenComparingInt(Review::getNumber)
@@ -54,7 +58,7 @@ final class CopiedParents {
 
   private Optional<ObjectId> computeBase(
       ObjectReader reader, Review review, ObjectId headId, ObjectId targetId) throws IOException {
-    List<ObjectId> tipIds = listMergedTips(reader, review, targetId);
+    List<ObjectId> tipIds = listMergedTips(reader, review, headId, targetId);
     if (tipIds.size() == 1) {
       return Optional.empty();
     }
@@ -67,17 +71,68 @@ final class CopiedParents {
         }
       }
       List<ObjectId> bases = IndependentCommits.removeAncestors(walk, new ArrayList<>(candidates));
-      return bases.size() == 1
-              && !bases.getFirst().equals(headId)
-              && !RevisionRanges.isAncestor(reader, bases.getFirst(), targetId)
-          ? Optional.of(bases.getFirst().copy())
-          : Optional.empty();
+      return selectCopiedBase(walk, bases, headId, targetId);
     }
   }
 
-  /** Returns {@code targetId}, and the head of each parent of which it has a copy. */
-  private List<ObjectId> listMergedTips(ObjectReader reader, Review review, ObjectId targetId)
+  /** Returns the only one of {@code bases} that the target lacks, if the others have no effect. */
+  private static Optional<ObjectId> selectCopiedBase(
+      RevWalk walk, List<ObjectId> bases, ObjectId headId, ObjectId targetId) throws IOException {
+    ObjectReader reader = walk.getObjectReader();
+    List<ObjectId> commonIds = new ArrayList<>();
+    List<ObjectId> copiedIds = new ArrayList<>();
+    for (ObjectId baseId : bases) {
+      (RevisionRanges.isAncestor(reader, baseId, targetId) ? commonIds : copiedIds).add(baseId);
+    }
+    if (copiedIds.size() != 1 || copiedIds.contains(headId)) {
+      return Optional.empty();
+    }
+    for (ObjectId commonId : commonIds) {
+      List<ObjectId> forkIds =
+          RevisionRanges.listMergeBases(reader, copiedIds.getFirst(), commonId);
+      if (forkIds.size() != 1
+          || hasCommonChangedPath(walk, forkIds.getFirst(), commonId, targetId, headId)) {
+        return Optional.empty();
+      }
+    }
+    return Optional.of(copiedIds.getFirst());
+  }
+
+  /**
+   * Returns whether a file that changed from {@code forkId} to {@code commonId} differs between
+   * {@code targetId} and {@code headId}. Merging that file needs {@code commonId} as a base.
+   */
+  private static boolean hasCommonChangedPath(
+      RevWalk walk, ObjectId forkId, ObjectId commonId, ObjectId targetId, ObjectId headId)
       throws IOException {
+    try (TreeWalk trees = new TreeWalk(walk.getObjectReader())) {
+      int forkIndex = trees.addTree(walk.parseTree(forkId));
+      int commonIndex = trees.addTree(walk.parseTree(commonId));
+      int targetIndex = trees.addTree(walk.parseTree(targetId));
+      int headIndex = trees.addTree(walk.parseTree(headId));
+      int subtreeCount = 0;
+      while (trees.next()) {
+        if (isSameEntry(trees, forkIndex, commonIndex)
+            || isSameEntry(trees, targetIndex, headIndex)) {
+          continue;
+        }
+        if (!trees.isSubtree() || ++subtreeCount > MAX_COMPARED_SUBTREE_COUNT) {
+          return true;
+        }
+        trees.enterSubtree();
+      }
+      return false;
+    }
+  }
+
+  private static boolean isSameEntry(TreeWalk trees, int firstIndex, int secondIndex) {
+    return trees.getRawMode(firstIndex) == trees.getRawMode(secondIndex)
+        && trees.getObjectId(firstIndex).equals(trees.getObjectId(secondIndex));
+  }
+
+  /** Returns {@code targetId}, and the head of each parent whose copy it has and the head lacks. */
+  private List<ObjectId> listMergedTips(
+      ObjectReader reader, Review review, ObjectId headId, ObjectId targetId) throws IOException {
     List<ObjectId> tipIds = new ArrayList<>(List.of(targetId));
     if (Reviews.isSingleCommit(review) || review.getCurrentRevision().getNumber() == 1) {
       return tipIds;
@@ -88,6 +143,7 @@ final class CopiedParents {
       if (reader.has(parentHeadId)
           && reader.has(mergeId)
           && !RevisionRanges.isAncestor(reader, parentHeadId, mergeId)
+          && !RevisionRanges.isAncestor(reader, mergeId, headId)
           && isReachable(reader, mergeId, tipIds)) {
         tipIds.add(parentHeadId);
       }

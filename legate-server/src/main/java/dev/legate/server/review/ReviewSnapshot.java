@@ -62,9 +62,15 @@ public final class ReviewSnapshot implements AutoCloseable {
    * {@code parent_id} is set to the last of these; see {@link CopiedParents}.
    */
   public Revision excludeCopiedParents(Review review, Revision revision) throws IOException {
+    return excludeCopiedParents(reader(), review, revision);
+  }
+
+  /** Reads with {@code objectReader}, for a target tip that may be in a quarantine. */
+  public Revision excludeCopiedParents(ObjectReader objectReader, Review review, Revision revision)
+      throws IOException {
     return copiedParents
         .findBase(
-            reader(),
+            objectReader,
             review,
             ObjectId.fromString(revision.getHeadId()),
             ObjectId.fromString(revision.getTargetTipId()))

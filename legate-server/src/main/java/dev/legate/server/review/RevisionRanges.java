@@ -146,7 +146,7 @@ public final class RevisionRanges {
   }
 
   /** Returns {@code revision} with the target tip and the parent that delimit its change now. */
-  public static Revision followTarget(ReviewSnapshot snapshot, Review review, Revision revision)
+  private static Revision followTarget(ReviewSnapshot snapshot, Review review, Revision revision)
       throws IOException {
     String tipId =
         Reviews.isOpen(review)

@@ -1,5 +1,6 @@
 package dev.legate.testing.review;
 
+import static dev.legate.testing.federation.Conditions.waitUntil;
 import static dev.legate.testing.review.ReviewFixture.INITIAL_TEXT;
 import static dev.legate.testing.review.ReviewFixture.assertRefused;
 import static dev.legate.testing.review.ReviewFixture.listValues;
@@ -9,6 +10,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.legate.cli.client.RestClient;
 import dev.legate.testing.client.StockGit;
 import dev.legate.testing.cluster.TestSite;
+import dev.legate.testsupport.ExpectedFailure;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -105,6 +107,101 @@ class SquashedParentTest {
     assertThat(listFiles(child)).containsExactly("app.txt", "parent.txt");
     assertThat(fixture.getReview(child, "").findValuesAsText("validity"))
         .containsExactly("outdated");
+  }
+
+  @Test
+  void queueAppliesTheChildsDeletionOfAFileOfThePreviousEntry() {
+    int side = fixture.openReview(replica, "side", "side.txt", "text\n");
+    mergeIntoChild("bangalore/side");
+    git.run("rm", "side.txt");
+    git.run("commit", "--message", "Delete side.txt");
+    git.commitFile("app.txt", PARENT_TEXT, "Avoid a conflict with the squash");
+    fixture.push(replica, "HEAD");
+    mergeParent("squash");
+    fixture.protectMain(
+        Map.of(
+            "merge_queue",
+            true,
+            "required_status_checks",
+            Map.of("strict", false, "contexts", List.of("ci"))));
+
+    String sideCommitId = enqueueReview(side, "bangalore/side");
+    String childCommitId = enqueueReview(child, "bangalore/child");
+    git.run("fetch", "origin");
+    assertThat(git.run("ls-tree", "--name-only", childCommitId).stdout().lines())
+        .containsExactly("app.txt", "parent.txt");
+
+    reportSuccess(sideCommitId);
+    reportSuccess(childCommitId);
+    waitUntil(
+        "main is at the child's queue commit",
+        () -> childCommitId.equals(git.listRemoteRefs("origin").get("refs/heads/main")));
+  }
+
+  @Test
+  void childThatMergedMainKeepsItsDiffAndApproval() {
+    fixture.advanceMain("main.txt", "text\n");
+    mergeIntoChild("main");
+    fixture.approveReview(replica, fixture.ben, child);
+    assertThat(listFiles(child)).containsExactly("app.txt", "main.txt");
+
+    mergeParent("squash");
+
+    assertThat(listFiles(child)).containsExactly("app.txt", "main.txt");
+    mergeReview(child, "squash");
+    assertThat(fixture.fetchAndRun("show", "origin/main:app.txt", "origin/main:main.txt"))
+        .isEqualTo(CHILD_TEXT + "text\n");
+  }
+
+  @Test
+  void childKeepsItsApprovalWhenABranchThatItContainsMerges() {
+    int side = fixture.openReview(replica, "side", "side.txt", "text\n");
+    fixture.approveReview(replica, fixture.ben, side);
+    mergeIntoChild("bangalore/side");
+    mergeParent("squash");
+    fixture.approveReview(replica, fixture.ben, child);
+
+    mergeReview(side, "merge");
+    mergeReview(child, "merge");
+
+    assertThat(fixture.fetchAndRun("show", "origin/main:app.txt", "origin/main:side.txt"))
+        .isEqualTo(CHILD_TEXT + "text\n");
+  }
+
+  @Test
+  @ExpectedFailure(journal = "bug-squashed-parent-with-two-bases.md", message = "parent\\.txt")
+  void childOmitsItsParentAfterMainEditsAFileThatTheChildMerged() {
+    fixture.advanceMain("main.txt", "text\n");
+    mergeIntoChild("main");
+    fixture.advanceMain("main.txt", "later\n");
+
+    mergeParent("squash");
+
+    assertThat(listFiles(child)).doesNotContain("parent.txt");
+  }
+
+  private void mergeIntoChild(String branch) {
+    git.run("switch", "bangalore/child");
+    git.run("merge", "--no-edit", branch);
+    fixture.push(replica, "HEAD");
+  }
+
+  /** Returns the ID of the commit that the merge queue builds for review {@code number}. */
+  private String enqueueReview(int number, String sourceBranch) {
+    reportSuccess(git.resolveRevision(sourceBranch));
+    api.put(fixture.formatReviewPath(number, "/auto-merge"), Map.of("merge_method", "merge"));
+    String pattern = "refs/heads/gh-readonly-queue/main/pr-%d-*".formatted(number);
+    waitUntil(pattern, () -> !git.run("ls-remote", "origin", pattern).stdout().isEmpty());
+    String line = git.run("ls-remote", "origin", pattern).stdout();
+    return line.substring(0, line.indexOf('\t'));
+  }
+
+  private void reportSuccess(String commitId) {
+    replica
+        .api(fixture.ben)
+        .post(
+            fixture.project.apiPath("/statuses/" + commitId),
+            Map.of("context", "ci", "state", "success"));
   }
 
   /** Opens an approved review of one more commit on top of HEAD. */

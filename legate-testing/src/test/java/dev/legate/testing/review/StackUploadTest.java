@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.legate.cli.client.RestClient;
 import dev.legate.testing.client.StockGit;
 import dev.legate.testing.cluster.TestSite;
+import dev.legate.testsupport.ExpectedFailure;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -89,6 +90,26 @@ class StackUploadTest {
 
     assertThat(fixture.push(replica, "HEAD:refs/for/main")).hasSize(2);
     assertThat(fixture.getReview(number, "").path("revision").asInt()).isEqualTo(4);
+  }
+
+  @Test
+  @ExpectedFailure(journal = "bug-upload-undoes-split.md", message = "would replace revision 2")
+  void refusesRebaseOfACommitThatAColleagueHasSplit() {
+    git.run("switch", "--create", "work");
+    git.commitFile("a.txt", "a\n", "Add a\n\nChange-Id: Ia");
+    git.commitFile("b.txt", "b\n", "Add b");
+    git.run("reset", "--soft", "HEAD^");
+    git.run("commit", "--amend", "--no-edit");
+    fixture.push(replica, "HEAD:refs/for/main");
+    git.run("switch", "--create", "split", "main");
+    git.commitFile("b.txt", "b\n", "Add b\n\nChange-Id: Ib");
+    git.commitFile("a.txt", "a\n", "Add a\n\nChange-Id: Ia");
+    pushAsBen();
+    fixture.advanceMain("c.txt", "c\n");
+    git.run("rebase", "main", "work");
+
+    assertThat(fixture.tryPush(replica, "HEAD:refs/for/main").stderr())
+        .contains("would replace revision 2");
   }
 
   /** Leaves the branch "work" on revision 1 and "fix" at revision 2, both behind main. */
