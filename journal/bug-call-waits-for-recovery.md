@@ -13,7 +13,7 @@ So a call waited for the project's whole recovery, and was then refused unless a
 is recovering. All ordered calls pass there, including cancellations, merges and calls that the primary relays.
 A call whose records are present runs as before.
 
-**Test.** `CallDuringRecoveryTest`.
+**Test.** `CallDuringRecoveryTest`: the push took 41 s before the fix, and 5 s after it. The five-node run was not repeated.
 
 **Cost.** A request for the project that recovers last is refused, where it could succeed after the wait.
 

@@ -186,9 +186,7 @@ public final class SiteCalls {
         projectId,
         config.progressTimeout().dividedBy(4),
         view -> VersionVectors.covers(view.log().getApplied(), request.getAfter()))) {
-      return CallResponse.newBuilder()
-          .setMissingRecordCount(watcher.countMissing(projectId, request.getAfter()))
-          .build();
+      return reportMissingRecords(projectId, request);
     }
     Optional<ReadKeys> uncovered = ordering.findUncoveredReads(projectId, request);
     if (uncovered.isPresent()) {
@@ -213,6 +211,24 @@ public final class SiteCalls {
     } catch (RefusedException e) {
       throw new OutcomeUnknownException("the project became unavailable after the call", e);
     }
+  }
+
+  /**
+   * The caller repeats the call while the count falls. A recovering site lacks all records since
+   * its backup, so it refuses instead.
+   */
+  private CallResponse reportMissingRecords(long projectId, CallRequest request) {
+    if (site.isRecovering()) {
+      try {
+        site.requireReadable();
+      } catch (RefusedException e) {
+        // A thrown refusal would only make the caller try another node.
+        return CallResponse.newBuilder().setRefusal(e.getRefusal()).build();
+      }
+    }
+    return CallResponse.newBuilder()
+        .setMissingRecordCount(watcher.countMissing(projectId, request.getAfter()))
+        .build();
   }
 
   /**

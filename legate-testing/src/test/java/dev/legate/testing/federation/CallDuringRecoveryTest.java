@@ -9,7 +9,6 @@ import dev.legate.testing.benchmark.federation.TrackedBranch;
 import dev.legate.testing.cluster.TestCluster;
 import dev.legate.testing.cluster.TestSite;
 import dev.legate.testing.cluster.TestUser;
-import dev.legate.testsupport.ExpectedFailure;
 import java.nio.file.Path;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
@@ -23,7 +22,6 @@ class CallDuringRecoveryTest {
   @TempDir Path directory;
 
   @Test
-  @ExpectedFailure(journal = "bug-call-waits-for-recovery.md", message = "duration of the push")
   void forwardedPushIsRefusedBeforeTheOwnerHasRecoveredTheProject() {
     try (TestCluster cluster = TestCluster.builder().nodesPerSite(1).start()) {
       TestSite frankfurt = cluster.primary();
