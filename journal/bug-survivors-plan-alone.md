@@ -19,6 +19,6 @@ the other copies are deleted. Memberships alone cannot decide this, because an o
 **Cost.** With several survivors, the operator copies files between them and runs the command twice.
 
 **Limits.** A survivor needs no report from a node that neither its topology nor its configuration lists. A report that is less than an
-hour old is trusted, even if its node has run since.
+hour old is trusted, even if its node has run since, unless [the reading node has too](bug-stale-survivor-reports.md).
 
 **Test.** `SeveralSurvivorsTest`.

@@ -11,6 +11,7 @@ import dev.legate.cluster.raft.GroupDirectory;
 import dev.legate.cluster.topology.Placements;
 import dev.legate.cluster.topology.SiteTopology;
 import dev.legate.core.ProjectView;
+import dev.legate.core.RefusedException;
 import dev.legate.core.proto.Command;
 import dev.legate.storage.NodeStore;
 import java.io.IOException;
@@ -96,6 +97,33 @@ class SeveralSurvivorsTest {
     assertNodesRead("old", List.of("a"));
   }
 
+  @Test
+  void refusesReportsWrittenBeforeNodeLastRan() throws IOException {
+    List<String> survivors = List.of("a", "d", "e");
+    startSite(Duration.ofSeconds(5));
+    site.close();
+    recoverSurvivors(survivors, "b", "c");
+    for (String node : List.of("b", "c")) {
+      site.getNode("a").administration().removeNode(node, /* force= */ false);
+    }
+    assertAllCopiesRead("old", survivors);
+    site.write("d", PROJECT_ID, "key", "new");
+    site.close();
+    long expectedLineage = getGroupDirectory("a").readLineage();
+    List<SurvivorReport> staleReports =
+        SurvivorReports.readReports(directory.resolve("reports"), Instant.now());
+
+    for (String node : survivors) {
+      assertThatThrownBy(() -> recoverNode(node, staleReports, "b", "c"))
+          .isInstanceOf(RefusedException.class)
+          .hasMessageContaining("written before %s last ran", node);
+      assertThat(getGroupDirectory(node).readLineage()).as(node).isEqualTo(expectedLineage);
+    }
+
+    recoverSurvivors(survivors, "b", "c");
+    assertAllCopiesRead("new", survivors);
+  }
+
   private void startSite(Duration rebuildDelay) throws IOException {
     ClusterConfig config =
         TestSite.createConfig(
@@ -128,8 +156,13 @@ class SeveralSurvivorsTest {
   }
 
   private void recoverWithoutReports(String node, String... lostNodes) throws IOException {
+    recoverNode(node, List.of(), lostNodes);
+  }
+
+  private void recoverNode(String node, List<SurvivorReport> reports, String... lostNodes)
+      throws IOException {
     try (NodeStore store = site.openStore(node)) {
-      new ForcedRecovery(site.getSettings(node), store, Set.of(lostNodes)).execute();
+      new ForcedRecovery(site.getSettings(node), store, Set.of(lostNodes), reports).execute();
     }
   }
 
@@ -147,9 +180,7 @@ class SeveralSurvivorsTest {
         .as("unexpired reports")
         .isEmpty();
     for (String node : survivors) {
-      try (NodeStore store = site.openStore(node)) {
-        new ForcedRecovery(site.getSettings(node), store, Set.of(lostNodes), reports).execute();
-      }
+      recoverNode(node, reports, lostNodes);
     }
     site.start(survivors.toArray(String[]::new));
     site.awaitReady(survivors.toArray(String[]::new));

@@ -4,9 +4,12 @@ import com.google.protobuf.ByteString;
 import dev.legate.cluster.NodeAddress;
 import dev.legate.cluster.NodeSettings;
 import dev.legate.cluster.proto.SurvivorReport;
+import dev.legate.core.RefusedException;
+import dev.legate.core.proto.Refusal;
 import dev.legate.storage.NodeStore;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
+import java.time.Instant;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
@@ -57,6 +60,7 @@ public final class ForcedRecovery {
     placementMarker = DataLossMarker.ofPlacements(settings.dataDirectory());
     self = settings.self().name();
     this.lostNodes = Set.copyOf(lostNodes);
+    requireCurrentReports(reports, self, node.readLastRunTime());
     List<String> configuredNodes = settings.seeds().stream().map(NodeAddress::name).toList();
     plan =
         new RecoveryPlanner(node.createReport(lostNodes), reports, configuredNodes).computePlan();
@@ -80,6 +84,23 @@ public final class ForcedRecovery {
         case CONTINUE_FROM_THIS_COPY -> continueFromThisCopy(step.getKey());
         case DISCARD_THIS_COPY -> node.discardCopy(step.getKey());
         case KEEP_OUTDATED_COPY -> {}
+      }
+    }
+  }
+
+  /** Compared with stale reports, each survivor's own copy would be the newest one. */
+  private static void requireCurrentReports(
+      List<SurvivorReport> reports, String nodeName, Instant lastRunTime) {
+    for (SurvivorReport report : reports) {
+      if (report.getWrittenAtMillis() < lastRunTime.toEpochMilli()) {
+        throw new RefusedException(
+            Refusal.Code.INVALID,
+            "Nothing was changed, because the report of %s (%s) was written before %s last ran (%s). Stop all survivors and check their clocks. Then run the command with a new --reports DIRECTORY on each, copy all report files to each, and repeat it on each"
+                .formatted(
+                    report.getNode(),
+                    Instant.ofEpochMilli(report.getWrittenAtMillis()),
+                    nodeName,
+                    lastRunTime));
       }
     }
   }

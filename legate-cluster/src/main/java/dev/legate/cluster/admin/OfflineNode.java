@@ -10,6 +10,7 @@ import dev.legate.cluster.proto.Exclusion;
 import dev.legate.cluster.proto.GroupMembers;
 import dev.legate.cluster.proto.SurvivorReport;
 import dev.legate.cluster.proto.Topology;
+import dev.legate.cluster.raft.ConsensusNode;
 import dev.legate.cluster.raft.GroupDirectory;
 import dev.legate.cluster.shard.ShardApplier;
 import dev.legate.cluster.topology.SiteTopology;
@@ -21,7 +22,10 @@ import dev.legate.storage.LogPosition;
 import dev.legate.storage.NodeStore;
 import dev.legate.storage.ShardStore;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.time.Instant;
 import java.util.List;
 import java.util.Set;
 
@@ -86,6 +90,14 @@ final class OfflineNode {
       store.openShard(shardId).destroy();
     }
     getDirectory(shardId).delete();
+  }
+
+  /** Returns when the node last ran, by its own clock. Offline commands do not change it. */
+  Instant readLastRunTime() throws IOException {
+    Path probeFile = ConsensusNode.resolveProbeFile(settings.dataDirectory());
+    return Files.notExists(probeFile)
+        ? Instant.EPOCH
+        : Files.getLastModifiedTime(probeFile).toInstant();
   }
 
   Topology readTopology() {

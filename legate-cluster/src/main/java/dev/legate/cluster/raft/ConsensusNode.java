@@ -25,6 +25,7 @@ import dev.legate.storage.scheduler.PeriodicTask;
 import dev.legate.storage.scheduler.Scheduler;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -101,13 +102,18 @@ public final class ConsensusNode implements AutoCloseable {
     health =
         new HealthMonitor(
             nodeName(),
-            GroupDirectory.resolveParent(settings.dataDirectory()).resolve("disk-probe"),
+            resolveProbeFile(settings.dataDirectory()),
             peers::listNodes,
             node -> heartbeats.pingNode(node, client),
             this::runTick,
             scheduler);
     router = new PeerRouter(client, health);
     server = new PeerServer(settings.site(), tls, executor, this::handleRequest);
+  }
+
+  /** Returns the file that a running node overwrites several times a second. */
+  public static Path resolveProbeFile(Path dataDirectory) {
+    return GroupDirectory.resolveParent(dataDirectory).resolve("disk-probe");
   }
 
   public void start() throws IOException {
