@@ -8,8 +8,13 @@
 - **Fix:** A revision records the version of its target's ref. `BranchLifetime` follows the ref's history from there, through renames and
   restorations, and all three use it. A review cannot merge into another branch of that name until it gets a revision for that branch.
   For older revisions the version is inferred from the tip and the time.
+- **Regressions:** A tester, also a model, found two in that fix. An approval passed to `main` after a force push replaced the target's
+  commits, because the fix had removed the ancestry check; it is back. And a review ignored the merge of its restored target, then merged
+  into that obsolete branch. It now follows a review of the deleted tip or a reopened review, and any other merge blocks it.
 - **Test:** `ReusedTargetNameTest`.
 - **Cost:** Three optional fields in the format. A review whose target is deleted and created at another commit needs a push or a retarget,
-  and new approvals. A restored target looks like an unrelated branch from the same commit, so its reviews follow only the merge of a
-  review from before the deletion. Counting an approval after a retarget reads the old target's updates since the approved revision.
+  and new approvals, unless the target's review is reopened.
+  A restored target looks like an unrelated branch from the same commit, so its reviews follow only the merge of a
+  review from before the deletion or of the deleted tip.
+  Counting an approval after a retarget reads the old target's updates since the approved revision.
 - **Limit:** While a name that was reused before this fix exists, its reviews can still merge into it.

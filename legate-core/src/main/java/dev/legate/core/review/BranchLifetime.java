@@ -15,6 +15,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
@@ -32,7 +33,7 @@ public final class BranchLifetime {
   /**
    * Consecutive updates of one ref, of which only {@code last} can be a deletion.
    *
-   * @param restored whether the branch was deleted earlier, and created again at the same commit
+   * @param restored whether the branch was deleted and restored before this span
    */
   private record Span(String ref, long firstVersion, RefHistoryEntry last, boolean restored) {}
 
@@ -118,12 +119,22 @@ public final class BranchLifetime {
         && other.findLastUpdate(spans.getLast().ref()).equals(Optional.of(spans.getLast().last()));
   }
 
-  /** Returns whether this branch is {@code other}, or a chain of reviews merged it into that. */
-  public boolean reachesBranch(BranchLifetime other) {
-    return reachesBranch(other, new HashSet<>());
+  /**
+   * Returns whether this branch is {@code other}, or a chain of reviews merged it into that.
+   *
+   * @param tipId a tip of this branch that the chain must include, since a force push can drop it
+   * @param containsCommit tests whether a review's head descends from a commit
+   */
+  public boolean reachesBranch(
+      BranchLifetime other, String tipId, BiPredicate<Review, String> containsCommit) {
+    return reachesBranch(other, tipId, containsCommit, new HashSet<>());
   }
 
-  private boolean reachesBranch(BranchLifetime other, Set<Integer> visitedNumbers) {
+  private boolean reachesBranch(
+      BranchLifetime other,
+      String tipId,
+      BiPredicate<Review, String> containsCommit,
+      Set<Integer> visitedNumbers) {
     if (isSameBranch(other)) {
       return true;
     }
@@ -131,8 +142,10 @@ public final class BranchLifetime {
       for (Review merged : view.listMergedBySource(RefNames.shortenBranch(ref))) {
         if (visitedNumbers.size() < ReviewLimits.MAX_STACK_SIZE
             && isSourceOf(merged)
+            && (view.hasRevisionWithHead(merged, tipId) || containsCommit.test(merged, tipId))
             && visitedNumbers.add(merged.getNumber())
-            && ofMergeTarget(view, merged).reachesBranch(other, visitedNumbers)) {
+            && ofMergeTarget(view, merged)
+                .reachesBranch(other, merged.getMergeCommitId(), containsCommit, visitedNumbers)) {
           return true;
         }
       }
@@ -142,14 +155,19 @@ public final class BranchLifetime {
 
   /**
    * Returns whether {@code review} is of this branch, with a head that was its tip in this period.
-   * An unrelated branch from the same commit looks like a restoration, so the review must be older.
+   * An unrelated branch from the same commit looks like a restoration, so the review must be older,
+   * or its head must be the tip that was deleted.
    */
   boolean isSourceOf(Review review) {
     String headId = Reviews.getHeadId(review);
     List<Span> sourceSpans =
         spans.stream().filter(span -> span.ref().equals(Reviews.getSourceRef(review))).toList();
+    Span lastOriginal = spans.stream().filter(span -> !span.restored()).toList().getLast();
+    boolean hasOriginalTip = getTipId(lastOriginal.last()).equals(headId);
     return sourceSpans.stream().anyMatch(span -> hasTip(span, headId))
-        && sourceSpans.stream().anyMatch(span -> !span.restored() && isBoundTo(review, span));
+        && sourceSpans.stream()
+            .filter(span -> hasOriginalTip || !span.restored())
+            .anyMatch(span -> hasEventInSpan(review, SOURCE_EVENT_KINDS, span));
   }
 
   private boolean hasTip(Span span, String commitId) {
@@ -158,7 +176,7 @@ public final class BranchLifetime {
         .anyMatch(update -> getTipId(update).equals(commitId));
   }
 
-  private boolean isBoundTo(Review review, Span span) {
+  private boolean hasEventInSpan(Review review, Set<Kind> kinds, Span span) {
     Optional<RefHistoryEntry> recreation =
         refs.streamHistoryBackward(span.ref())
             .dropWhile(update -> update.getVersion() > span.firstVersion())
@@ -166,7 +184,7 @@ public final class BranchLifetime {
             .findFirst();
     boolean isLatest = span.last().getVersion() == refs.getState(span.ref()).getVersion();
     return view.streamEvents(review.getNumber())
-        .filter(event -> SOURCE_EVENT_KINDS.contains(event.getKind()))
+        .filter(event -> kinds.contains(event.getKind()))
         .map(ReviewEvent::getStamp)
         .anyMatch(stamp ->
             recreation.stream().allMatch(update -> precedesStamp(update, stamp))
@@ -190,7 +208,8 @@ public final class BranchLifetime {
     while (next.isPresent()) {
       RefVersion start = next.get();
       RefHistoryEntry last = getLastUpdateOfSpan(review, start);
-      spans.add(new Span(start.ref(), start.version(), last, restored));
+      Span span = new Span(start.ref(), start.version(), last, restored);
+      spans.add(span);
       if (!isDeletion(last)) {
         return;
       }
@@ -199,12 +218,27 @@ public final class BranchLifetime {
         restored = true;
         next =
             refs.listHistory(start.ref(), last.getVersion() + 1, 1).stream()
-                .filter(creation -> creation.getNewId().equals(last.getOldId()))
                 .filter(creation -> creation.getRenamedFrom().isEmpty())
+                .filter(creation -> isRestoration(review, span, creation))
                 .map(creation -> new RefVersion(start.ref(), creation.getVersion()))
                 .findFirst();
       }
     }
+  }
+
+  /** A branch is restored at its last tip, or at any commit if its review is then reopened. */
+  private boolean isRestoration(Review review, Span deleted, RefHistoryEntry creation) {
+    String ref = deleted.ref();
+    String tipId = getTipId(deleted.last());
+    if (creation.getNewId().equals(tipId)) {
+      return true;
+    }
+    RefHistoryEntry last = getLastUpdateOfSpan(review, new RefVersion(ref, creation.getVersion()));
+    Span created = new Span(ref, creation.getVersion(), last, /* restored= */ true);
+    return view.listByHead(tipId).stream()
+        .filter(parent -> Reviews.getSourceRef(parent).equals(ref))
+        .filter(parent -> hasEventInSpan(parent, Set.of(Kind.REOPENED), created))
+        .anyMatch(parent -> hasEventInSpan(parent, SOURCE_EVENT_KINDS, deleted));
   }
 
   private RefHistoryEntry getLastUpdateOfSpan(Review review, RefVersion start) {

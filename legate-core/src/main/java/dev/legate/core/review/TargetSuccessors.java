@@ -112,6 +112,11 @@ public record TargetSuccessors(ReviewView view) {
             "%s was merged, and the review is about to move to %s"
                 .formatted(target, successor.branch()))
         .or(() ->
+            findAmbiguousMerge(review)
+                .map(parent ->
+                    "the target %s was deleted, created again and merged in #%d; choose another target"
+                        .formatted(target, parent.getNumber())))
+        .or(() ->
             view.listOpenBySource(target).stream()
                 .filter(Review::hasLoan)
                 .findFirst()
@@ -119,6 +124,17 @@ public record TargetSuccessors(ReviewView view) {
                     "the target %s has a pending merge in #%d"
                         .formatted(target, parent.getNumber())))
         .map(message -> new MergeBlocker(MergeBlocker.Kind.STALE, message));
+  }
+
+  /** Returns the merge of a restored target that could also be that of an unrelated branch. */
+  private Optional<Review> findAmbiguousMerge(Review review) {
+    if (getRefs().getState(Reviews.getTargetRef(review)).getRecreationVersion() == 0) {
+      return Optional.empty();
+    }
+    return listMergesOfTip(review.getTargetBranch()).stream()
+        .max(MERGE_ORDER)
+        .filter(parent -> isTopicBranch(parent) && isStacked(review, parent))
+        .filter(parent -> !BranchLifetime.ofTarget(view, review).isSourceOf(parent));
   }
 
   /** Follows merges from {@code first} until a branch that exists. */

@@ -10,6 +10,7 @@ import dev.legate.core.proto.Vote;
 import dev.legate.core.review.BranchLifetime;
 import dev.legate.core.review.MergeRules;
 import dev.legate.core.review.ReviewView;
+import dev.legate.core.review.Reviews;
 import dev.legate.server.auth.Permission;
 import dev.legate.server.diff.CommitRange;
 import dev.legate.server.merge.MergeCheck.CountedVote;
@@ -67,7 +68,7 @@ final class VoteCounter {
     Revision current = review.getCurrentRevision();
 
     Revision approved = snapshot.reviews().getRevision(review, vote.getRevision());
-    if (!hasSameDestination(snapshot.reviews(), review, approved)) {
+    if (!hasSameDestination(snapshot, review, approved)) {
       return Validity.OUTDATED;
     }
     RangePair pair =
@@ -95,11 +96,26 @@ final class VoteCounter {
   }
 
   /** An approval holds for its target, and for the branch into which that target was merged. */
-  private static boolean hasSameDestination(ReviewView reviews, Review review, Revision approved) {
+  private static boolean hasSameDestination(
+      ReviewSnapshot snapshot, Review review, Revision approved) {
+    ReviewView reviews = snapshot.reviews();
     Revision current = review.getCurrentRevision();
     return approved.getNumber() == current.getNumber()
         || BranchLifetime.ofTarget(reviews, review, approved)
-            .reachesBranch(BranchLifetime.ofTarget(reviews, review, current));
+            .reachesBranch(
+                BranchLifetime.ofTarget(reviews, review, current),
+                approved.getTargetTipId(),
+                (merged, commitId) -> containsCommit(snapshot, merged, commitId));
+  }
+
+  private static boolean containsCommit(ReviewSnapshot snapshot, Review review, String commitId) {
+    ObjectId id = ObjectId.fromString(commitId);
+    ObjectId headId = ObjectId.fromString(Reviews.getHeadId(review));
+    // A purge can remove either commit.
+    return snapshot.runTransientStep(_ ->
+        snapshot.reader().has(id)
+            && snapshot.reader().has(headId)
+            && RevisionRanges.isAncestor(snapshot.reader(), id, headId));
   }
 
   /**

@@ -103,6 +103,98 @@ class ReusedTargetNameTest {
     assertThat(getField(number, "/target")).isEqualTo("frankfurt/v1");
   }
 
+  @Test
+  void approvalIgnoresTheMergeOfAForcePushedTarget() {
+    pushParentCommit();
+    git.run("switch", "main");
+    int number = openApprovedReview(TARGET);
+    fixture.push(replica, "--force", "main:refs/heads/" + TARGET);
+
+    mergeUnrelatedBranch();
+
+    awaitTarget(number, "main");
+    assertThat(getField(number, "/votes/0/validity")).isEqualTo("outdated");
+  }
+
+  @Test
+  void reviewFollowsANewReviewOfItsRestoredTarget() {
+    pushParentCommit();
+    int number = openApprovedReview(TARGET);
+    fixture.push(replica, ":" + TARGET);
+    fixture.push(replica, "parent:refs/heads/" + TARGET);
+
+    mergeAndKeepBranch(openParentReview());
+
+    awaitTarget(number, "main");
+    assertThat(getField(number, "/votes/0/validity")).isEqualTo("carried_over");
+  }
+
+  @Test
+  void restoredTargetThatMergedAnotherHeadBlocksTheMerge() {
+    pushParentCommit();
+    int number = openApprovedReview(TARGET);
+    fixture.push(replica, ":" + TARGET);
+    fixture.push(replica, "parent:refs/heads/" + TARGET);
+    pushLaterParentCommit();
+
+    mergeAndKeepBranch(openParentReview());
+
+    assertRefused(fixture.tryMerge(replica, number, Map.of()), 405, "created again and merged");
+    setTarget(number, "main");
+    fixture.approveReview(replica, fixture.ben, number);
+    fixture.tryMerge(replica, number, Map.of()).requireSuccess();
+  }
+
+  @Test
+  void reviewFollowsTheReopenedReviewOfItsRecreatedTarget() {
+    pushParentCommit();
+    int parentNumber = openParentReview();
+    int number = openApprovedReview(TARGET);
+    fixture.push(replica, ":" + TARGET);
+    pushLaterParentCommit();
+    replica
+        .api(fixture.asha)
+        .patch(fixture.formatPullPath(parentNumber, ""), Map.of("state", "open"));
+    assertThat(fixture.getReview(number, "").toString()).doesNotContain("another branch");
+
+    mergeAndKeepBranch(parentNumber);
+
+    awaitTarget(number, "main");
+    assertThat(getField(number, "/votes/0/validity")).isEqualTo("carried_over");
+  }
+
+  private void pushParentCommit() {
+    git.run("switch", "--create", "parent");
+    git.commitFile("parent.txt", "text\n", "Add the parent's file");
+    fixture.push(replica, "HEAD:refs/heads/" + TARGET);
+  }
+
+  private void pushLaterParentCommit() {
+    git.run("switch", "parent");
+    git.commitFile("later.txt", "text\n", "Add a later file");
+    fixture.push(replica, "HEAD:refs/heads/" + TARGET);
+  }
+
+  private int openParentReview() {
+    return replica
+        .api(fixture.asha)
+        .post(
+            fixture.project.apiPath("/pulls"),
+            Map.of("title", "Parent", "head", TARGET, "base", "main"))
+        .path("number")
+        .asInt();
+  }
+
+  private void mergeAndKeepBranch(int number) {
+    fixture.approveReview(replica, fixture.chen, number);
+    fixture.tryMerge(replica, number, Map.of("delete_branch", false)).requireSuccess();
+    fixture.cluster.awaitConvergence();
+  }
+
+  private void awaitTarget(int number, String branch) {
+    await().atMost(TestCluster.TIMEOUT).until(() -> getField(number, "/target").equals(branch));
+  }
+
   private void assertLaterMergeIsIgnored(int number) {
     mergeUnrelatedBranch();
     assertThat(getField(number, "/target")).isEqualTo(TARGET);
