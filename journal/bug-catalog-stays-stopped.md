@@ -25,8 +25,16 @@ Creation times tell entities with one ID apart. Each project that the primary la
 | Settings from before the fork replaced delivered ones | A binary search over record hashes finds the fork. The outbox cannot, because a rollback invalidates its acknowledgements. |
 | The primary started another recovery, and both sites waited for each other | [Old evidence starts none](bug-resume-starts-recoveries.md#with-two-replicas), and the commands refuse until the primary has recovered. |
 
+A tester, a model, found that `cb048308` erased a project's last copy: the primary lost the project's restoration in a rollback and purged it again,
+and its purged row counted as present. A project that is deleted only in the primary's catalog must now be rescued too, even if the deletion was intended.
+
 **Open.** The catalog changes that a rolled-back primary lost are discarded, including revocations, so the operator must repeat them. An ID that was
 issued twice stays ambiguous in reviews, and in webhooks that a rolled-back replica created (read).
+
+Also open, from the same tester: after a replacement, a project's lifecycle and its writability can disagree. A project whose archiving or deletion
+was discarded reports `archived=false` but refuses pushes, until a `PATCH` with `archived=false`. One whose unarchiving was discarded reports
+`archived=true` but accepts pushes. `legate site verify` detects neither. The projects' `SetClosed` records are recovered while the catalog's records
+are discarded, and `ProjectInitializer` does not reconcile them. It was found too late for a fix, and has no test.
 
 **Cost.** One incarnation of each replica that differs, which is unavailable meanwhile. The primary writes one empty record for each catalog version that it lost.
 

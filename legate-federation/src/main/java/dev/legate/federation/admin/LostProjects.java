@@ -15,6 +15,7 @@ import dev.legate.core.proto.Actor;
 import dev.legate.core.proto.CatalogCommand;
 import dev.legate.core.proto.CommandResult;
 import dev.legate.core.proto.Project;
+import dev.legate.core.proto.Project.Lifecycle;
 import dev.legate.core.proto.Refusal.Code;
 import dev.legate.federation.SiteMethod;
 import dev.legate.federation.link.SiteTransport;
@@ -24,10 +25,12 @@ import dev.legate.federation.proto.RescueTargetRequest;
 import dev.legate.federation.site.LocalSite;
 import dev.legate.federation.write.ProjectInitializer;
 import java.util.List;
+import java.util.Set;
 
 /**
  * The projects of a replica's catalog that a rolled-back primary lacks, although it may use their
- * IDs.
+ * IDs. They include projects that are deleted only in the primary's catalog, because adopting that
+ * catalog erases them.
  */
 public final class LostProjects {
   private static final SiteMethod<CreationTimes, CreationTimes> GET_CREATION_TIMES =
@@ -112,18 +115,32 @@ public final class LostProjects {
             .openRoute(site.topology().getPrimary(), CATALOG_ID)
             .send(GET_CREATION_TIMES, request.build());
     CatalogView catalog = new CatalogView(cluster.syncCatalog());
+    Set<Long> deletedAtPrimary = Set.copyOf(times.getDeletedProjectIdsList());
     return entityIds.stream()
-        .filter(id -> times.getMillisByIdOrThrow(id) != getCreationMillis(catalog, id))
+        .filter(id ->
+            times.getMillisByIdOrThrow(id) != getCreationMillis(catalog, id)
+                || (deletedAtPrimary.contains(id) && !isDeleted(catalog, id)))
         .toList();
+  }
+
+  private static boolean isDeleted(CatalogView catalog, long entityId) {
+    return catalog
+        .findProject(entityId)
+        .map(Project::getLifecycle)
+        .filter(lifecycle -> lifecycle == Lifecycle.DELETING || lifecycle == Lifecycle.DELETED)
+        .isPresent();
   }
 
   private CreationTimes getCreationTimes(CreationTimes ids) {
     site.requireWritable();
     CatalogView catalog = new CatalogView(cluster.syncCatalog());
     CreationTimes.Builder times = CreationTimes.newBuilder();
-    ids.getMillisByIdMap()
-        .keySet()
-        .forEach(id -> times.putMillisById(id, getCreationMillis(catalog, id)));
+    for (long id : ids.getMillisByIdMap().keySet()) {
+      times.putMillisById(id, getCreationMillis(catalog, id));
+      if (isDeleted(catalog, id)) {
+        times.addDeletedProjectIds(id);
+      }
+    }
     return times.build();
   }
 

@@ -133,6 +133,44 @@ class CatalogRollbackTest {
   }
 
   @Test
+  void projectThatIsDeletedOnlyInThePrimaryCatalogMustBeRescued() {
+    try (TestCluster cluster = TestCluster.builder().nodesPerSite(1).start()) {
+      TestSite primary = cluster.primary();
+      TestSite replica = cluster.replica();
+      TestUser admin = cluster.admin();
+      TestProject restored = cluster.createProject(admin);
+      TestProject deleted = cluster.createProject(admin);
+      long restoredId = primary.api(admin).get(restored.apiPath("")).path("id").asLong();
+      primary.api(admin).delete(restored.apiPath(""));
+      primary.api(admin).delete(deleted.apiPath(""));
+      saveDisk(cluster, primary);
+      primary.api(admin).post("/api/legate/v1/deleted-repos/" + restoredId + "/restore", null);
+      primary.api(admin).patch(restored.apiPath(""), Map.of("archived", false));
+      cluster.awaitConvergence();
+      new TrackedBranch(admin, restored, "bangalore/work").push(replica);
+      String commitId =
+          replica.api(admin).get(restored.apiPath("/branches")).at("/0/commit/sha").asText();
+      cluster.awaitConvergence();
+      rollBackDuringCut(cluster, primary);
+      primary.api(admin).post(USERS_PATH, Map.of("login", "kept"));
+      healAndAwaitRecovery(cluster, primary);
+
+      var refused = replica.runCli(admin, "site", "recover", "--use-primary-catalog");
+      assertThat(refused.exitCode()).isNotZero();
+      assertThat(refused.stderr()).contains(restored.fullName()).doesNotContain(deleted.fullName());
+      adoptPrimaryCatalog(replica, admin, restored);
+      awaitReplacement(cluster, List.of(replica));
+
+      for (TestSite site : cluster.sites()) {
+        JsonNode projects = site.api(admin).get("/api/v3/user/repos");
+        assertThat(projects).hasSize(1);
+        JsonNode commit = site.api(admin).get(getApiPath(projects.get(0)) + "/commits/" + commitId);
+        assertThat(commit.path("sha").asText()).isNotEmpty().isEqualTo(commitId);
+      }
+    }
+  }
+
+  @Test
   void rolledBackReplicaWhoseRecoveryWaitsForTheCatalogKeepsItsSettings() {
     try (TestCluster cluster = TestCluster.builder().nodesPerSite(1).start()) {
       TestSite replica = cluster.replica();
