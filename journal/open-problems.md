@@ -12,6 +12,9 @@ models. Each `bug-*.md` file here gives one bug's state.
 - [A restore loses an undelivered queued vote](bug-restore-loses-drafts.md)
 - [A lost pack that an undelivered push names cannot be repaired](bug-content-repair-fails.md); no fix was tried
 - [Archiving prolongs a backup](bug-deletions-prolong-backup.md), which holds moves; no fix was tried
+- [A restored replica serves a history that it had discarded](bug-restore-revives-discarded-history.md); a fix was undone
+- [A stacked branch that merged its target can show its squashed parent](bug-squashed-parent-with-two-bases.md), and lose approvals
+- [An upload undoes a colleague's split of a commit](bug-upload-undoes-split.md); no fix was tried
 - [Inexact upgrades](bug-inexact-upgrade.md)
 - [Two equal creations are both acknowledged, and a late copy of a push applies](bug-push-copies.md)
 - [An equal push that is run again can fail once](bug-reruns-never-succeed.md)
@@ -26,8 +29,13 @@ models. Each `bug-*.md` file here gives one bug's state.
 - [Old nodes that reach neither a restored node nor another site serve beside the restored site](bug-old-nodes-serve-after-restore.md).
   No fix exists. A site that they stop raises no alert, and `site recover` does not say what it waits for.
 - [Replacing a catalog](bug-catalog-stays-stopped.md) discards the changes that the primary lost, including revocations.
-  [A backup from before it](bug-restore-revives-discarded-history.md) needs the procedure again (read).
-- [`force-recovery` needs no report from a node that it does not know](bug-survivors-plan-alone.md), and trusts a report for an hour (read).
+  A project can then be reported as archived and be writable, or the reverse. `site resume --use-primary-history` at a healthy replica
+  that has not yet received a project's deletion rescues and freezes that project (read).
+- With three sites, [a restored primary can lack LFS objects that one replica lost](bug-lost-lfs-object-blocks-copies.md). This is a regression.
+- [An approval follows its target's review](bug-target-name-is-reused.md) even if a force push replaces all of that review's commits (read).
+  After a retarget, [a pending review that names only a commit is refused](bug-approval-after-unseen-retarget.md), even if it only comments.
+- [`force-recovery` needs no report from a node that it does not know](bug-survivors-plan-alone.md).
+  [Its check for stale reports](bug-stale-survivor-reports.md) compares the survivors' clocks (both read).
 - [A retired site counts as a restored primary's peer](bug-recovery-from-retired-site.md) if no other replica has the retirement.
 - [A restore brings back a setting that format 3 deleted](bug-restore-loses-legacy-settings.md) after the backup.
 - [A snapshot's pack of commits and trees can start again](bug-snapshot-restarts.md) after an election.
@@ -57,6 +65,8 @@ models. Each `bug-*.md` file here gives one bug's state.
   upgraded replica answered 422.
 - Seen once: import missed an LFS object when a branch was named `refs/notes/x`. A purge was still `pending` after 45 s under load.
 - Seen once, and not in a second run: a primary that was restored from before a third site joined was not ready after 90 s.
+- Seen once: `force-recovery` exited with 0 without naming shards that have no surviving copy. With all disks full, pushes ended as unknown
+  instead of refused. A reused project ID logged an internal error. An approval ended when a branch that its review contains merged.
 - Seen twice: a repack failed with `MissingObjectException`, probably beside a prune. No damage followed.
 - Seen: `git review -l` and `-d` crash without `.gitreview`, and `gh repo list` fails. A recovering site logs "Closing is delayed" four
   times a second for each closing project.
@@ -84,7 +94,7 @@ BENCH
   | Before `d5ee5c08` | Five nodes | 4 | 23,188 | 39 | 0 |
   | `fcd0a4cf` | Default | 13 of 60 | 71,735 | 193 | 1: a recovery of 212 s |
   | With `7f6adde8`'s fix and more logging | Default | 14 | 83,104 | 247 | 0 |
-  | `c70ce253` | Five nodes | 20, aborted | 96,370 | 171 | 27: a recovery that had not ended, and 25 forwarded requests without an answer in 120 s |
+  | `c70ce253` | Five nodes | 20, aborted | 96,370 | 171 | 27: a recovery that had not ended, and [25 requests that waited for it](bug-call-waits-for-recovery.md) |
   | `f4312fca` | Default | 22 of 60 | 103,927 | 308 | 2: a recovery of 223 s, and a node that got SIGTERM |
   | With `22327831`'s fix | Short retention | 17, stopped unchecked | | | A recovery had not ended after 166 s |
 
@@ -94,6 +104,10 @@ BENCH
 - Many tests of the fixes for restores, clients and merge rules were written with their fixes, and never seen to fail.
 - A test that a second reader found weaker: `SimulatedPush.isMistakenFor`
   accepts [a rerun that fails once](bug-reruns-never-succeed.md).
+- A second reader found that `SquashedParentTest` omits its predecessor's assertion on subjects, and that `CatalogRollbackTest` does not
+  require an undiverged project to resume.
+- Narrower than in format 4: a stacked branch whose parent was squashed does not merge as in Git, a site of one node deletes nothing for one
+  retention after an upgrade or restore, a restore's rehearsal can stop the live site, and a forced recovery needs every survivor's report.
 - The cluster test of a refused atomic push has no cut.
 - Other statements became narrower: the bound on a request excludes its wait for memory, a rollback is detected only through a peer that
   has a lost write, `status_missed` omits merges that arrive in a snapshot, a delegation precedes a pin during a cut, and
