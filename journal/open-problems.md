@@ -67,6 +67,7 @@ models. Each `bug-*.md` file here gives one bug's state.
 - Seen once, and not in a second run: a primary that was restored from before a third site joined was not ready after 90 s.
 - Seen once: `force-recovery` exited with 0 without naming shards that have no surviving copy. With all disks full, pushes ended as unknown
   instead of refused. A reused project ID logged an internal error. An approval ended when a branch that its review contains merged.
+- Seen twice: after a forced recovery, no copy was rebuilt before the lost nodes were removed.
 - Seen twice: a repack failed with `MissingObjectException`, probably beside a prune. No damage followed.
 - Seen: `git review -l` and `-d` crash without `.gitreview`, and `gh repo list` fails. A recovering site logs "Closing is delayed" four
   times a second for each closing project.
@@ -82,7 +83,9 @@ models. Each `bug-*.md` file here gives one bug's state.
   while the link was cut every 15 s or so. [Three possible causes](bug-snapshot-restarts.md) are fixed.
 - With 120 readers of a 7 MiB file on a 160 MiB heap, a busy machine refused six after `git.queueTimeout`. `NodeLifecycleTest` therefore
   requires success only of 24, and of 120 that none is refused earlier.
-BENCH
+- The cost of all fixes together, from `scripts/benchmark latency --cores 3 --servers legate --warm-up 1000 --pushes 150 --link-pushes 10`
+  in three alternating runs: a push's median was 59.7, 50.1 and 51.4 ms on `9007554f`, against 52.5, 48.8 and 49.1 ms on `9f4fdfa5`.
+  With the link, of ten pushes each, it was 137, 81 and 100 ms against 113, 83 and 91.
 - **No run of the history checker longer than 14 minutes has passed.** Each violation concerned availability or the time of a recovery;
   aborted runs had no final comparison. The runs shared the machine, at load averages of up to 450.
 
