@@ -1,10 +1,13 @@
-# Partly open: archives differ from those of `git archive`
+# Partly open: archives differed from those of `git archive`
 
 - **Found by:** The developers, which were models.
-- **Symptom:** Archives ignored `export-ignore`.
+- **Symptom:** Archives ignored `export-ignore`, `export-subst`, `eol=crlf`, `ident` and `working-tree-encoding`.
 - **Cause:** They did not read `.gitattributes`.
 - **Fix:** They use the attribute parser of merges, which now also matches directories. A file name that is not UTF-8 is converted from Latin-1.
-  `export-subst`, `eol=crlf`, `ident` and `working-tree-encoding` are not applied: that would be a new feature, with Git's whole language
-  of log formats. A response header names those that an archive lacks.
-- **Test:** `ClientAnswersTest.omitsTheFilesThatGitArchiveOmits`, `namesTheAttributesThatAnArchiveDoesNotApply`, and
-  `expandsPlaceholdersInArchive`, which is expected to fail.
+  `FileConverter` applies the conversions as streams, in Git's order. The first `%(describe)` counted the true distance to a tag. Git
+  counts more if commit times are equal, so the search now visits commits in Git's order.
+- **Cost:** A converted file is read two to four times, because its size precedes it. An `export-subst` file is also read before the response begins.
+- **Open:** A keyword that needs wrapping, padding, colors, `%-`, relative dates, signatures, notes, trailers or a `.mailmap` stays
+  unexpanded, which a response header says. Refusing such an archive would stop downloads that work.
+- **Test:** `FileConverterTest` compares 2,000 random files and 200 commits with the installed Git; its `wrapsMessage` is expected to fail.
+  `ClientAnswersTest.omitsTheFilesThatGitArchiveOmits`, `namesTheAttributesThatAnArchiveDoesNotApply` and `expandsPlaceholdersInArchive`.

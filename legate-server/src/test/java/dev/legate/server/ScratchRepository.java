@@ -47,6 +47,11 @@ public final class ScratchRepository implements AutoCloseable {
     reader = inserter.newReader();
   }
 
+  /** Has the inserted objects only after {@link #runScript}. */
+  public FileRepository repository() {
+    return repository;
+  }
+
   public ObjectInserter inserter() {
     return inserter;
   }

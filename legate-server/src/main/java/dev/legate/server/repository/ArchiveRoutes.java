@@ -5,16 +5,17 @@ import static dev.legate.server.repository.RepositoryRequest.READ;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Ascii;
+import dev.legate.server.archive.FileConverter;
+import dev.legate.server.archive.FileConverter.Content;
 import dev.legate.server.browse.CommitInfo;
 import dev.legate.server.http.HttpError;
 import dev.legate.server.http.Routes;
 import dev.legate.server.merge.threeway.ExportFilter;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.attribute.FileTime;
 import java.time.Instant;
 import java.util.List;
-import java.util.Set;
-import java.util.TreeSet;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.IntConsumer;
 import java.util.zip.GZIPOutputStream;
@@ -30,7 +31,6 @@ import org.apache.commons.compress.archivers.zip.ZipEncoding;
 import org.eclipse.jgit.lib.Constants;
 import org.eclipse.jgit.lib.FileMode;
 import org.eclipse.jgit.lib.ObjectId;
-import org.eclipse.jgit.lib.ObjectLoader;
 import org.eclipse.jgit.revwalk.RevCommit;
 import org.eclipse.jgit.treewalk.TreeWalk;
 import org.jspecify.annotations.Nullable;
@@ -47,7 +47,7 @@ final class ArchiveRoutes {
   private static final long MAX_TIME_SECONDS = 0xffff_ffffL;
 
   /** {@code content} is null for a directory. */
-  private record Entry(String path, int mode, Instant time, @Nullable ObjectLoader content) {}
+  private record Entry(String path, int mode, Instant time, @Nullable Content content) {}
 
   private interface EntryWriter {
     void writeEntry(Entry entry) throws IOException;
@@ -93,13 +93,15 @@ final class ArchiveRoutes {
         request,
         commit,
         entry -> {
-          ObjectLoader content = entry.content();
+          Content content = entry.content();
           TarArchiveEntry header;
           if (content != null
               && FileMode.SYMLINK.equals(entry.mode())
               && content.getSize() <= MAX_PATH_BYTES) {
             header = new TarHeader(entry.path(), TarConstants.LF_SYMLINK);
-            header.setLinkName(new String(content.getCachedBytes(MAX_PATH_BYTES), UTF_8));
+            var target = new ByteArrayOutputStream();
+            content.copyTo(target);
+            header.setLinkName(target.toString(UTF_8));
             content = null;
           } else {
             header =
@@ -165,12 +167,8 @@ final class ArchiveRoutes {
   private static void startResponse(
       RepositoryRequest request, RevCommit commit, String mediaType, String extension)
       throws IOException {
-    Set<String> conversions = listConversions(request, commit);
-    if (!conversions.isEmpty()) {
-      request
-          .context()
-          .http()
-          .header("X-Legate-Unapplied-Attributes", String.join(", ", conversions));
+    if (hasUnexpandedKeyword(request, commit)) {
+      request.context().http().header("X-Legate-Unapplied-Attributes", "export-subst");
     }
     request
         .context()
@@ -181,19 +179,22 @@ final class ArchiveRoutes {
             "attachment; filename=" + formatName(request, commit) + extension);
   }
 
-  private static Set<String> listConversions(RepositoryRequest request, RevCommit commit)
+  private static boolean hasUnexpandedKeyword(RepositoryRequest request, RevCommit commit)
       throws IOException {
-    Set<String> conversions = new TreeSet<>();
+    var converter = new FileConverter(request.repository(), commit);
     try (TreeWalk walk = new TreeWalk(request.repository())) {
       var filter = new ExportFilter(walk.getObjectReader(), commit.getTree());
       walk.addTree(commit.getTree());
       walk.setFilter(filter);
       walk.setRecursive(true);
       while (walk.next()) {
-        conversions.addAll(filter.listConversions(walk));
+        ExportFilter.Conversions conversions = filter.getConversions(walk);
+        if (conversions.exportSubst()) {
+          var _ = converter.convertFile(walk, conversions);
+        }
       }
     }
-    return conversions;
+    return converter.hasUnexpandedKeyword();
   }
 
   private static String formatName(RepositoryRequest request, ObjectId commitId) {
@@ -211,7 +212,9 @@ final class ArchiveRoutes {
     writer.writeEntry(new Entry(prefix, directoryMode, time, null));
     try (TreeWalk walk = new TreeWalk(request.repository())) {
       walk.addTree(commit.getTree());
-      walk.setFilter(new ExportFilter(walk.getObjectReader(), commit.getTree()));
+      var converter = new FileConverter(request.repository(), commit);
+      var filter = new ExportFilter(walk.getObjectReader(), commit.getTree());
+      walk.setFilter(filter);
       while (walk.next()) {
         String path = prefix + walk.getPathString();
         FileMode mode = walk.getFileMode();
@@ -222,7 +225,7 @@ final class ArchiveRoutes {
                   path,
                   mode.getBits() | linkPermissions,
                   time,
-                  walk.getObjectReader().open(walk.getObjectId(0))));
+                  converter.convertFile(walk, filter.getConversions(walk))));
         } else {
           writer.writeEntry(new Entry(path + "/", directoryMode, time, null));
         }
@@ -234,7 +237,7 @@ final class ArchiveRoutes {
   }
 
   private static <E extends ArchiveEntry> void putEntry(
-      ArchiveOutputStream<E> archive, E header, @Nullable ObjectLoader content) throws IOException {
+      ArchiveOutputStream<E> archive, E header, @Nullable Content content) throws IOException {
     archive.putArchiveEntry(header);
     if (content != null) {
       content.copyTo(archive);

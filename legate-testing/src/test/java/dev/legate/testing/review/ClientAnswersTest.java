@@ -12,7 +12,6 @@ import dev.legate.testing.client.StockGit;
 import dev.legate.testing.client.WebSession;
 import dev.legate.testing.cluster.TestCluster;
 import dev.legate.testing.cluster.TestProject;
-import dev.legate.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -299,12 +298,13 @@ class ClientAnswersTest {
         "version export-subst\n*.bat eol=crlf\n*.c ident export-ignore\n",
         "Add attributes");
     fixture.git.commitFile("a.c", "$Id$", "Add an ignored file");
-    fixture.push(fixture.primary, "HEAD:refs/heads/exact");
     fixture.git.commitFile("version", "$Format:%H$", "Add a version");
     fixture.git.commitFile("run.bat", "a\r\n", "Add a script");
+    fixture.push(fixture.primary, "HEAD:refs/heads/exact");
+    fixture.git.commitFile("version", "$Format:%G?$", "Use an unsupported placeholder");
     fixture.push(fixture.primary, "HEAD:refs/heads/inexact");
 
-    Map.of("exact", List.of(), "inexact", List.of("eol, export-subst"))
+    Map.of("exact", List.of(), "inexact", List.of("export-subst"))
         .forEach((branch, expected) ->
             assertThat(
                     api.send("GET", project.apiPath("/tarball/" + branch), null)
@@ -314,7 +314,6 @@ class ClientAnswersTest {
   }
 
   @Test
-  @ExpectedFailure(journal = "bug-archive-has-ignored-files.md", message = "Format:%H")
   void expandsPlaceholdersInArchive() throws IOException {
     fixture.git.commitFile(".gitattributes", "version export-subst\n", "Add attributes");
     String commitId = fixture.git.commitFile("version", "$Format:%H$", "Add a version");

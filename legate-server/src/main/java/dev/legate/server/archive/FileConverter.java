@@ -1,0 +1,165 @@
+package dev.legate.server.archive;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.base.Ascii;
+import com.google.common.io.CountingOutputStream;
+import dev.legate.server.merge.threeway.ExportFilter.Conversions;
+import java.io.BufferedOutputStream;
+import java.io.IOException;
+import java.io.InputStreamReader;
+import java.io.OutputStream;
+import java.io.OutputStreamWriter;
+import java.nio.charset.CharacterCodingException;
+import java.nio.charset.Charset;
+import java.util.Map;
+import java.util.Optional;
+import java.util.regex.Pattern;
+import org.apache.commons.io.output.WriterOutputStream;
+import org.eclipse.jgit.lib.ObjectId;
+import org.eclipse.jgit.lib.ObjectLoader;
+import org.eclipse.jgit.lib.Repository;
+import org.eclipse.jgit.revwalk.RevCommit;
+import org.eclipse.jgit.treewalk.TreeWalk;
+
+/** Converts the files of one archive as streams, so that their size does not matter. */
+public final class FileConverter {
+  /** A keyword with more spaces belongs to another version control system. */
+  private static final Pattern IDENT = Pattern.compile("Id(:([^\n][^ \n]*+ ?)?)?");
+
+  /** The encodings whose name or byte order differs between Git with glibc and Java. */
+  private static final Map<String, String> CHARSET_NAMES =
+      Map.of(
+          "UTF-16", "x-UTF-16LE-BOM",
+          "UTF-16LE-BOM", "x-UTF-16LE-BOM",
+          "UTF-16BE-BOM", "UTF-16",
+          "UTF-32", "x-UTF-32LE-BOM",
+          "LATIN-1", "ISO-8859-1",
+          "CP932", "windows-31j");
+
+  /** The bytes of a file, which can be written repeatedly. */
+  private interface Source {
+    /** Closes {@code output} unless it fails, which drains the buffers of the conversions. */
+    void writeTo(OutputStream output) throws IOException;
+  }
+
+  /** A file as the archive contains it. */
+  public static final class Content {
+    private final Source source;
+    private final long size;
+
+    private Content(Source source, long size) {
+      this.source = source;
+      this.size = size;
+    }
+
+    public long getSize() {
+      return size;
+    }
+
+    /** Leaves {@code output} open. */
+    public void copyTo(OutputStream output) throws IOException {
+      source.writeTo(
+          new BufferedOutputStream(output) {
+            @Override
+            public void flush() {}
+
+            @Override
+            public void close() throws IOException {
+              out.write(buf, 0, count);
+              count = 0;
+            }
+          });
+    }
+  }
+
+  private final CommitFormatter formatter;
+
+  public FileConverter(Repository repository, RevCommit commit) {
+    this.formatter = new CommitFormatter(repository, commit);
+  }
+
+  /** Converts the current file of {@code walk}. Call it in the order of the tree. */
+  public Content convertFile(TreeWalk walk, Conversions conversions) throws IOException {
+    ObjectId blobId = walk.getObjectId(0);
+    ObjectLoader blob = walk.getObjectReader().open(blobId);
+    Source stored =
+        output -> {
+          blob.copyTo(output);
+          output.close();
+        };
+    Source source = conversions.ident() ? expandIdents(stored, blobId) : stored;
+    if (conversions.crlf() && (!conversions.detectsText() || CrlfOutputStream.isLfText(blob))) {
+      source = convertLineEndings(source);
+    }
+    Optional<Charset> charset = findCharset(conversions.encoding());
+    if (charset.isPresent() && canEncode(blob, charset.get())) {
+      source = encodeText(source, charset.get());
+    }
+    if (conversions.exportSubst()) {
+      source = expandFormats(source, walk.getPathString());
+    }
+    return new Content(source, source.equals(stored) ? blob.getSize() : countBytes(source));
+  }
+
+  /** Returns whether a file so far has kept a keyword that Git would expand. */
+  public boolean hasUnexpandedKeyword() {
+    return formatter.hasUnexpandedKeyword();
+  }
+
+  private static Source expandIdents(Source source, ObjectId blobId) {
+    KeywordOutputStream.Expander expander =
+        (keyword, output) -> {
+          if (!IDENT.matcher(keyword).matches()) {
+            return false;
+          }
+          output.write(("$Id: " + blobId.name() + " $").getBytes(UTF_8));
+          return true;
+        };
+    return output -> source.writeTo(new KeywordOutputStream(output, expander));
+  }
+
+  private static Source convertLineEndings(Source source) {
+    return output -> source.writeTo(new CrlfOutputStream(output));
+  }
+
+  private Source expandFormats(Source source, String path) {
+    return output -> source.writeTo(new KeywordOutputStream(output, formatter.newExpander(path)));
+  }
+
+  private static Source encodeText(Source source, Charset charset) {
+    return output ->
+        source.writeTo(
+            WriterOutputStream.builder()
+                .setCharset(UTF_8)
+                .setWriter(new OutputStreamWriter(output, charset))
+                .get());
+  }
+
+  private static Optional<Charset> findCharset(String encoding) {
+    if (encoding.isEmpty()) {
+      return Optional.empty();
+    }
+    String name = Ascii.toUpperCase(encoding).replaceFirst("^UTF-?", "UTF-");
+    return Optional.ofNullable(Charset.forName(CHARSET_NAMES.getOrDefault(name, name), null))
+        .filter(Charset::canEncode);
+  }
+
+  /** Git skips the encoding of a file that is not UTF-8, or has a character without a code. */
+  private static boolean canEncode(ObjectLoader blob, Charset charset) throws IOException {
+    try (var reader = new InputStreamReader(blob.openStream(), UTF_8.newDecoder());
+        var writer =
+            new OutputStreamWriter(OutputStream.nullOutputStream(), charset.newEncoder())) {
+      reader.transferTo(writer);
+      return true;
+    } catch (CharacterCodingException _) {
+      return false;
+    }
+  }
+
+  private static long countBytes(Source source) throws IOException {
+    var counter = new CountingOutputStream(OutputStream.nullOutputStream());
+    source.writeTo(counter);
+    return counter.getCount();
+  }
+}
