@@ -58,7 +58,10 @@ final class CommitDescriber {
   static Optional<String> describeCommit(Repository repository, ObjectId commitId, String options)
       throws IOException {
     CommitDescriber describer = new CommitDescriber();
-    if (!Splitter.on(',').omitEmptyStrings().splitToStream(options).allMatch(describer::setOption)) {
+    if (!Splitter.on(',')
+        .omitEmptyStrings()
+        .splitToStream(options)
+        .allMatch(describer::setOption)) {
       return Optional.empty();
     }
     try (RevWalk walk = new RevWalk(repository)) {
@@ -66,7 +69,8 @@ final class CommitDescriber {
       RevCommit commit = walk.parseCommit(commitId);
       Optional<Candidate> nearest =
           new Search(walk).findNearest(commit, describer.readTags(repository, walk));
-      return Optional.of(nearest.isEmpty() ? "" : describer.formatName(walk, commit, nearest.get()));
+      return Optional.of(
+          nearest.isEmpty() ? "" : describer.formatName(walk, commit, nearest.get()));
     }
   }
 
@@ -165,7 +169,8 @@ final class CommitDescriber {
           if (candidates.size() == MAX_CANDIDATE_COUNT) {
             break;
           }
-          candidates.add(new Candidate(tag.name(), 1 << candidates.size(), masks.size() - queue.size()));
+          candidates.add(
+              new Candidate(tag.name(), 1 << candidates.size(), masks.size() - queue.size()));
           masks.put(commit, getMask(commit) | candidates.getLast().bit);
         }
         visitNext();

@@ -9,6 +9,7 @@ import com.google.common.collect.Streams;
 import dev.legate.server.diff.BoundedDiff;
 import dev.legate.server.diff.DiffService;
 import dev.legate.server.git.RefFormat;
+import dev.legate.server.merge.threeway.BlameDiff;
 import dev.legate.server.review.NewCommits;
 import dev.legate.server.review.RevisionRanges;
 import java.io.IOException;
@@ -197,7 +198,8 @@ public final class BrowseService {
     List<BlameRange> ranges = new ArrayList<>();
     Map<RevCommit, CommitInfo> commits = new HashMap<>();
     try (BlameGenerator generator = new BlameGenerator(repository, path)) {
-      generator.setDiffAlgorithm(new BoundedDiff());
+      generator.setDiffAlgorithm(
+          new BlameDiff(repository, new BoundedDiff(), deadline::checkDeadline));
       requireNonNull(generator.getRenameDetector()).setRenameScore(GIT_RENAME_SCORE);
       generator.push(null, commitId);
       while (generator.next()) {

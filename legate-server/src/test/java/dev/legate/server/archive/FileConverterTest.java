@@ -132,7 +132,8 @@ class FileConverterTest {
           repository.insertCommit(Map.of(".gitattributes", SUBSTITUTE_ALL, "a", file), parents));
       for (String arguments : List.of("light/", "-m Release v")) {
         if (random.nextInt(6) == 0) {
-          script.append("git tag %s%d %s\n".formatted(arguments, index, commitIds.getLast().name()));
+          script.append(
+              "git tag %s%d %s\n".formatted(arguments, index, commitIds.getLast().name()));
         }
       }
     }
@@ -174,7 +175,8 @@ class FileConverterTest {
   }
 
   private Map<String, String> readGitArchive(ObjectId commitId) throws IOException {
-    byte[] archive = repository.runScript("git archive " + commitId.name(), "").getBytes(ISO_8859_1);
+    byte[] archive =
+        repository.runScript("git archive " + commitId.name(), "").getBytes(ISO_8859_1);
     Map<String, String> files = new HashMap<>();
     try (var tar = new TarArchiveInputStream(new ByteArrayInputStream(archive))) {
       for (var entry = tar.getNextEntry(); entry != null; entry = tar.getNextEntry()) {

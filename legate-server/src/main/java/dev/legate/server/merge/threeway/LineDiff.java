@@ -50,8 +50,19 @@ final class LineDiff {
     while (!regions.isEmpty()) {
       diff.compareRegion(regions.pop()).forEach(regions::push);
     }
-    diff.oldText.normalizeRuns(diff.newText, variant, budget);
-    diff.newText.normalizeRuns(diff.oldText, variant, budget);
+    diff.oldText.normalizeRuns(diff.newText, variant, /* heuristic= */ null, budget);
+    diff.newText.normalizeRuns(diff.oldText, variant, /* heuristic= */ null, budget);
+    return diff.collectEdits();
+  }
+
+  /** Returns the edits of Git's default diff, which is Myers's with the indent heuristic. */
+  static List<Edit> listMyersEdits(
+      List<String> oldLines, List<String> newLines, MergeBudget budget) {
+    LineDiff diff = new LineDiff(oldLines, newLines, budget);
+    MyersDiff.markApproximateChanges(diff.oldText, diff.newText, budget);
+    DiffVariant variant = new DiffVariant(/* refinesShiftedEdits= */ false);
+    diff.oldText.normalizeRuns(diff.newText, variant, new IndentHeuristic(oldLines), budget);
+    diff.newText.normalizeRuns(diff.oldText, variant, new IndentHeuristic(newLines), budget);
     return diff.collectEdits();
   }
 

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.eclipse.jgit.diff.Edit;
+import org.jspecify.annotations.Nullable;
 
 /** One text of a {@link LineDiff}: an ID for each line, and which lines the other text lacks. */
 final class LineSequence {
@@ -38,9 +39,14 @@ final class LineSequence {
 
   /**
    * A run of changed lines can shift where the lines around it repeat. This moves each to the last
-   * position at which it faces a change of {@code other}, or else to its last position.
+   * position at which it faces a change of {@code other}, or else to the one that {@code heuristic}
+   * chooses, by default the last.
    */
-  void normalizeRuns(LineSequence other, DiffVariant variant, MergeBudget budget) {
+  void normalizeRuns(
+      LineSequence other,
+      DiffVariant variant,
+      @Nullable IndentHeuristic heuristic,
+      MergeBudget budget) {
     int[] otherStarts = other.findRunStarts();
     for (Run run = new Run(); run.start < ids.length; run.advance()) {
       if (run.end == run.start) {
@@ -54,6 +60,11 @@ final class LineSequence {
         facingGap--;
       }
       if (facingGap < firstGap) {
+        int shift =
+            heuristic == null ? 0 : heuristic.chooseShift(run.start, run.end, run.gap - firstGap);
+        for (; shift > 0; shift--) {
+          run.shiftUp();
+        }
         continue;
       }
       while (run.gap > facingGap) {

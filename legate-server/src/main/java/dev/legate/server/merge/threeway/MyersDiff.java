@@ -4,6 +4,7 @@ import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import com.google.common.primitives.Ints;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.eclipse.jgit.diff.Edit;
@@ -23,21 +24,52 @@ final class MyersDiff {
   private final Candidates oldLines;
   private final Candidates newLines;
   private final MergeBudget budget;
+  private final boolean approximates;
 
-  private MyersDiff(Candidates oldLines, Candidates newLines, MergeBudget budget) {
-    this.oldLines = oldLines;
-    this.newLines = newLines;
+  private MyersDiff(
+      LineSequence oldText,
+      LineSequence newText,
+      Edit region,
+      boolean approximates,
+      MergeBudget budget) {
+    List<Integer> oldIds = Ints.asList(oldText.ids).subList(region.getBeginA(), region.getEndA());
+    List<Integer> newIds = Ints.asList(newText.ids).subList(region.getBeginB(), region.getEndB());
+    int prefix = countCommonPrefix(oldIds, newIds);
+    int suffix =
+        Math.min(
+            countCommonPrefix(oldIds.reversed(), newIds.reversed()),
+            Math.min(oldIds.size(), newIds.size()) - prefix);
+    this.oldLines =
+        new Candidates(oldText, region.getBeginA(), countMatches(oldIds, newIds), prefix, suffix);
+    this.newLines =
+        new Candidates(newText, region.getBeginB(), countMatches(newIds, oldIds), prefix, suffix);
     this.budget = budget;
+    this.approximates = approximates;
   }
 
   static void markChanges(
       LineSequence oldText, LineSequence newText, Edit region, MergeBudget budget) {
-    List<Integer> oldIds = Ints.asList(oldText.ids).subList(region.getBeginA(), region.getEndA());
-    List<Integer> newIds = Ints.asList(newText.ids).subList(region.getBeginB(), region.getEndB());
-    Candidates oldLines = new Candidates(oldText, region.getBeginA(), countMatches(oldIds, newIds));
-    Candidates newLines = new Candidates(newText, region.getBeginB(), countMatches(newIds, oldIds));
-    new MyersDiff(oldLines, newLines, budget)
-        .compareRegion(new Edit(0, oldLines.indexes.length, 0, newLines.indexes.length));
+    new MyersDiff(oldText, newText, region, /* approximates= */ false, budget).compareCandidates();
+  }
+
+  /** Compares whole texts, and splits a region with too many edits instead of refusing it. */
+  static void markApproximateChanges(
+      LineSequence oldText, LineSequence newText, MergeBudget budget) {
+    Edit region = new Edit(0, oldText.ids.length, 0, newText.ids.length);
+    new MyersDiff(oldText, newText, region, /* approximates= */ true, budget).compareCandidates();
+  }
+
+  private void compareCandidates() {
+    compareRegion(new Edit(0, oldLines.indexes.length, 0, newLines.indexes.length));
+  }
+
+  private static int countCommonPrefix(List<Integer> ids, List<Integer> otherIds) {
+    int count = 0;
+    while (count < Math.min(ids.size(), otherIds.size())
+        && ids.get(count).equals(otherIds.get(count))) {
+      count++;
+    }
+    return count;
   }
 
   private static int[] countMatches(List<Integer> ids, List<Integer> otherIds) {
@@ -93,6 +125,13 @@ final class MyersDiff {
         return midpoint;
       }
     }
+    if (approximates) {
+      Edit forwardEnd = forward.findFurthestPosition();
+      Edit backwardEnd = backward.findFurthestPosition();
+      return forward.measureProgress(forwardEnd) > backward.measureProgress(backwardEnd)
+          ? forwardEnd
+          : backwardEnd;
+    }
     throw new MergeLimitException(
         "a passage of repeated lines has more than %d edits".formatted(2 * MAX_SEARCH_DEPTH));
   }
@@ -130,6 +169,29 @@ final class MyersDiff {
       return null;
     }
 
+    Edit findFurthestPosition() {
+      return IntStream.rangeClosed(-depth, depth)
+          .map(offset -> startDiagonal - offset)
+          .filter(this::hasReached)
+          .mapToObj(this::getPositionInRegion)
+          .max(Comparator.comparingInt(this::measureProgress))
+          .orElseThrow();
+    }
+
+    int measureProgress(Edit position) {
+      Edit passed = direction > 0 ? region.before(position) : region.after(position);
+      return passed.getLengthA() + passed.getLengthB();
+    }
+
+    private Edit getPositionInRegion(int diagonal) {
+      int oldIndex =
+          Math.clamp(
+              getOldIndex(diagonal),
+              Math.max(region.getBeginA(), region.getBeginB() + diagonal),
+              Math.min(region.getEndA(), region.getEndB() + diagonal));
+      return new Edit(oldIndex, oldIndex - diagonal);
+    }
+
     /** Returns the old index after the deletion or insertion that gets furthest on a diagonal. */
     private int applyBestEdit(int diagonal) {
       int beforeDeletion = diagonal - direction;
@@ -165,10 +227,15 @@ final class MyersDiff {
     private final LineSequence text;
     private final int[] indexes;
 
-    /** {@code matchCounts} says how often each line from {@code start} is in the other region. */
-    Candidates(LineSequence text, int start, int[] matchCounts) {
+    /**
+     * {@code regionCounts} says how often each line from {@code regionStart} is in the other
+     * region. The first {@code prefix} and the last {@code suffix} lines are unchanged.
+     */
+    Candidates(LineSequence text, int regionStart, int[] regionCounts, int prefix, int suffix) {
+      int start = regionStart + prefix;
+      int[] matchCounts = Arrays.copyOfRange(regionCounts, prefix, regionCounts.length - suffix);
       // The least power of two whose square exceeds the line count.
-      int threshold = 1 << ((33 - Integer.numberOfLeadingZeros(matchCounts.length)) / 2);
+      int threshold = 1 << ((33 - Integer.numberOfLeadingZeros(regionCounts.length)) / 2);
       IntStream.Builder selected = IntStream.builder();
       for (int index = 0; index < matchCounts.length; index++) {
         if (isDiscarded(matchCounts, index, Math.min(threshold, MAX_FREQUENT_LINE_THRESHOLD))) {
