@@ -1,5 +1,13 @@
 package dev.legate.testing.storage;
 
+import dev.legate.testing.client.RefCommand;
+import dev.legate.testing.client.SmartHttpClient;
+import dev.legate.testing.client.SyntheticCommit;
+import dev.legate.testing.client.PackBuilder;
+import org.eclipse.jgit.lib.ObjectId;
+import java.util.Random;
+import java.util.List;
+import dev.legate.testsupport.ExpectedFailure;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
@@ -166,6 +174,77 @@ class MissingContentTest {
       }
       site.runCli(admin, "site", "verify").requireSuccess();
     }
+  }
+
+  @Test
+  @ExpectedFailure(journal = "bug-lost-lfs-object-blocks-copies.md", message = "the primary's file")
+  void restoredPrimaryGetsAnLfsObjectThatOnlyOneReplicaHas() throws IOException {
+    try (TestCluster cluster =
+        TestCluster.builder().sites("frankfurt", "bangalore", "austin").nodesPerSite(1).start()) {
+      TestSite site = cluster.primary();
+      Path backup = directory.resolve("backup");
+      uploadObject(createClone(cluster));
+      cluster.awaitConvergence();
+      Files.delete(findObjectFile(site.node(0)).orElseThrow());
+      Files.delete(findObjectFile(cluster.replica().node(0)).orElseThrow());
+      // Like the snapshot of the first replica, this backup has the row without the file.
+      assertThat(site.runCli(cluster.admin(), "backup", "create", backup.toString()).stderr())
+          .contains(OID);
+
+      cluster.restoreSite(site, backup);
+      cluster.startSite(site);
+
+      assertThat(findObjectFile(site.node(0))).as("the primary's file").isPresent();
+      assertThat(findObjectFile(site.node(0)).orElseThrow()).hasContent(CONTENT);
+    }
+  }
+
+  @Test
+  @ExpectedFailure(journal = "bug-lost-lfs-object-blocks-copies.md", message = "delivery")
+  void deliversRecordsWhoseFilesAreLost() throws IOException {
+    try (TestCluster cluster = TestCluster.builder().nodesPerSite(1).start()) {
+      TestNode node = cluster.replica().node(0);
+      TestUser admin = cluster.admin();
+      TestProject project = cluster.createProject(admin);
+      StockGit git = createClone(node.remoteUrl(admin, project));
+      cluster.cutLinkAndAwaitDetection();
+      uploadObject(git);
+      byte[] content = new byte[3 << 20];
+      new Random(1).nextBytes(content);
+      PackBuilder pack = new PackBuilder();
+      SyntheticCommit root = SyntheticCommit.createRoot(pack, "data", content, "Add data");
+      createBranch(node.smartHttp(admin, project), "topic", root, pack);
+      Path packFile = findFile(node, ".pack").orElseThrow();
+      SyntheticCommit child = root.createChild(pack, "data", new byte[1], "Replace data");
+      createBranch(node.smartHttp(admin, project), "repair", child, pack);
+      Files.delete(packFile);
+      Files.delete(findObjectFile(node).orElseThrow());
+
+      cluster.healLink();
+
+      SmartHttpClient primary = cluster.primary().smartHttp(admin, project);
+      await("delivery")
+          .atMost(TestCluster.TIMEOUT)
+          .until(() -> primary.listRefs().containsValue(child.id()));
+      assertThat(primary.fetch(List.of(child.id()), List.of()).verify()).contains(root.id());
+      assertThat(cluster.primary().runCli(admin, "site", "verify").stdout())
+          .contains("frankfurt-1: LFS object or asset " + OID);
+      uploadObject(git);
+      cluster.awaitConvergence();
+      cluster.primary().runCli(admin, "site", "verify").requireSuccess();
+      String backup = directory.resolve("backup").toString();
+      cluster.replica().runCli(admin, "backup", "create", backup).requireSuccess();
+    }
+  }
+
+  private static void createBranch(
+      SmartHttpClient client, String name, SyntheticCommit commit, PackBuilder pack)
+      throws IOException {
+    client
+        .push(
+            new RefCommand("refs/heads/bangalore/" + name, ObjectId.zeroId(), commit.id()),
+            pack.build())
+        .requireAcknowledged();
   }
 
   private StockGit createClone(TestCluster cluster) {
