@@ -8,9 +8,12 @@
 - **Fix:** if no node supplies a replacement, `RedundancyCheck` reads the copy without the pack. The node drops the pack if the rest is
   readable, is closed under reachability, and has every object that a ref, a review or a retained record names. Each upload of an LFS
   object writes a record. A field of the command selects that, so that logged commands evaluate as before.
-- **Still open:** a retained payload that names the lost file, such as an undelivered push's, keeps the repair from ending. A project in
-  which a retained record names a purged commit, or one that no clone has, keeps the pack and needs a restore (read). No repair asks
-  another site for objects.
-- **Cost:** a repeated upload is one more record. A repair without a peer can read the whole project at each attempt.
-- **Tests:** `LostPackTest`, of which `repairEndsAlthoughARetainedPayloadNamesThePack` is expected to fail, and
-  `MissingContentTest.uploadOfALostAssetReachesTheOtherSite`.
+- **Second fix:** the retained payload of an undelivered push named the lost pack too, so neither the repair nor the delivery ended.
+  Repairs, backups and snapshots no longer need an absent pack that only a payload names, and a repair deletes an altered one.
+  The sender names the record's tips instead, and packs what the receiver lacks, as for a restored peer.
+- **Still open:** a project in which a retained record names a purged commit, or one that no clone has, keeps the pack and needs a
+  restore (read). No repair asks another site for Git objects.
+- **Cost:** a repeated upload is one more record. A repair without a peer can read the whole project at each attempt. A sender makes one
+  `stat` for each chunk.
+- **Tests:** `LostPackTest` and `MissingContentTest`. `repairEndsAlthoughARetainedPayloadNamesThePack` and
+  `deliversRecordsWhoseFilesAreLost` were seen to fail.

@@ -8,9 +8,22 @@
   answer, except one that is down and being replaced. A backup keeps the copy of an earlier backup. Without one it is written, and the
   command fails with the object's hash.
   A project snapshot for another site sends the object's row without the file, so `site verify` names it until it is uploaded at each site.
-- **Not covered:** a record that has not been delivered waits until its object is uploaded again. That was read, and not run.
-- **Regression, open:** with three sites, a restored primary can take the snapshot of the replica that lacks an object, although the other
-  has it. A new tester, a model, showed this. Downloads at the primary then answer 500, and `site verify` fails. The fix stays, because
-  without it a site with one such peer never recovered.
 - **Cost:** one `stat` for each LFS object in a backup or snapshot.
 - **Tests:** `LostFileTest`, `MissingContentTest.restoredSiteRecoversFromAPeerThatLostAnLfsObject`.
+
+## A regression with three sites
+
+A new tester, a model, showed that a restored primary could take the snapshot of the replica that lacked an object, although the other
+had it. Downloads at the primary then answered 500. The cause: a recovery compared only records.
+
+A recovery now ends with `LfsRecovery`, which asks each peer for every listed object whose file is missing. That also covers a backup
+that lacks the file. It costs one `stat` for each LFS object, and copies 2 MiB in each round trip.
+`MissingContentTest.restoredPrimaryGetsAnLfsObjectThatOnlyOneReplicaHas` was seen to fail.
+
+## An undelivered record
+
+A record waited for its lost object, and so did all later pushes of the project. The sender, and the rescue of a history, now omit an
+object that no node has. `MissingContentTest.deliversRecordsWhoseFilesAreLost` was seen to fail.
+
+**Not covered.** A record still waits for an object that is altered but present, until it is uploaded again or deleted from the disk.
+A project with a lost object cannot move to another shard (read).

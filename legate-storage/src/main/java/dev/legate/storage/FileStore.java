@@ -74,8 +74,11 @@ public final class FileStore {
 
   /** Returns whether the file is absent or known to be damaged, without writing to the disk. */
   public boolean isMissing(StoredFile file) {
-    return Files.notExists(getPath(file))
-        || source.caches().getDamagedFiles().contains(getPath(file));
+    return isAbsent(file) || source.caches().getDamagedFiles().contains(getPath(file));
+  }
+
+  public boolean isAbsent(StoredFile file) {
+    return Files.notExists(getPath(file));
   }
 
   /**

@@ -91,7 +91,7 @@ public final class ProjectExport implements Closeable {
     try (snapshot) {
       ObjectTables objects = snapshot.getObjectTables(projectId);
       if (firstRound) {
-        round.files.addAll(snapshot.listReferencedFiles(projectId));
+        round.files.addAll(snapshot.listRequiredFiles(projectId));
       }
       List<StoredFile> packs =
           objects.getManifest().getPacksList().stream().map(PackFiles::toStoredFile).toList();

@@ -1,5 +1,7 @@
 package dev.legate.storage;
 
+import com.google.common.hash.Hashing;
+import com.google.common.io.MoreFiles;
 import dev.legate.core.proto.StoredFile;
 import dev.legate.storage.ingest.PackReceiver;
 import dev.legate.storage.ingest.StagedPack;
@@ -12,6 +14,7 @@ import java.io.InputStream;
 import java.io.InterruptedIOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -97,10 +100,34 @@ final class Scrubber {
     if (incompleteProjects.remove(project)) {
       copyMissingObjects(project);
     }
+    deletePayloadPacks(project, unavailable);
     unavailable.retainAll(listReferencedFiles(project));
     if (!unavailable.isEmpty()) {
       throw new IOException(
           "No node supplied an intact copy of " + unavailable.getFirst().getSha256());
+    }
+  }
+
+  /**
+   * Deletes the altered packs that only payloads name, so that a sender packs their objects again.
+   */
+  private static void deletePayloadPacks(ProjectObjects project, List<StoredFile> damaged)
+      throws IOException {
+    try (ShardSnapshot snapshot = project.getShard().openSnapshot()) {
+      Set<StoredFile> manifestPacks = snapshot.listManifestPacks(project.getProjectId());
+      for (StoredFile file : damaged) {
+        Path path = project.files().getPath(file);
+        // A push can have stored an intact copy since the check.
+        if (file.getKind() == StoredFile.Kind.PACK
+            && !manifestPacks.contains(file)
+            && Files.exists(path)
+            && !MoreFiles.asByteSource(path)
+                .hash(Hashing.sha256())
+                .toString()
+                .equals(file.getSha256())) {
+          Files.delete(path);
+        }
+      }
     }
   }
 
@@ -207,7 +234,7 @@ final class Scrubber {
 
   private static Set<StoredFile> listReferencedFiles(ProjectObjects project) {
     try (ShardSnapshot snapshot = project.getShard().openSnapshot()) {
-      return snapshot.listReferencedFiles(project.getProjectId());
+      return snapshot.listRequiredFiles(project.getProjectId());
     }
   }
 }

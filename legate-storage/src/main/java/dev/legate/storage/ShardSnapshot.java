@@ -1,5 +1,6 @@
 package dev.legate.storage;
 
+import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import com.google.common.primitives.Longs;
 import dev.legate.core.ProjectView;
@@ -161,12 +162,28 @@ public final class ShardSnapshot implements AutoCloseable {
     return files;
   }
 
+  /**
+   * Like {@link #listReferencedFiles}, without the absent packs that only payloads name. Other
+   * packs have their objects, which a sender packs again.
+   */
+  Set<StoredFile> listRequiredFiles(long projectId) {
+    Set<StoredFile> files = listReferencedFiles(projectId);
+    Set<StoredFile> manifestPacks = listManifestPacks(projectId);
+    files.removeIf(file ->
+        file.getKind() == StoredFile.Kind.PACK
+            && !manifestPacks.contains(file)
+            && shard.objects(projectId).files().isAbsent(file));
+    return files;
+  }
+
+  Set<StoredFile> listManifestPacks(long projectId) {
+    return new LinkedHashSet<>(
+        Lists.transform(
+            getObjectTables(projectId).getManifest().getPacksList(), PackFiles::toStoredFile));
+  }
+
   Set<StoredFile> listReferencedPacks(long projectId) {
-    Set<StoredFile> packs = new LinkedHashSet<>();
-    getObjectTables(projectId)
-        .getManifest()
-        .getPacksList()
-        .forEach(pack -> packs.add(PackFiles.toStoredFile(pack)));
+    Set<StoredFile> packs = listManifestPacks(projectId);
     getProjectView(projectId)
         .log()
         .scanPayloads(payload -> {

@@ -62,7 +62,7 @@ final class SnapshotCodec {
         SnapshotFrame.newBuilder()::setObjectEntry,
         visitor);
     for (long projectId : snapshot.listProjectIds()) {
-      for (StoredFile file : snapshot.listReferencedFiles(projectId)) {
+      for (StoredFile file : snapshot.listRequiredFiles(projectId)) {
         SnapshotFrame.File.Builder header =
             SnapshotFrame.File.newBuilder()
                 .setProjectId(projectId)

@@ -4,9 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.legate.storage.proto.PackInfo;
-import dev.legate.testsupport.ExpectedFailure;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.Set;
 import org.eclipse.jgit.lib.ObjectId;
@@ -30,7 +32,6 @@ class LostPackTest extends StoreFixture {
   }
 
   @Test
-  @ExpectedFailure(journal = "bug-content-repair-fails.md", message = "No node supplied")
   void repairEndsAlthoughARetainedPayloadNamesThePack() throws IOException {
     node.push(history, "topic", commitLargeFile(1));
     PackInfo pack = node.getManifest().getPacks(0);
@@ -40,6 +41,23 @@ class LostPackTest extends StoreFixture {
     repairProject();
 
     assertThat(node.objects.describeMissingContent()).isEmpty();
+  }
+
+  @Test
+  void repairDeletesAnAlteredPackThatOnlyAPayloadNames() throws IOException {
+    node.push(history, "topic", commitLargeFile(1));
+    Path path = node.objects.getSource().getPackPath(node.getManifest().getPacks(0).getSha256());
+    ObjectId tip = pushEdits("topic", 1);
+    node.repackFully();
+    Files.writeString(path, "altered", StandardOpenOption.WRITE);
+
+    repairProject();
+
+    assertThat(path).doesNotExist();
+    node.verifyClone(tip);
+    try (ShardSnapshot snapshot = node.objects.getShard().openSnapshot()) {
+      snapshot.writeTo(OutputStream.nullOutputStream());
+    }
   }
 
   @Test

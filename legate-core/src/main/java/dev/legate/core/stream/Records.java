@@ -48,7 +48,7 @@ public final class Records {
   }
 
   /** Returns a payload for {@code record} that names its objects instead of holding them. */
-  static ObjectPayload referToObjects(ProjectRecord record) {
+  public static ObjectPayload referToObjects(ProjectRecord record) {
     ObjectPayload.Builder payload = ObjectPayload.newBuilder();
     listTipIds(record).forEach(id -> payload.addRequiredIds(ByteString.fromHex(id)));
     streamChanges(record)

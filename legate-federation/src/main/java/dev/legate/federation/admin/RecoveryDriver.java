@@ -6,6 +6,7 @@ import com.google.common.collect.Lists;
 import com.google.protobuf.BoolValue;
 import com.google.protobuf.Int32Value;
 import com.google.protobuf.StringValue;
+import dev.legate.cluster.SiteCluster;
 import dev.legate.cluster.SiteLog;
 import dev.legate.core.LocalEntries;
 import dev.legate.core.Messages;
@@ -19,6 +20,7 @@ import dev.legate.federation.proto.DigestRequest;
 import dev.legate.federation.proto.IncarnationReply;
 import dev.legate.federation.site.Blocking;
 import dev.legate.federation.site.LocalSite;
+import dev.legate.storage.scheduler.Scheduler;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -43,11 +45,13 @@ final class RecoveryDriver implements Recovery.Environment {
   private final DigestExchange digests;
   private final HistoryReplacer replacer;
   private final CatalogReplacer catalogReplacer;
+  private final LfsRecovery lfsRecovery;
   private final Recovery recovery = new Recovery(this);
 
   RecoveryDriver(
       LocalSite site,
-      SiteLog log,
+      SiteCluster log,
+      Scheduler scheduler,
       SiteTransport transport,
       DigestExchange digests,
       HistoryReplacer replacer,
@@ -58,6 +62,7 @@ final class RecoveryDriver implements Recovery.Environment {
     this.log = log;
     this.transport = transport;
     this.digests = digests;
+    this.lfsRecovery = new LfsRecovery(site, log, scheduler, transport, this::listRequiredPeers);
     transport.register(
         ANNOUNCE_INCARNATION,
         SiteTransport.Callers.PEERS_OF_ANY_INCARNATION,
@@ -202,6 +207,7 @@ final class RecoveryDriver implements Recovery.Environment {
   }
 
   private void finishRecovery(boolean writable) {
+    lfsRecovery.recoverObjects(listProjectIds());
     site.writeLocal(
         CATALOG_ID,
         RestoreMarker.ADOPTED.planDeletion(),

@@ -66,7 +66,8 @@ public final class SiteRecovery {
     this.scheduler = scheduler;
     this.stoppedNodes = new StoppedNodes(site, cluster);
     this.catalogReplacer = new CatalogReplacer(site, cluster, transport, digests, replacer);
-    this.driver = new RecoveryDriver(site, cluster, transport, digests, replacer, catalogReplacer);
+    this.driver =
+        new RecoveryDriver(site, cluster, scheduler, transport, digests, replacer, catalogReplacer);
     Gauge.builder("legate.site.recovering", () -> readOnly ? 1 : 0).register(meters);
     cluster
         .rpcServer()

@@ -13,6 +13,8 @@ import java.util.concurrent.ConcurrentHashMap;
 
 /** Dispatches encoded requests to the handlers of {@link SiteMethod}s. */
 public final class MethodTable {
+  private static final String UNKNOWN_METHOD_PREFIX = "the called node does not have the method ";
+
   private final Map<String, SiteMethod.Handler<ByteString, ByteString>> handlers =
       new ConcurrentHashMap<>();
 
@@ -29,11 +31,15 @@ public final class MethodTable {
         method.name());
   }
 
+  /** Returns whether {@code refusal} comes from an earlier release that lacks the called method. */
+  public static boolean isUnknownMethod(RefusedException refusal) {
+    return refusal.getRefusal().getMessage().startsWith(UNKNOWN_METHOD_PREFIX);
+  }
+
   public ByteString dispatch(String methodName, String caller, long projectId, ByteString body) {
     SiteMethod.Handler<ByteString, ByteString> handler = handlers.get(methodName);
     if (handler == null) {
-      throw new RefusedException(
-          Code.UNAVAILABLE, "the called node does not have the method " + methodName);
+      throw new RefusedException(Code.UNAVAILABLE, UNKNOWN_METHOD_PREFIX + methodName);
     }
     return handler.handle(caller, projectId, body);
   }

@@ -1,5 +1,6 @@
 package dev.legate.federation.stream;
 
+import com.google.common.collect.Streams;
 import com.google.protobuf.Message;
 import dev.legate.cluster.SiteLog;
 import dev.legate.core.stream.LoggedRecord;
@@ -75,8 +76,23 @@ final class DeliverySender {
   }
 
   private Delivery readDelivery(Effect.Deliver deliver) {
-    return log.readStale(
-        deliver.projectId(), view -> deliver.readMessage(view.log(), RecordParts.PART_BYTES));
+    Delivery delivery =
+        log.readStale(
+            deliver.projectId(), view -> deliver.readMessage(view.log(), RecordParts.PART_BYTES));
+    LostFiles lostFiles = new LostFiles(log, deliver.projectId());
+    return delivery.toBuilder()
+        .clearRecords()
+        .addAllRecords(
+            Streams.zip(
+                    delivery.getRecordsList().stream(),
+                    deliver.batch().records().stream(),
+                    (delivered, logged) ->
+                        delivered.toBuilder()
+                            .setObjects(
+                                lostFiles.repairPayload(logged.record(), delivered.getObjects()))
+                            .build())
+                .toList())
+        .build();
   }
 
   private <Q extends Message, R extends Message> R sendMessage(

@@ -28,6 +28,7 @@ import dev.legate.federation.site.LocalSite;
 import dev.legate.storage.scheduler.Scheduler;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
+import java.io.UncheckedIOException;
 import java.time.Clock;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -109,7 +110,7 @@ public final class EarlyDelivery {
           .filter(records -> trySend(view, new StreamKey(view.projectId(), peer), records))
           .map(records ->
               new Result(view.log().getOutbox(peer).getAcknowledged(), readKeys, records.size()));
-    } catch (RefusedException | OutcomeUnknownException | RpcException e) {
+    } catch (RefusedException | OutcomeUnknownException | RpcException | UncheckedIOException e) {
       logger.debug("Records of project {} wait for their stream to {}", view.projectId(), peer, e);
       return Optional.empty();
     }

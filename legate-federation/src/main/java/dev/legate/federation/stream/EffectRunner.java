@@ -113,9 +113,13 @@ final class EffectRunner implements AutoCloseable {
   private ObjectPayload buildClosure(Effect.BuildClosure build) {
     Blocking.acquirePermit(closureSlots);
     try {
+      LostFiles lostFiles = new LostFiles(cluster, build.projectId());
       return Payloads.addClosure(
           cluster.getObjects(build.projectId()),
-          build.payload(),
+          cluster
+              .readStale(build.projectId(), view -> view.log().find(build.position()))
+              .map(logged -> lostFiles.repairPayload(logged.record(), build.payload()))
+              .orElse(build.payload()),
           build.missing(),
           cluster.readStale(
               build.projectId(),
@@ -126,6 +130,11 @@ final class EffectRunner implements AutoCloseable {
   }
 
   private long sendChunk(Effect.SendChunk send) {
+    if (new LostFiles(cluster, send.projectId()).isLost(send.file())) {
+      cluster.getObjects(send.projectId()).files().startRepair();
+      // Ends the transfer, because the delivery will not name the file.
+      return send.file().getSize();
+    }
     Route route = openRoute(send.projectId());
     meters.countBytes(send.length());
     FileProgress stored =

@@ -84,7 +84,9 @@ public final class HistoryUploader {
     if (missing.getItemsCount() == 0) {
       return;
     }
-    ObjectPayload payload = buildPayload(project, missing);
+    ObjectPayload payload =
+        new LostFiles(cluster, project.view().projectId())
+            .omitLfsObjects(buildPayload(project, missing));
     Flow flow = new Flow();
     Blocking.await(
         FileTransfer.sendAll(

@@ -1,13 +1,5 @@
 package dev.legate.testing.storage;
 
-import dev.legate.testing.client.RefCommand;
-import dev.legate.testing.client.SmartHttpClient;
-import dev.legate.testing.client.SyntheticCommit;
-import dev.legate.testing.client.PackBuilder;
-import org.eclipse.jgit.lib.ObjectId;
-import java.util.Random;
-import java.util.List;
-import dev.legate.testsupport.ExpectedFailure;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
@@ -15,8 +7,12 @@ import static org.awaitility.Awaitility.await;
 import com.google.common.collect.Iterables;
 import com.google.common.hash.Hashing;
 import dev.legate.cli.client.RestClient;
+import dev.legate.testing.client.PackBuilder;
 import dev.legate.testing.client.ProcessResult;
+import dev.legate.testing.client.RefCommand;
+import dev.legate.testing.client.SmartHttpClient;
 import dev.legate.testing.client.StockGit;
+import dev.legate.testing.client.SyntheticCommit;
 import dev.legate.testing.cluster.TestCluster;
 import dev.legate.testing.cluster.TestNode;
 import dev.legate.testing.cluster.TestProject;
@@ -27,8 +23,11 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Random;
+import org.eclipse.jgit.lib.ObjectId;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -177,7 +176,6 @@ class MissingContentTest {
   }
 
   @Test
-  @ExpectedFailure(journal = "bug-lost-lfs-object-blocks-copies.md", message = "the primary's file")
   void restoredPrimaryGetsAnLfsObjectThatOnlyOneReplicaHas() throws IOException {
     try (TestCluster cluster =
         TestCluster.builder().sites("frankfurt", "bangalore", "austin").nodesPerSite(1).start()) {
@@ -200,7 +198,6 @@ class MissingContentTest {
   }
 
   @Test
-  @ExpectedFailure(journal = "bug-lost-lfs-object-blocks-copies.md", message = "delivery")
   void deliversRecordsWhoseFilesAreLost() throws IOException {
     try (TestCluster cluster = TestCluster.builder().nodesPerSite(1).start()) {
       TestNode node = cluster.replica().node(0);

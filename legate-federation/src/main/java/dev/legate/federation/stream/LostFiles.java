@@ -1,0 +1,46 @@
+package dev.legate.federation.stream;
+
+import dev.legate.cluster.SiteLog;
+import dev.legate.core.proto.ObjectPayload;
+import dev.legate.core.proto.ProjectRecord;
+import dev.legate.core.proto.StoredFile;
+import dev.legate.core.stream.Records;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+
+/** Keeps a project's lost files from blocking the delivery of its records. */
+record LostFiles(SiteLog cluster, long projectId) {
+  /**
+   * Replaces a lost pack with the IDs of the record's tips, for which the receiver then asks. Omits
+   * a lost LFS object, which both sites report until it is uploaded again.
+   */
+  ObjectPayload repairPayload(ProjectRecord record, ObjectPayload payload) {
+    boolean lacksPack =
+        payload.getFilesList().stream()
+            .anyMatch(file -> file.getKind() == StoredFile.Kind.PACK && isLost(file));
+    return omitLfsObjects(lacksPack ? Records.referToObjects(record) : payload);
+  }
+
+  ObjectPayload omitLfsObjects(ObjectPayload payload) {
+    if (payload.getFilesCount() == 0) {
+      return payload;
+    }
+    return payload.toBuilder()
+        .clearFiles()
+        .addAllFiles(
+            payload.getFilesList().stream()
+                .filter(file -> file.getKind() == StoredFile.Kind.PACK || !isLost(file))
+                .toList())
+        .build();
+  }
+
+  /** A pack is lost if this node lacks it, and an LFS object only if all nodes do. */
+  boolean isLost(StoredFile file) {
+    try {
+      return cluster.getObjects(projectId).files().isAbsent(file)
+          && (file.getKind() == StoredFile.Kind.PACK || cluster.isFileLost(projectId, file));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}
