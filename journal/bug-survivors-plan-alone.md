@@ -18,7 +18,20 @@ the other copies are deleted. Memberships alone cannot decide this, because an o
 
 **Cost.** With several survivors, the operator copies files between them and runs the command twice.
 
-**Limits.** A survivor needs no report from a node that neither its topology nor its configuration lists. A report that is less than an
-hour old is trusted, even if its node has run since, unless [the reading node has too](bug-stale-survivor-reports.md).
-
 **Test.** `SeveralSurvivorsTest`.
+
+## Nodes that a survivor does not know (partly open)
+
+**Symptom.** A node was down while another was added and took its shards. After the loss of the other two, it continued its outdated
+copies alone. Its new lineage then had the newest log, so the command on the added node deleted the current copies.
+
+**Fix.** A lineage records the last entry that it kept of the abandoned one. The planner refuses if a survivor has later entries, and
+the operator chooses which node to give up. A member that only a shard's log names now needs a report too.
+
+**No fix exists** for the first step. The outdated node's disk, configuration and arguments are the same as if no node had been added, and
+then it must continue. The runbook therefore has the operator list all survivors in `nodes`.
+
+**Cost.** None.
+
+**Test.** `SeveralSurvivorsTest.keepsNewerCopyAfterOutdatedSurvivorContinuedAlone` and `RecoveryPlannerTest`, both seen to fail.
+`requiresReportsOfNodesAddedWhileSurvivorWasStopped` is expected to fail.

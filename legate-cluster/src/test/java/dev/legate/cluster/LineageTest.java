@@ -13,7 +13,9 @@ import dev.legate.cluster.backup.BackupSource;
 import dev.legate.cluster.backup.BackupWriter;
 import dev.legate.cluster.backup.KnownChunks;
 import dev.legate.core.ProjectView;
+import dev.legate.core.RefusedException;
 import dev.legate.storage.NodeStore;
+import dev.legate.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
@@ -188,6 +190,26 @@ class LineageTest {
       site.awaitReady("a", "b");
 
       assertThat(site.read("a", PROJECT_ID, "key")).isEqualTo("abandoned");
+    }
+  }
+
+  @Test
+  @ExpectedFailure(
+      journal = "bug-old-nodes-serve-after-restore.md",
+      message = "write at the old node")
+  void oldNodeThatReachesNobodyAcknowledgesNoWrite() throws IOException {
+    try (TestSite site = TestSite.create(directory, CONFIG, 1, "a")) {
+      writeBackup(site);
+      var _ = site.configureSpareNode("b");
+      site.setSeeds("b", List.of());
+      restoreBackup(site, "b");
+
+      site.start("a");
+      site.awaitReady("a");
+
+      assertThatThrownBy(
+              () -> site.write("a", PROJECT_ID, "key", "abandoned"), "write at the old node")
+          .isInstanceOf(RefusedException.class);
     }
   }
 

@@ -14,12 +14,14 @@ import dev.legate.core.ProjectView;
 import dev.legate.core.RefusedException;
 import dev.legate.core.proto.Command;
 import dev.legate.storage.NodeStore;
+import dev.legate.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -31,6 +33,7 @@ class SeveralSurvivorsTest {
 
   @TempDir Path directory;
   private TestSite site;
+  private int recoveryCount;
 
   @AfterEach
   void stopSite() {
@@ -111,7 +114,7 @@ class SeveralSurvivorsTest {
     site.close();
     long expectedLineage = getGroupDirectory("a").readLineage();
     List<SurvivorReport> staleReports =
-        SurvivorReports.readReports(directory.resolve("reports"), Instant.now());
+        SurvivorReports.readReports(directory.resolve("reports-1"), Instant.now());
 
     for (String node : survivors) {
       assertThatThrownBy(() -> recoverNode(node, staleReports, "b", "c"))
@@ -124,20 +127,93 @@ class SeveralSurvivorsTest {
     assertAllCopiesRead("new", survivors);
   }
 
+  @Test
+  void refusesDirectoryOfEarlierRunWithoutComparingClocks() throws IOException {
+    site = TestSite.create(directory, "a");
+    site.close();
+    Path reportDirectory = directory.resolve("reports");
+    writeReports(reportDirectory, List.of("a"));
+    writeReports(reportDirectory, List.of("a"));
+    site.start("a");
+    site.awaitReady("a");
+    site.close();
+
+    // The refusal must keep the report that causes it.
+    for (int attempt = 0; attempt < 2; attempt++) {
+      assertThatThrownBy(() -> writeReports(reportDirectory, List.of("a")))
+          .hasMessageContaining("has run since");
+    }
+  }
+
+  @Test
+  void rebuildsOnlyCopyBeforeLostNodesAreRemoved() throws IOException {
+    startSite(Duration.ofSeconds(5));
+    List<String> lostNodes = listMembers(SHARD_ID).subList(1, 3);
+    List<String> survivors =
+        Stream.of("a", "b", "c", "d", "e").filter(node -> !lostNodes.contains(node)).toList();
+    site.close();
+
+    recoverSurvivors(survivors, lostNodes.toArray(String[]::new));
+
+    assertAllCopiesRead("old", survivors);
+  }
+
+  @Test
+  @ExpectedFailure(journal = "bug-survivors-plan-alone.md", message = "to raise a throwable")
+  void requiresReportsOfNodesAddedWhileSurvivorWasStopped() throws IOException {
+    replaceStoppedNodeWithUnknownNode();
+
+    assertThatThrownBy(() -> recoverWithoutReports("a", "b", "c"))
+        .isInstanceOf(RefusedException.class);
+  }
+
+  @Test
+  void keepsNewerCopyAfterOutdatedSurvivorContinuedAlone() throws IOException {
+    replaceStoppedNodeWithUnknownNode();
+    recoverWithoutReports("a", "b", "c");
+
+    assertThatThrownBy(() -> recoverSurvivors(List.of("d", "a"), "b", "c"))
+        .hasMessageContaining("d has newer entries");
+
+    recoverSurvivors(List.of("d"), "a", "b", "c");
+    assertNodesRead("new", List.of("d"));
+  }
+
+  private void replaceStoppedNodeWithUnknownNode() throws IOException {
+    startSite(Duration.ofSeconds(3), "a", "b", "c");
+    site.stop("a");
+    NodeAddress address = site.configureSpareNode("d");
+    site.start("d");
+    site.getNode("b").administration().addNode(address);
+    site.awaitReady("d");
+    waitUntilCopiesRebuilt("a");
+    site.write("d", PROJECT_ID, "key", "new");
+    assertNodesRead("new", List.of("d"));
+    site.close();
+  }
+
   private void startSite(Duration rebuildDelay) throws IOException {
+    startSite(rebuildDelay, "a", "b", "c", "d", "e");
+  }
+
+  private void startSite(Duration rebuildDelay, String... nodes) throws IOException {
     ClusterConfig config =
         TestSite.createConfig(
             ClusterConfig.defaults().requestTimeout(),
             1 << 20,
             Duration.ofSeconds(2),
             rebuildDelay);
-    site = TestSite.create(directory, config, 1, "a", "b", "c", "d", "e");
+    site = TestSite.create(directory, config, 1, nodes);
     site.write("a", PROJECT_ID, "key", "old");
     assertNodesRead("old", List.of("a"));
   }
 
   private void rebuildCopiesOf(String node) {
     site.stop(node);
+    waitUntilCopiesRebuilt(node);
+  }
+
+  private void waitUntilCopiesRebuilt(String node) {
     TestSite.waitUntil(() ->
         readTopology().getShardsList().stream()
             .noneMatch(shard -> Placements.listHolders(shard).contains(node)));
@@ -166,14 +242,19 @@ class SeveralSurvivorsTest {
     }
   }
 
-  private void recoverSurvivors(List<String> survivors, String... lostNodes) throws IOException {
-    Path reportDirectory = directory.resolve("reports");
+  private void writeReports(Path reportDirectory, List<String> survivors, String... lostNodes)
+      throws IOException {
     for (String node : survivors) {
       try (NodeStore store = site.openStore(node)) {
         SurvivorReports.writeReport(
             reportDirectory, site.getSettings(node), store, Set.of(lostNodes));
       }
     }
+  }
+
+  private void recoverSurvivors(List<String> survivors, String... lostNodes) throws IOException {
+    Path reportDirectory = directory.resolve("reports-" + ++recoveryCount);
+    writeReports(reportDirectory, survivors, lostNodes);
     List<SurvivorReport> reports = SurvivorReports.readReports(reportDirectory, Instant.now());
     assertThat(
             SurvivorReports.readReports(reportDirectory, Instant.now().plus(Duration.ofHours(2))))

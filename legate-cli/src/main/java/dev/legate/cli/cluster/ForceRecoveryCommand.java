@@ -78,6 +78,11 @@ final class ForceRecoveryCommand implements Callable<Integer> {
         throw new CommandException("Nothing was changed. To proceed, add --accept-data-loss");
       }
       recovery.execute();
+      if (!recovery.listUnrecoverableShards().isEmpty()) {
+        throw new CommandException(
+            "Shards %s were not recovered, so the site cannot return to full service. The steps for the other shards were executed"
+                .formatted(recovery.listUnrecoverableShards()));
+      }
     } catch (RefusedException e) {
       throw new CommandException(e.getRefusal().getMessage(), e);
     }
@@ -93,6 +98,8 @@ final class ForceRecoveryCommand implements Callable<Integer> {
       case DISCARD_THIS_COPY -> "another survivor's copy continues; this copy is deleted";
       case KEEP_OUTDATED_COPY ->
           "stays unavailable, because the newest surviving copy is on a node that the shard has left; list that node in --lost, or restore a backup";
+      case REPORT_LOST_SHARD ->
+          "stays unavailable, because no survivor has a copy; restore the site from a backup";
     };
   }
 }

@@ -1,11 +1,13 @@
 package dev.legate.cluster.admin;
 
+import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
 import dev.legate.cluster.NodeAddress;
 import dev.legate.cluster.NodeSettings;
 import dev.legate.cluster.proto.SurvivorReport;
 import dev.legate.core.RefusedException;
 import dev.legate.core.proto.Refusal;
+import dev.legate.storage.LogPosition;
 import dev.legate.storage.NodeStore;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
@@ -32,7 +34,9 @@ public final class ForcedRecovery {
     /** Another survivor's copy becomes the shard, and is at least as new as this node's. */
     DISCARD_THIS_COPY,
     /** The shard has left the node with the newest surviving copy, so it stays unavailable. */
-    KEEP_OUTDATED_COPY
+    KEEP_OUTDATED_COPY,
+    /** No survivor has a copy, so the shard stays unavailable. */
+    REPORT_LOST_SHARD
   }
 
   private final OfflineNode node;
@@ -40,6 +44,7 @@ public final class ForcedRecovery {
   private final DataLossMarker placementMarker;
   private final String self;
   private final Set<String> lostNodes;
+  private final SurvivorReport ownReport;
   private final SortedMap<Integer, Action> plan;
 
   /** Plans the override for a stopped node, without changing its shards. */
@@ -62,13 +67,21 @@ public final class ForcedRecovery {
     this.lostNodes = Set.copyOf(lostNodes);
     requireCurrentReports(reports, self, node.readLastRunTime());
     List<String> configuredNodes = settings.seeds().stream().map(NodeAddress::name).toList();
-    plan =
-        new RecoveryPlanner(node.createReport(lostNodes), reports, configuredNodes).computePlan();
+    ownReport = node.createReport(lostNodes);
+    plan = new RecoveryPlanner(ownReport, reports, configuredNodes).computePlan();
   }
 
   /** Returns the action for each shard that needs one, by shard ID. */
   public SortedMap<Integer, Action> getPlan() {
     return Collections.unmodifiableSortedMap(plan);
+  }
+
+  /** Returns the IDs of the shards that stay unavailable after every survivor has executed. */
+  public Set<Integer> listUnrecoverableShards() {
+    return Maps.filterValues(
+            getPlan(),
+            action -> action == Action.KEEP_OUTDATED_COPY || action == Action.REPORT_LOST_SHARD)
+        .keySet();
   }
 
   public boolean canLoseData() {
@@ -83,7 +96,7 @@ public final class ForcedRecovery {
         case SKIP_LOST_MEMBERS -> node.getDirectory(step.getKey()).writeLostMembers(lostNodes);
         case CONTINUE_FROM_THIS_COPY -> continueFromThisCopy(step.getKey());
         case DISCARD_THIS_COPY -> node.discardCopy(step.getKey());
-        case KEEP_OUTDATED_COPY -> {}
+        case KEEP_OUTDATED_COPY, REPORT_LOST_SHARD -> {}
       }
     }
   }
@@ -111,7 +124,9 @@ public final class ForcedRecovery {
     writers.addAll(node.createApplier(shardId).getMembership().getMembersList());
     dataLossMarker.create(writers);
     placementMarker.create();
-    node.getDirectory(shardId).beginForcedRecovery();
+    SurvivorReport.Copy copy = ownReport.getCopiesOrThrow(shardId);
+    node.getDirectory(shardId)
+        .beginForcedRecovery(new LogPosition(copy.getApplicableTerm(), copy.getApplicableIndex()));
     try {
       // Any of these entries may have been acknowledged.
       node.getDirectory(shardId).applyWholeLog(node.createApplier(shardId));

@@ -50,6 +50,7 @@ final class OfflineNode {
             .setSite(settings.site())
             .setNode(settings.self().name())
             .addAllLostNodes(lostNodes)
+            .setLastRunMillis(readLastRunTime().toEpochMilli())
             .setTopology(readTopology())
             .setTopologyTerm(position.term())
             .setTopologyIndex(position.index());

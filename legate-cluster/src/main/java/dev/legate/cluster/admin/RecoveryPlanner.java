@@ -2,6 +2,7 @@ package dev.legate.cluster.admin;
 
 import com.google.common.collect.Sets;
 import dev.legate.cluster.admin.ForcedRecovery.Action;
+import dev.legate.cluster.proto.LineageOrigin;
 import dev.legate.cluster.proto.MemberStatus;
 import dev.legate.cluster.proto.ShardPlacement;
 import dev.legate.cluster.proto.SurvivorReport;
@@ -59,6 +60,10 @@ final class RecoveryPlanner {
             .getTopology();
     unreportedNodes.addAll(configuredNodes);
     topology.getNodesList().forEach(node -> unreportedNodes.add(node.getName()));
+    // A shard's log can name a node before the applied topology does.
+    reports.values().stream()
+        .flatMap(report -> report.getCopiesMap().values().stream())
+        .forEach(copy -> unreportedNodes.addAll(Quorums.listAllMembers(copy.getStatus())));
     validateInput(Sets.union(unreportedNodes, Set.copyOf(topology.getRemovedNodesList())));
     topology.getRemovedNodesList().forEach(unreportedNodes::remove);
     unreportedNodes.removeAll(lostNodes);
@@ -73,9 +78,18 @@ final class RecoveryPlanner {
     for (ShardPlacement shard : topology.getShardsList()) {
       if (ownReport.containsCopies(shard.getId())) {
         planShard(shard).ifPresent(action -> plan.put(shard.getId(), action));
+      } else if (isLost(shard)) {
+        requireAllReports();
+        plan.put(shard.getId(), Action.REPORT_LOST_SHARD);
       }
     }
     return plan;
+  }
+
+  private boolean isLost(ShardPlacement shard) {
+    return !shard.getCreating()
+        && Collections.disjoint(Placements.listHolders(shard), unreportedNodes)
+        && reports.values().stream().noneMatch(report -> report.containsCopies(shard.getId()));
   }
 
   private void validateInput(Set<String> knownNodes) {
@@ -110,6 +124,7 @@ final class RecoveryPlanner {
     List<MemberStatus> statuses = copies.stream().map(Copy::getStatus).toList();
     MemberStatus own = ownReport.getCopiesOrThrow(shard.getId()).getStatus();
     MemberStatus newest = Collections.max(statuses, LOG_ORDER);
+    copies.forEach(copy -> requireNoEntriesAfterFork(shard.getId(), copy, newest));
     Set<String> holders = Placements.listHolders(shard);
     if (statuses.stream().anyMatch(RecoveryPlanner::isInterrupted)
         || !hasQuorum(newest, statuses)) {
@@ -130,6 +145,23 @@ final class RecoveryPlanner {
             && !Collections.disjoint(Sets.union(holders, Quorums.listAllMembers(newest)), lostNodes)
         ? Optional.of(Action.SKIP_LOST_MEMBERS)
         : Optional.empty();
+  }
+
+  /** A new lineage has the newest log even if its node planned without {@code copy}'s report. */
+  private static void requireNoEntriesAfterFork(int shardId, Copy copy, MemberStatus newest) {
+    LineageOrigin origin = newest.getOrigin();
+    MemberStatus status = copy.getStatus();
+    if (origin.hasForkTerm()
+        && status.getLineage() == origin.getAbandonedLineage()
+        && !status.getNode().equals(newest.getNode())
+        && (copy.getApplicableTerm() == origin.getForkTerm()
+            ? copy.getApplicableIndex() > origin.getForkIndex()
+            : copy.getApplicableTerm() > origin.getForkTerm())) {
+      throw new RefusedException(
+          Refusal.Code.INVALID,
+          "Nothing was changed, because %1$s has newer entries of shard %2$d than an earlier forced recovery kept on %3$s. To keep them, list %3$s in --lost, which discards the writes since that recovery. Otherwise list %1$s in --lost"
+              .formatted(status.getNode(), shardId, newest.getNode()));
+    }
   }
 
   /** Counts an unreported node as a voter, which is safe because the members verify it online. */

@@ -28,7 +28,10 @@ public final class SurvivorReports {
 
   private SurvivorReports() {}
 
-  /** Writes or replaces the report of the stopped node that has {@code settings}. */
+  /**
+   * Writes or replaces the report of the stopped node that has {@code settings}. Refuses a {@code
+   * directory} from before that node's last run.
+   */
   public static void writeReport(
       Path directory, NodeSettings settings, NodeStore store, Set<String> lostNodes)
       throws IOException {
@@ -37,9 +40,15 @@ public final class SurvivorReports {
             .createReport(lostNodes).toBuilder()
                 .setWrittenAtMillis(System.currentTimeMillis())
                 .build();
+    Path file = directory.resolve(report.getNode() + SUFFIX);
+    if (Files.exists(file) && readReport(file).getLastRunMillis() != report.getLastRunMillis()) {
+      throw new RefusedException(
+          Refusal.Code.INVALID,
+          "Nothing was changed, because %s has run since it wrote %s, so the other reports there may be outdated. Stop all survivors, and begin again with a new --reports DIRECTORY on each"
+              .formatted(report.getNode(), file));
+    }
     DurableFiles.createDirectories(directory);
-    DurableFiles.write(
-        directory.resolve(report.getNode() + SUFFIX), appendChecksum(report.toByteArray()));
+    DurableFiles.write(file, appendChecksum(report.toByteArray()));
   }
 
   /** Omits the reports that have expired at {@code now}. */

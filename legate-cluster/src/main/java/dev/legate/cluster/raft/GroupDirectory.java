@@ -98,8 +98,8 @@ public final class GroupDirectory {
   }
 
   /** Abandons the member's lineage. It cannot be opened until {@link #finishForcedRecovery}. */
-  public void beginForcedRecovery() throws IOException {
-    writeOrigin(LineageOrigins.createSuccessor(readOrigin(), readLineage()));
+  public void beginForcedRecovery(LogPosition lastEntry) throws IOException {
+    writeOrigin(LineageOrigins.createSuccessor(readOrigin(), readLineage(), lastEntry));
   }
 
   /**

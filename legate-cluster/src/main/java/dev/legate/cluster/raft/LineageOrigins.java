@@ -1,6 +1,7 @@
 package dev.legate.cluster.raft;
 
 import dev.legate.cluster.proto.LineageOrigin;
+import dev.legate.storage.LogPosition;
 
 /** The lineages that a {@link LineageOrigin} names as abandoned. */
 public final class LineageOrigins {
@@ -13,12 +14,18 @@ public final class LineageOrigins {
   }
 
   /** Returns the origin of the successor of {@code lineage}, whose own is {@code origin}. */
-  static LineageOrigin createSuccessor(LineageOrigin origin, long lineage) {
+  static LineageOrigin createSuccessor(LineageOrigin origin, long lineage, LogPosition lastEntry) {
+    // An interrupted recovery may have appended the new lineage's first entry already.
+    if (origin.getAbandonedLineage() == lineage) {
+      return origin;
+    }
     LineageOrigin.Builder successor =
         LineageOrigin.newBuilder()
             .setAbandonedLineage(lineage)
+            .setForkTerm(lastEntry.term())
+            .setForkIndex(lastEntry.index())
             .addAllEarlierAbandonedLineages(origin.getEarlierAbandonedLineagesList());
-    if (origin.getAbandonedLineage() != 0 && origin.getAbandonedLineage() != lineage) {
+    if (origin.getAbandonedLineage() != 0) {
       successor.addEarlierAbandonedLineages(origin.getAbandonedLineage());
     }
     return successor.build();

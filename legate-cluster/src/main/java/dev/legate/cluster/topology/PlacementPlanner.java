@@ -30,6 +30,8 @@ public final class PlacementPlanner {
    *
    * @param loads empty if no measurement describes the topology
    * @param lostNodes the nodes that have been silent for the rebuild delay
+   * @param recoveredShardIds the shards that have a quorum although most of their members in {@code
+   *     topology} are lost, as after a forced recovery
    */
   record Input(
       Topology topology,
@@ -37,15 +39,18 @@ public final class PlacementPlanner {
       DiskSpace disks,
       Map<String, Double> nodeSpeeds,
       List<String> unreachableNodes,
-      List<String> lostNodes) {}
+      List<String> lostNodes,
+      List<Integer> recoveredShardIds) {}
 
   private final Topology.Builder topology;
   private final PlacementPlan plan;
   private final List<String> lostNodes;
   private final List<String> stayingNodes;
+  private final List<Integer> recoveredShardIds;
 
   private PlacementPlanner(Input input) {
     topology = input.topology().toBuilder();
+    recoveredShardIds = input.recoveredShardIds();
     List<String> nodes =
         topology.getNodesList().stream()
             .filter(node -> !node.getLeaving())
@@ -90,6 +95,7 @@ public final class PlacementPlanner {
                 Optional.empty(),
                 DiskSpace.UNLIMITED,
                 Map.of(),
+                List.of(),
                 List.of(),
                 List.of()));
     planner.addShards(shardCount);
@@ -209,7 +215,8 @@ public final class PlacementPlanner {
   }
 
   private boolean canRebuild(ShardPlacementOrBuilder shard, List<String> members) {
-    return Quorums.isMajority(shard.getMembersList(), node -> !lostNodes.contains(node))
+    return (recoveredShardIds.contains(shard.getId())
+            || Quorums.isMajority(shard.getMembersList(), node -> !lostNodes.contains(node)))
         && plan.canReceive(shard, members, 0);
   }
 

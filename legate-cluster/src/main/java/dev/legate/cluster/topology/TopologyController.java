@@ -95,7 +95,21 @@ public final class TopologyController {
             loadCollector.getDiskSpace(),
             loadCollector.getNodeSpeeds(),
             nodes.stream().filter(isReachable.negate()).toList(),
-            nodes.stream().filter(consensus::isLost).toList()));
+            nodes.stream().filter(consensus::isLost).toList(),
+            current.getShardsList().stream()
+                .filter(this::hasQuorumWithoutLostMajority)
+                .map(ShardPlacement::getId)
+                .toList()));
+  }
+
+  /** A forced recovery removes the lost nodes from Raft's membership, but not from the topology. */
+  private boolean hasQuorumWithoutLostMajority(ShardPlacement shard) {
+    Predicate<String> isSurvivor = node -> !consensus.isLost(node);
+    return !Quorums.isMajority(shard.getMembersList(), isSurvivor)
+        && Placements.listHolders(shard).stream()
+            .filter(consensus.health()::isConnected)
+            .flatMap(node -> consensus.tryFetchStatus(node, shard.getId()).stream())
+            .anyMatch(status -> status.getLeading() && Quorums.isQuorum(status, isSurvivor));
   }
 
   /** An abandoned history of the site may have created a shard with the same ID. */

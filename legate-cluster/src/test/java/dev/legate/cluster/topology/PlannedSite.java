@@ -74,7 +74,7 @@ final class PlannedSite {
             id -> loads.getShard(id).storedBytes());
     return PlacementPlanner.planNextSteps(
         new PlacementPlanner.Input(
-            topology, Optional.of(loads), disks, nodeSpeeds, lostNodes, lostNodes));
+            topology, Optional.of(loads), disks, nodeSpeeds, lostNodes, lostNodes, List.of()));
   }
 
   /** Fails if a node runs out of space while it has both its old and its new copies. */
