@@ -19,12 +19,15 @@ read-only after a restore without peers. `ProjectInitializer` at a restored prim
 **Cost.** Bringing a project back needs its shard at the primary. A restored primary evaluates one more command for each project that was
 ever updated, and such a project stays read-only until then.
 
-**Open.** Archiving still repeats a pass. So does deleting an archived project, or one with another default branch than `main` that was
-never updated. From reading: a project that is created and deleted after its shard's copy has no rows to close,
-so it may accept a push if it is brought back after a restore without peers.
+**Archiving** repeated a pass too. The hash now ignores every lifecycle. Closing archived projects in `ProjectInitializer` would leave them
+writable for a moment, so `LifecycleRepair` closes and reopens projects before a primary's recovery ends. That costs the recovery two
+commands for each project that is archived or was ever updated.
 
-Closing archived projects in `ProjectInitializer` would leave them writable for a moment, so the recovery itself must do it before the
-hash can ignore archiving. `site add` needs no repeat, because [the list of sites is applied again](bug-backup-splits-retirement.md) (read).
+**Open.** The first update of a project that was created with another default branch than `main`, such as its archiving, still repeats a
+pass, because the catalog does not say which field changed. From reading: a project that is created and deleted after its shard's copy has
+no rows to close, so it may accept a push if it is brought back after a restore without peers.
 
-**Tests.** `ChangeDuringBackupTest.projectDeletionDoesNotRepeatTheCopy` and `restoreCompletesAnUndeletion`.
-`archivingAndUnarchivingDoNotRepeatTheCopy` is expected to fail.
+`site add` needs no repeat, because [the list of sites is applied again](bug-backup-splits-retirement.md) (read).
+
+**Tests.** `ChangeDuringBackupTest.projectDeletionDoesNotRepeatTheCopy`, `restoreCompletesAnUndeletion` and
+`archivingAndUnarchivingDoNotRepeatTheCopy`. The last was seen to fail.

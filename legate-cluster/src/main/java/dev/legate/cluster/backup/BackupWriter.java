@@ -102,7 +102,7 @@ public final class BackupWriter {
     for (List<ShardNodes> outdated = plan.shards(); !outdated.isEmpty(); passCount++) {
       if (passCount == MAX_PASS_COUNT) {
         throw new IOException(
-            "Projects were moved, archived, deleted or given a default branch during each of %d passes; pause those changes and repeat the backup"
+            "Projects were moved or given a default branch during each of %d passes; pause those changes and repeat the backup"
                 .formatted(passCount));
       }
       copyShards(outdated, plan, previous);

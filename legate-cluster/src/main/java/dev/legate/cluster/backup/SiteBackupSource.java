@@ -11,7 +11,6 @@ import dev.legate.core.FormatVersion;
 import dev.legate.core.ProjectView;
 import dev.legate.core.RefusedException;
 import dev.legate.core.catalog.CatalogView;
-import dev.legate.core.proto.Project;
 import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.ref.Protection;
 import dev.legate.storage.FileStore;
@@ -73,31 +72,22 @@ public final class SiteBackupSource implements BackupSource {
 
   /**
    * Omits the projects whose first record protects their default branch, so that creating one does
-   * not prolong a backup. A restored primary writes that record if it is missing.
+   * not prolong a backup. A restored primary writes that record if it is missing, and applies each
+   * lifecycle.
    */
   private Map<Integer, Integer> hashSettings() {
     Map<Integer, Integer> hashesByShard = new HashMap<>();
     new CatalogView(catalog)
         .streamProjectsById(0)
         .filter(project ->
-            isArchived(project)
-                || (project.getUpdatedAtMillis() != project.getCreatedAtMillis()
-                    && !project.getDefaultBranch().equals(Protection.DEFAULT_RULE.getPattern())))
+            project.getUpdatedAtMillis() != project.getCreatedAtMillis()
+                && !project.getDefaultBranch().equals(Protection.DEFAULT_RULE.getPattern()))
         .forEach(project ->
             hashesByShard.merge(
                 router.getShardOf(project.getId()).id(),
-                Objects.hash(
-                    project.getId(),
-                    isArchived(project) ? project.getLifecycleValue() : 0,
-                    project.getDefaultBranch()),
+                Objects.hash(project.getId(), project.getDefaultBranch()),
                 (hash, next) -> 31 * hash + next));
     return hashesByShard;
-  }
-
-  /** A deletion does not count: the catalog hides the project, and restoring it closes it. */
-  private static boolean isArchived(Project project) {
-    return project.getLifecycle() == Project.Lifecycle.ARCHIVING
-        || project.getLifecycle() == Project.Lifecycle.ARCHIVED;
   }
 
   private Shard getShard(int shardId) {

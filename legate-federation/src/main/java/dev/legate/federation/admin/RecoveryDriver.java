@@ -208,6 +208,9 @@ final class RecoveryDriver implements Recovery.Environment {
 
   private void finishRecovery(boolean writable) {
     lfsRecovery.recoverObjects(listProjectIds());
+    if (writable) {
+      LifecycleRepair.repairProjects(site, log);
+    }
     site.writeLocal(
         CATALOG_ID,
         RestoreMarker.ADOPTED.planDeletion(),

@@ -15,7 +15,6 @@ import dev.legate.testing.benchmark.federation.TrackedBranch;
 import dev.legate.testing.cluster.TestCluster;
 import dev.legate.testing.cluster.TestProject;
 import dev.legate.testing.cluster.TestSite;
-import dev.legate.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Path;
@@ -147,7 +146,6 @@ class ChangeDuringBackupTest {
   }
 
   @Test
-  @ExpectedFailure(journal = "bug-deletions-prolong-backup.md", message = "copies of the catalog")
   void archivingAndUnarchivingDoNotRepeatTheCopy(@TempDir Path directory) throws IOException {
     try (TestCluster cluster = TestCluster.builder().sites("frankfurt").nodesPerSite(1).start()) {
       TestSite site = cluster.primary();
