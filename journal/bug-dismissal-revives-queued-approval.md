@@ -6,7 +6,8 @@
 - **Cause:** A vote of format 4 has no `LatestVote`, so after its dismissal nothing replaced the approval.
 - **Fix:** Dismissing such a vote stores its time. An approval that format 4 queued has no time, so it does not count if its user has no
   vote but once requested changes on the review. That user is added to the attention set.
-- **Remaining (read):** An approval that format 5 queued still counts if an owner on format 4 both took and dismissed the later veto.
-- **Test:** `QueuedVotesTest.approvalOfUnknownTimeStaysReplacedByVetoThatFormat4Dismissed` and
-  `staysReplacedWhenLaterVetoOfEarlierFormatIsDismissed`. Both emulate the rows of format 4.
-- **Cost:** The user must also vote again if the dismissed veto was the earlier vote. Reading a review with such an approval scans its comments.
+  One that format 5 queued does not count if the summary of that request is later.
+- **Test:** `QueuedVotesTest.approvalOfUnknownTimeStaysReplacedByVetoThatFormat4Dismissed`, `staysReplacedByLaterVetoThatFormat4Dismissed` and
+  `staysReplacedWhenLaterVetoOfEarlierFormatIsDismissed`. All emulate the rows of format 4.
+- **Cost:** The user must also vote again if the dismissed veto was the earlier vote. Reading a review scans its comments if
+  its owner changed it between the queuing and the arrival of an approval, until its next change.

@@ -85,14 +85,15 @@ public final class PushHandler {
       return;
     }
     Protection.requirePushAllowed(context, update);
-    Refs.update(
-        context,
+    RefChange.Builder change =
         RefChange.newBuilder()
             .setName(name)
             .setOldId(update.getOldId())
-            .setNewId(update.getNewId())
-            .setRenamedFrom(renamedFrom)
-            .setRenamedTo(update.getRenamedTo()));
+            .setNewId(update.getNewId());
+    if (context.command().getFormatVersion() >= 5) {
+      change.setRenamedFrom(renamedFrom).setRenamedTo(update.getRenamedTo());
+    }
+    Refs.update(context, change);
     if (RefNames.isBranch(name)) {
       ReviewStateMachine.handleBranchUpdate(context, update);
     }

@@ -37,7 +37,7 @@ final class AutoMerges {
                 new ReviewView(context.view()).hasSubmittedAutoMerge(review, context.site()))
             .setOptions(options.toBuilder().setExpectedHeadId(Reviews.getHeadId(review)))
             .setStamp(WriteStamps.create(context));
-    if (!context.isFormat3()) {
+    if (context.command().getFormatVersion() >= 5) {
       request.setAuthorization(context.command().getActor().getAuthorization());
     }
     emit(context, review, request);

@@ -123,7 +123,7 @@ public final class BranchLifetime {
    * Returns whether this branch is {@code other}, or a chain of reviews merged it into that.
    *
    * @param tipId a tip of this branch that the chain must include, since a force push can drop it
-   * @param containsCommit tests whether a review's head descends from a commit
+   * @param containsCommit tests whether a review has merged a commit, or an edit of it
    */
   public boolean reachesBranch(
       BranchLifetime other, String tipId, BiPredicate<Review, String> containsCommit) {
@@ -142,7 +142,7 @@ public final class BranchLifetime {
       for (Review merged : view.listMergedBySource(RefNames.shortenBranch(ref))) {
         if (visitedNumbers.size() < ReviewLimits.MAX_STACK_SIZE
             && isSourceOf(merged)
-            && (view.hasRevisionWithHead(merged, tipId) || containsCommit.test(merged, tipId))
+            && containsCommit.test(merged, tipId)
             && visitedNumbers.add(merged.getNumber())
             && ofMergeTarget(view, merged)
                 .reachesBranch(other, merged.getMergeCommitId(), containsCommit, visitedNumbers)) {

@@ -81,17 +81,9 @@ final class MergeHandler {
       AutoMerges.requireActive(
           context, review, merge.getAutoMergeSite(), merge.getAutoMergeSequence());
     }
-    List<MergeBlocker> blockers = MergeRules.listBlockers(view, review, merge.getTally());
-    // Format 4 ignored the replies of format 3.
-    if (context.command().getFormatVersion() < 5
-        && blockers.stream().anyMatch(blocker -> blocker.kind() == MergeBlocker.Kind.THREADS)
-        && view.listThreads(review.getNumber()).stream()
-            .allMatch(thread ->
-                ThreadSummaries.isResolved(
-                    context.view().tables(), review.getNumber(), thread.id()))) {
-      blockers =
-          blockers.stream().filter(blocker -> blocker.kind() != MergeBlocker.Kind.THREADS).toList();
-    }
+    List<MergeBlocker> blockers =
+        MergeRules.listBlockers(
+            view, review, merge.getTally(), context.command().getFormatVersion());
     MergeRules.requireNoBlockers(review, blockers);
     if (!MergeRules.findQueuedCommit(view, review, merge.getAutoMergeSite()).stream()
         .allMatch(merge.getNewTargetId()::equals)) {
@@ -103,7 +95,7 @@ final class MergeHandler {
             .setName(Reviews.getTargetRef(review))
             .setOldId(merge.getOldTargetId())
             .setNewId(merge.getNewTargetId())
-            .setMerge(true));
+            .setMerge(context.command().getFormatVersion() >= 5));
 
     ReviewWriter writer = ReviewWriter.open(context, review);
     writer.markMerged(merge.getOldTargetId(), merge.getNewTargetId(), merge.getBaseId());

@@ -82,7 +82,8 @@ public final class MissedStatuses {
         ImmutableSet.of(
             review.getAuthor().getLogin(), review.getCurrentRevision().getUploader().getLogin());
     List<String> commitIds =
-        MergeRules.getEffectiveRule(context.view(), review).getMergeQueue()
+        context.command().getFormatVersion() >= 5
+                && MergeRules.getEffectiveRule(context.view(), review).getMergeQueue()
             ? List.of(Reviews.getHeadId(review), review.getMergeCommitId())
             : List.of(Reviews.getHeadId(review));
     ReviewView view = new ReviewView(context.view());

@@ -53,7 +53,7 @@ public final class QueuedVotes {
       for (LatestVote latest : tables.list(ReviewTables.QUEUED_VOTES, Key.of(stored.getNumber()))) {
         Optional<Vote> vote = Reviews.findVote(review, latest.getUserId());
         if (vote.isEmpty()
-            ? !mayPrecedeDismissedVeto(tables, stored.getNumber(), latest)
+            ? !mayPrecedeDismissedVeto(tables, stored, latest)
             : replacesVote(tables, stored.getNumber(), latest, vote.get())) {
           Review.Builder voted = review.toBuilder();
           Reviews.putVote(voted, latest.getQueued());
@@ -80,18 +80,19 @@ public final class QueuedVotes {
   }
 
   /** A veto that format 4 cast and dismissed has left only its summary. */
-  private static boolean mayPrecedeDismissedVeto(Tables tables, int number, LatestVote latest) {
+  private static boolean mayPrecedeDismissedVeto(Tables tables, Review stored, LatestVote latest) {
     AtomicBoolean found = new AtomicBoolean();
-    if (latest.getLogicalTime() == UNKNOWN_TIME
+    if (latest.getLogicalTime() < stored.getUpdated().getLogicalTime()
         && latest.getQueued().getVerdict() == Verdict.APPROVE) {
       tables.scan(
           ReviewTables.COMMENTS,
-          Key.of(number),
+          Key.of(stored.getNumber()),
           ScanOrder.ASCENDING,
           comment -> {
             found.set(
                 comment.getVerdict() == Verdict.REQUEST_CHANGES
-                    && comment.getAuthor().getId() == latest.getUserId());
+                    && comment.getAuthor().getId() == latest.getUserId()
+                    && comment.getCreated().getLogicalTime() > latest.getLogicalTime());
             return !found.get();
           });
     }

@@ -10,7 +10,7 @@ public final class ReviewEmitter {
   private ReviewEmitter() {}
 
   static void emitVote(CommandContext context, int number, LatestVote.Builder latest) {
-    if (!context.isFormat3()) {
+    if (context.command().getFormatVersion() >= 5) {
       emit(context, number, ReviewChange.newBuilder().setLatestVote(latest));
     }
   }

@@ -62,16 +62,22 @@ final class ReviewTargets {
         .map(ref -> "only the merge queue writes %s, so no review can use it".formatted(ref));
   }
 
-  static void requireValid(ProjectView view, ReviewOrBuilder review) {
+  static void requireValid(CommandContext context, ReviewOrBuilder review) {
+    requireValid(context.view(), review, context.command().getFormatVersion());
+  }
+
+  static void requireValid(ProjectView view, ReviewOrBuilder review, int formatVersion) {
     String target = review.getTargetBranch();
     if (view.refs().find(Reviews.getTargetRef(review)).isEmpty()) {
       throw new RefusedException(
           Code.INVALID, "the target branch %s does not exist".formatted(target));
     }
-    findQueueViolation(view, review)
-        .ifPresent(message -> {
-          throw new RefusedException(Code.INVALID, message);
-        });
+    if (formatVersion >= 5) {
+      findQueueViolation(view, review)
+          .ifPresent(message -> {
+            throw new RefusedException(Code.INVALID, message);
+          });
+    }
     if (!Reviews.followsBranch(review)) {
       return;
     }

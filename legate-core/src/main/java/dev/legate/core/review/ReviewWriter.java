@@ -75,7 +75,7 @@ final class ReviewWriter {
       LeaseRows.setRow(context, Reviews.getScope(review), context.site());
     }
     ReviewWriter writer = new ReviewWriter(context, Review.getDefaultInstance(), review);
-    ReviewTargets.requireValid(context.view(), review);
+    ReviewTargets.requireValid(context, review);
     writer.addRevision(revision);
     writer.applyEdit(properties);
     return writer;
@@ -139,7 +139,7 @@ final class ReviewWriter {
     if (edit.hasTargetBranch() && isOtherTarget(edit.getTargetBranch())) {
       retarget(edit.getTargetBranch());
     } else if (reopened) {
-      ReviewTargets.requireValid(context.view(), review);
+      ReviewTargets.requireValid(context, review);
     }
     editText(edit);
     if (edit.hasDraft() && edit.getDraft() != review.getDraft()) {
@@ -274,7 +274,7 @@ final class ReviewWriter {
     Reviews.requireOpen(review);
     addEvent(Kind.RETARGETED, review.getTargetBranch());
     review.setTargetBranch(branch);
-    ReviewTargets.requireValid(context.view(), review);
+    ReviewTargets.requireValid(context, review);
     // The same head is a different change against another target, so it is a new revision.
     Revision.Builder revision = review.getCurrentRevision().toBuilder();
     if (revision.getNumber() == previous.getCurrentRevision().getNumber()) {

@@ -1,6 +1,7 @@
 package dev.legate.core.review;
 
 import dev.legate.core.CommandContext;
+import dev.legate.core.FormatVersion;
 import dev.legate.core.RefusedException;
 import dev.legate.core.proto.Actor;
 import dev.legate.core.proto.RefHistoryEntry;
@@ -205,7 +206,8 @@ public record TargetSuccessors(ReviewView view) {
 
   private boolean isValidTarget(Review review, String branch) {
     try {
-      ReviewTargets.requireValid(view.project(), review.toBuilder().setTargetBranch(branch));
+      ReviewTargets.requireValid(
+          view.project(), review.toBuilder().setTargetBranch(branch), FormatVersion.CURRENT);
       return true;
     } catch (RefusedException _) {
       return false;

@@ -133,13 +133,18 @@ final class UploadHandler {
 
   /** Options apply to the pusher's whole stack, but never to a colleague's review below it. */
   private boolean takesOptions(Review review, UploadedCommit commit) {
-    return isTip(commit) || review.getAuthor().getId() == context.actor().getUserId();
+    return context.command().getFormatVersion() < 5 || isTip(commit) || isOwnReview(review);
+  }
+
+  private boolean isOwnReview(Review review) {
+    return review.getAuthor().getId() == context.actor().getUserId();
   }
 
   /** Refuses to replace a colleague's revision that the pusher's node had not received. */
   private void requireCheckedHead(Review review) {
     Revision current = review.getCurrentRevision();
-    if (Reviews.isSingleCommit(review)
+    if (context.command().getFormatVersion() >= 5
+        && Reviews.isSingleCommit(review)
         && current.getNumber() > 1
         && current.getUploader().getId() != context.actor().getUserId()
         && !upload.getCheckedHeadIdsList().contains(current.getHeadId())) {
@@ -155,7 +160,7 @@ final class UploadHandler {
     return hasOptions()
         && Reviews.isOpen(review)
         && isReachable(review)
-        && takesOptions(review, commit)
+        && isOwnReview(review)
         && commit.getId().equals(Reviews.getHeadId(review));
   }
 

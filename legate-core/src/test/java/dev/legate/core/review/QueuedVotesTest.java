@@ -240,6 +240,30 @@ class QueuedVotesTest extends TwoSiteFixture {
   }
 
   @Test
+  void staysReplacedByLaterVetoThatFormat4Dismissed() {
+    bangalore.accept(buildQueuedVote(BEN, number, APPROVE));
+    castUnorderedVeto();
+    dismissVote();
+    convertVotesToFormat4();
+
+    bangalore.deliverTo(frankfurt);
+
+    assertThat(new ReviewView(frankfurt.view()).getReview(number).getVotesList()).isEmpty();
+  }
+
+  @Test
+  void countsAfterEarlierVetoThatFormat4Dismissed() {
+    castUnorderedVeto();
+    bangalore.timeMillis = 5000;
+    bangalore.accept(buildQueuedVote(BEN, number, APPROVE));
+    frankfurt.timeMillis = 6000;
+    dismissVote();
+    convertVotesToFormat4();
+
+    assertVerdictsAfterDelivery(APPROVE);
+  }
+
+  @Test
   void staysReplacedWhenLaterVetoOfEarlierFormatIsDismissed() {
     bangalore.accept(buildQueuedVote(BEN, number, APPROVE));
     castUnorderedVeto();

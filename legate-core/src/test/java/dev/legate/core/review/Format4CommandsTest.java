@@ -1,0 +1,163 @@
+package dev.legate.core.review;
+
+import static dev.legate.core.review.ReviewCommands.ASHA;
+import static dev.legate.core.review.ReviewCommands.BEN;
+import static dev.legate.core.review.ReviewCommands.buildBranchPush;
+import static dev.legate.core.review.ReviewCommands.buildCommand;
+import static dev.legate.core.review.ReviewCommands.buildEdit;
+import static dev.legate.core.review.ReviewCommands.buildInlineComment;
+import static dev.legate.core.review.ReviewCommands.buildMerge;
+import static dev.legate.core.review.ReviewCommands.buildUpload;
+import static dev.legate.core.review.ReviewCommands.buildVote;
+import static dev.legate.core.review.ReviewCommands.createCommit;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import dev.legate.core.Outcome;
+import dev.legate.core.RefusedException;
+import dev.legate.core.ShardStateMachine;
+import dev.legate.core.TestSite;
+import dev.legate.core.TwoSiteFixture;
+import dev.legate.core.kv.WriteBuffer;
+import dev.legate.core.proto.Change;
+import dev.legate.core.proto.Command;
+import dev.legate.core.proto.ProjectRecord;
+import dev.legate.core.proto.ProtectionRule;
+import dev.legate.core.proto.Refusal.Code;
+import dev.legate.core.proto.ReviewEdit;
+import dev.legate.core.proto.Verdict;
+import org.junit.jupiter.api.Test;
+
+/**
+ * After a power loss and an upgrade, this release can be the first to store the result of a command
+ * that format 4 has acknowledged. It must accept it, and write the record that a peer may hold.
+ */
+class Format4CommandsTest extends TwoSiteFixture {
+  private final int number = openReview("topic", 2);
+
+  @Test
+  void mergesIntoAMergedParent() {
+    int child = openReview("child", 3);
+    frankfurt.accept(buildEdit(child, ReviewEdit.newBuilder().setTargetBranch("topic")));
+    frankfurt.accept(buildMerge(frankfurt, number, _ -> {}));
+    Command.Builder merge =
+        buildMerge(frankfurt, child, commit -> commit.setOldTargetId(TestSite.formatId(2)));
+    frankfurt.expectRefusal(merge, Code.CONFLICT);
+
+    assertThat(applyAsFormat4(merge).getChangesList())
+        .noneMatch(change -> change.getRef().getMerge());
+  }
+
+  @Test
+  void mergesWithAnUnresolvedThread() {
+    protectMain(ProtectionRule.newBuilder().setRequireResolvedThreads(true));
+    frankfurt.accept(buildInlineComment(BEN, number, "Why?"));
+    Command.Builder merge = buildMerge(frankfurt, number, _ -> {});
+    frankfurt.expectRefusal(merge, Code.CONFLICT);
+
+    assertThat(applyAsFormat4(merge).getChangesList()).anyMatch(Change::hasRef);
+  }
+
+  @Test
+  void targetsABranchOfTheMergeQueue() {
+    String branch = "gh-readonly-queue/main/entry";
+    frankfurt.accept(frankfurt.buildPush(branch, 3));
+    protectMain(ProtectionRule.newBuilder().setMergeQueue(true).addRequiredStatuses("ci"));
+    Command.Builder edit = buildEdit(number, ReviewEdit.newBuilder().setTargetBranch(branch));
+    frankfurt.expectRefusal(edit, Code.INVALID);
+
+    applyAsFormat4(edit);
+
+    assertThat(getView().getReview(number).getTargetBranch()).isEqualTo(branch);
+  }
+
+  @Test
+  void uploadReplacesAColleaguesRevisionAndSetsItsOptions() {
+    int parent = uploadAsAdministrator(10);
+    assertThat(uploadAsAdministrator(11)).isEqualTo(parent);
+    Command.Builder upload = buildUpload(createCommit(12, "Ia"), createCommit(13, "Ib"));
+    upload
+        .getPushBuilder()
+        .getUpdatesBuilder(0)
+        .getReviewUploadBuilder()
+        .getEditBuilder()
+        .setDraft(true);
+
+    applyAsFormat4(upload);
+
+    assertThat(Reviews.getHeadId(getView().getReview(parent))).isEqualTo(TestSite.formatId(12));
+    assertThat(getView().getReview(parent).getDraft()).isTrue();
+  }
+
+  @Test
+  void voteOnAnEarlierRevisionIsUnorderedAndEndsItsVotersAttention() {
+    frankfurt.accept(buildEdit(number, ReviewEdit.newBuilder().addAddedReviewers(BEN)));
+    frankfurt.accept(frankfurt.buildPush("topic", 3));
+    Command.Builder vote = buildVote(BEN, number, Verdict.APPROVE);
+    vote.getReviewBuilder().getPublishBuilder().setRevision(1);
+
+    assertThat(applyAsFormat4(vote).getChangesList())
+        .map(Change::getReview)
+        .noneMatch(change -> change.hasLatestVote())
+        .anyMatch(change -> change.getAttention().getUser().equals(BEN));
+    assertThat(getView().getReview(number).getVotes(0).getOrdered()).isFalse();
+  }
+
+  @Test
+  void mergeWhenReadyStoresNoAuthorization() {
+    Command.Builder request =
+        buildCommand(
+            ASHA, number, command -> command.getEnableAutoMergeBuilder().setCommitTitle("Title"));
+
+    assertThat(applyAsFormat4(request).getChangesList())
+        .noneMatch(change -> change.getReview().getAutoMerge().hasAuthorization());
+  }
+
+  @Test
+  void renameStoresNoNamesInItsRefChanges() {
+    Command.Builder rename = frankfurt.buildPush("renamed", 2);
+    rename
+        .getPushBuilder()
+        .setAtomic(true)
+        .addUpdates(
+            frankfurt.buildPush("topic", 0).getPush().getUpdates(0).toBuilder()
+                .setRenamedTo("refs/heads/renamed"));
+
+    assertThat(applyAsFormat4(rename).getChangesList())
+        .map(Change::getRef)
+        .allMatch(change -> change.getRenamedFrom().isEmpty() && change.getRenamedTo().isEmpty());
+  }
+
+  private int openReview(String branch, int commit) {
+    return frankfurt.accept(buildBranchPush(frankfurt, branch, commit)).getReviews(0).getNumber();
+  }
+
+  private int uploadAsAdministrator(int commit) {
+    return frankfurt
+        .accept(buildUpload(createCommit(commit, "Ia")).setActor(TestSite.ADMIN))
+        .getReviews(0)
+        .getNumber();
+  }
+
+  private void protectMain(ProtectionRule.Builder rule) {
+    frankfurt.accept(
+        Command.newBuilder().setActor(TestSite.ADMIN).setProtect(rule.setPattern("main")));
+  }
+
+  private ReviewView getView() {
+    return new ReviewView(frankfurt.view());
+  }
+
+  @CanIgnoreReturnValue
+  private ProjectRecord applyAsFormat4(Command.Builder command) {
+    WriteBuffer buffer = new WriteBuffer(frankfurt.store);
+    command
+        .setProjectId(TestSite.PROJECT_ID)
+        .setTimeMillis(frankfurt.timeMillis)
+        .setFormatVersion(4);
+    Outcome outcome = new ShardStateMachine(frankfurt.name, 1).apply(buffer, command.build());
+    RefusedException.requireAccepted(outcome.result());
+    buffer.writeTo(frankfurt.store);
+    return outcome.records().getFirst().record();
+  }
+}
