@@ -4,11 +4,11 @@
 - **Symptom:** A child that had merged a newer target, or a branch that the target gained later, showed the files of its squashed parent,
   lost its approvals and conflicted where it edited the parent's lines.
 - **Cause:** The parent's head and the merged commit are both merge bases, and `CopiedParents` then used Git's base.
-- **Fix:** The parent's head stays the base if every file that the other base changed is equal in the child and the target. The other base
-  cannot affect the merge then. The diff keeps those files, as it did before the parent merged.
-- **Open:** If either side edits such a file, Git's base applies and the symptom returns. As with `git merge`, a line of the parent that the
-  child reverted then stays. The parent's head alone would give a [wrong tree](bug-queue-merges-wrong-tree.md). The exact base is a merge of
-  both bases, which would have to be stored and replicated, because votes and comments name their base.
-- **Test:** `SquashedParentTest.childThatMergedMainKeepsItsDiffAndApproval` and `childKeepsItsApprovalWhenABranchThatItContainsMerges`.
-  `childOmitsItsParentAfterMainEditsAFileThatTheChildMerged` is expected to fail.
+- **Fix:** The merge [combines both bases](bug-renaming-parent-gives-wrong-tree.md). The parent's head stays the base of the diff, unless
+  the child has edited a file that the other base changed. The diff keeps those files, as it did before the parent merged.
+- **Open:** After such an edit, the diff starts at Git's base, because one from the parent's head could hide a revert. It shows the parent's
+  files, approvals end, and a merge that differs from it is refused until `update-branch`. The combined base would have to be stored and
+  replicated to serve as the diff's, because votes and comments name their base.
+- **Test:** `SquashedParentTest.childThatMergedMainKeepsItsDiffAndApproval`, `childKeepsItsApprovalWhenABranchThatItContainsMerges` and
+  `childOmitsItsParentAfterMainEditsAFileThatTheChildMerged`. `childOmitsItsParentAfterEditingAFileThatItMerged` is expected to fail.
 - **Cost:** A request for such a child compares four trees.

@@ -8,7 +8,10 @@ import dev.legate.core.proto.Revision;
 import dev.legate.core.review.ReviewLimits;
 import dev.legate.core.review.Reviews;
 import dev.legate.server.browse.CommitInfo;
+import dev.legate.server.diff.CommitRange;
 import dev.legate.server.diff.DiffService;
+import dev.legate.server.review.ChangedPaths;
+import dev.legate.server.review.CopiedParents;
 import dev.legate.server.review.RawCommit;
 import dev.legate.server.review.ReviewSnapshot;
 import dev.legate.server.review.RevisionRanges;
@@ -39,6 +42,8 @@ final class MergeBuilder implements AutoCloseable {
   /** Has a {@code parent_id} if the review covers only the commits after that one. */
   private final Revision revision;
 
+  private final CopiedParents.Ancestry ancestry;
+
   MergeBuilder(ReviewSnapshot snapshot, ObjectInserter inserter, Review review, ObjectId targetId)
       throws IOException {
     this.inserter = inserter;
@@ -54,6 +59,7 @@ final class MergeBuilder implements AutoCloseable {
             reader,
             review,
             review.getCurrentRevision().toBuilder().setTargetTipId(targetId.name()).build());
+    this.ancestry = snapshot.getAncestry(reader, review, revision);
   }
 
   /** Returns the tree that the target has after the merge, by any method. */
@@ -61,9 +67,9 @@ final class MergeBuilder implements AutoCloseable {
     if (hasUnreviewedParent()) {
       return merger.applyChange(head.getParent(0), head, target);
     }
-    return hasCopiedParent()
-        ? merger.applyChange(ObjectId.fromString(revision.getParentId()), head, target)
-        : merger.mergeCommits(target, head);
+    return ancestry.mergeBases().isEmpty()
+        ? merger.mergeCommits(target, head)
+        : merger.mergeWithBases(target, head, ancestry.mergeBases());
   }
 
   /**
@@ -76,8 +82,9 @@ final class MergeBuilder implements AutoCloseable {
     boolean hasOtherBase =
         (Reviews.isSingleCommit(review) && head.getParentCount() > 1)
             || RevisionRanges.listMergeBases(reader, head, target).size() > 1
+            || ancestry.mergeBases().size() > 1
             || hasOtherCopiedParent(base);
-    if (hasOtherBase && !isReplayResult(treeId, base)) {
+    if (hasOtherBase && !showsMergedChange(base) && !isReplayResult(treeId, base)) {
       throw new MergeConflictException(
           "merging would not give the reviewed content; rebase onto the target", List.of());
     }
@@ -151,6 +158,19 @@ final class MergeBuilder implements AutoCloseable {
     return hasCopiedParent()
         ? !revision.getParentId().equals(base.name())
         : !Reviews.isSingleCommit(review) && !isInTarget(base);
+  }
+
+  /**
+   * Returns whether the diff from the copied parent {@code base} has each file's merged change. Its
+   * other files came from the target, and the merge leaves them unchanged.
+   */
+  private boolean showsMergedChange(ObjectId base) throws IOException, MergeConflictException {
+    if (ancestry.diffBase().filter(base::equals).isEmpty()) {
+      return false;
+    }
+    ObjectId virtualBase = merger.buildVirtualBase(target, ancestry.mergeBases());
+    return !ChangedPaths.hasCommonPath(
+        reader, new CommitRange(base, virtualBase), new CommitRange(virtualBase, head));
   }
 
   private boolean isReplayResult(ObjectId treeId, ObjectId base) throws IOException {

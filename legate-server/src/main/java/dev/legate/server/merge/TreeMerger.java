@@ -51,6 +51,35 @@ record TreeMerger(ObjectReader reader, ObjectInserter inserter) {
         operation.mergeTrees(base, target, head, 0), "the review conflicts with its target");
   }
 
+  /**
+   * Returns a commit that merges {@code bases}, which are newest first, as Git's virtual base does.
+   */
+  private ObjectId mergeBases(List<ObjectId> bases, Operation operation)
+      throws IOException, MergeConflictException {
+    try (RevWalk history = new RevWalk(reader)) {
+      history.setRetainBody(false);
+      return operation.combineAll(history, bases, 0).orElseThrow();
+    }
+  }
+
+  /** Returns the virtual base with which {@link #mergeWithBases} merges into {@code target}. */
+  ObjectId buildVirtualBase(ObjectId target, List<ObjectId> bases)
+      throws IOException, MergeConflictException {
+    return mergeBases(
+        bases, new Operation(target, new DiffVariant(/* refinesShiftedEdits= */ true)));
+  }
+
+  /** Merges {@code head} into {@code target} as if {@code bases} were their merge bases. */
+  ObjectId mergeWithBases(ObjectId target, ObjectId head, List<ObjectId> bases)
+      throws IOException, MergeConflictException {
+    return mergeWithBothVariants(variant -> {
+      Operation operation = new Operation(target, variant);
+      return requireClean(
+          operation.mergeTrees(mergeBases(bases, operation), target, head, 0),
+          "the review conflicts with its target");
+    });
+  }
+
   /** Returns the tree of {@code onto} with the change from {@code base} to {@code head} applied. */
   ObjectId applyChange(ObjectId base, ObjectId head, ObjectId onto)
       throws IOException, MergeConflictException {
@@ -124,8 +153,13 @@ record TreeMerger(ObjectReader reader, ObjectInserter inserter) {
     Optional<ObjectId> findBase(RevWalk history, ObjectId first, ObjectId second, int depth)
         throws IOException, MergeConflictException {
       history.reset();
+      return combineAll(history, RevisionRanges.listMergeBases(history, first, second), depth);
+    }
+
+    Optional<ObjectId> combineAll(RevWalk history, List<ObjectId> bases, int depth)
+        throws IOException, MergeConflictException {
       ObjectId combined = null;
-      for (ObjectId base : RevisionRanges.listMergeBases(history, first, second).reversed()) {
+      for (ObjectId base : bases.reversed()) {
         combined = combined == null ? base : combineBases(history, combined, base, depth + 1);
       }
       return Optional.ofNullable(combined);

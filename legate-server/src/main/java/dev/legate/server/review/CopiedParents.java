@@ -5,6 +5,7 @@ import dev.legate.core.proto.Revision;
 import dev.legate.core.review.ReviewView;
 import dev.legate.core.review.Reviews;
 import dev.legate.core.review.StampOrder;
+import dev.legate.server.diff.CommitRange;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -20,48 +21,67 @@ import org.eclipse.jgit.lib.ObjectId;
 import org.eclipse.jgit.lib.ObjectReader;
 import org.eclipse.jgit.revwalk.RevCommit;
 import org.eclipse.jgit.revwalk.RevWalk;
-import org.eclipse.jgit.treewalk.TreeWalk;
 
 /**
  * Finds the base of a branch that was stacked on reviews which merged by squash or rebase. The
  * target has only copies of their commits, so Git's merge base precedes them. This base is the one
  * that Git would find had they merged with merge commits.
  */
-final class CopiedParents {
-  /** Bounds a comparison of trees. Beyond it, Git's merge base applies. */
-  private static final int MAX_COMPARED_SUBTREE_COUNT = 1000;
-
+public final class CopiedParents {
   private static final Comparator<Review> LATEST_MERGE_FIRST =
       Comparator.comparing(Review::getClosed, StampOrder.ASCENDING)
           .thenComparingInt(Review::getNumber)
           .reversed();
 
+  /**
+   * How a head relates to a target tip, with copied parents counted as merged.
+   *
+   * @param mergeBases newest first; empty if Git's apply
+   * @param diffBase the base of the shown change; empty if Git's applies
+   * @param supersededIds the heads of the parents whose copies the head has too
+   */
+  public record Ancestry(
+      List<ObjectId> mergeBases, Optional<ObjectId> diffBase, List<ObjectId> supersededIds) {}
+
   private record BaseKey(int number, ObjectId headId, ObjectId targetId) {}
 
   private final ReviewView reviews;
-  private final Map<BaseKey, Optional<ObjectId>> basesByKey = new HashMap<>();
+  private final Map<BaseKey, Ancestry> ancestriesByKey = new HashMap<>();
   private final Map<Integer, Set<Review>> parentsByNumber = new HashMap<>();
 
   CopiedParents(ReviewView reviews) {
     this.reviews = reviews;
   }
 
-  /** Returns the base of {@code headId}, or empty if Git's merge base applies. */
-  Optional<ObjectId> findBase(
-      ObjectReader reader, Review review, ObjectId headId, ObjectId targetId) throws IOException {
+  Ancestry getAncestry(ObjectReader reader, Review review, ObjectId headId, ObjectId targetId)
+      throws IOException {
     BaseKey key = new BaseKey(review.getNumber(), headId, targetId);
-    if (!basesByKey.containsKey(key)) {
-      basesByKey.put(key, computeBase(reader, review, headId, targetId));
+    Ancestry ancestry = ancestriesByKey.get(key);
+    if (ancestry == null) {
+      ancestry = computeAncestry(reader, review, headId, targetId);
+      ancestriesByKey.put(key, ancestry);
     }
-    return basesByKey.getOrDefault(key, Optional.empty());
+    return ancestry;
   }
 
-  private Optional<ObjectId> computeBase(
+  private Ancestry computeAncestry(
       ObjectReader reader, Review review, ObjectId headId, ObjectId targetId) throws IOException {
-    List<ObjectId> tipIds = listMergedTips(reader, review, headId, targetId);
-    if (tipIds.size() == 1) {
-      return Optional.empty();
+    List<ObjectId> tipIds = new ArrayList<>(List.of(targetId));
+    List<ObjectId> supersededIds = new ArrayList<>();
+    for (Review parent : listCopiedParents(reader, review, targetId)) {
+      ObjectId mergeId = ObjectId.fromString(parent.getMergeCommitId());
+      (RevisionRanges.isAncestor(reader, mergeId, headId) ? supersededIds : tipIds)
+          .add(ObjectId.fromString(Reviews.getHeadId(parent)));
     }
+    List<ObjectId> bases = tipIds.size() == 1 ? List.of() : listMergeBases(reader, headId, tipIds);
+    return bases.contains(headId)
+        ? new Ancestry(List.of(), Optional.empty(), supersededIds)
+        : new Ancestry(bases, selectCopiedBase(reader, bases, headId, targetId), supersededIds);
+  }
+
+  /** Returns the merge bases of {@code headId} and a merge of {@code tipIds}, newest first. */
+  private static List<ObjectId> listMergeBases(
+      ObjectReader reader, ObjectId headId, List<ObjectId> tipIds) throws IOException {
     try (RevWalk walk = new RevWalk(reader)) {
       walk.setRetainBody(false);
       Set<RevCommit> candidates = new LinkedHashSet<>();
@@ -70,85 +90,62 @@ final class CopiedParents {
           candidates.add(walk.parseCommit(baseId));
         }
       }
-      List<ObjectId> bases = IndependentCommits.removeAncestors(walk, new ArrayList<>(candidates));
-      return selectCopiedBase(walk, bases, headId, targetId);
+      List<RevCommit> sorted = new ArrayList<>(candidates);
+      sorted.sort(Comparator.comparingInt(RevCommit::getCommitTime).reversed());
+      return IndependentCommits.removeAncestors(walk, sorted);
     }
   }
 
-  /** Returns the only one of {@code bases} that the target lacks, if the others have no effect. */
+  /**
+   * Returns the only one of {@code bases} that the target lacks. A diff from it would hide the
+   * head's edit of a file that another base changed, so there is no result then.
+   */
   private static Optional<ObjectId> selectCopiedBase(
-      RevWalk walk, List<ObjectId> bases, ObjectId headId, ObjectId targetId) throws IOException {
-    ObjectReader reader = walk.getObjectReader();
+      ObjectReader reader, List<ObjectId> bases, ObjectId headId, ObjectId targetId)
+      throws IOException {
     List<ObjectId> commonIds = new ArrayList<>();
     List<ObjectId> copiedIds = new ArrayList<>();
     for (ObjectId baseId : bases) {
       (RevisionRanges.isAncestor(reader, baseId, targetId) ? commonIds : copiedIds).add(baseId);
     }
-    if (copiedIds.size() != 1 || copiedIds.contains(headId)) {
+    if (copiedIds.size() != 1) {
       return Optional.empty();
     }
     for (ObjectId commonId : commonIds) {
       List<ObjectId> forkIds =
           RevisionRanges.listMergeBases(reader, copiedIds.getFirst(), commonId);
       if (forkIds.size() != 1
-          || hasCommonChangedPath(walk, forkIds.getFirst(), commonId, targetId, headId)) {
+          || ChangedPaths.hasCommonPath(
+              reader,
+              new CommitRange(forkIds.getFirst(), commonId),
+              new CommitRange(commonId, headId),
+              new CommitRange(targetId, headId))) {
         return Optional.empty();
       }
     }
     return Optional.of(copiedIds.getFirst());
   }
 
-  /**
-   * Returns whether a file that changed from {@code forkId} to {@code commonId} differs between
-   * {@code targetId} and {@code headId}. Merging that file needs {@code commonId} as a base.
-   */
-  private static boolean hasCommonChangedPath(
-      RevWalk walk, ObjectId forkId, ObjectId commonId, ObjectId targetId, ObjectId headId)
+  /** Returns the parents of which {@code targetId} has only copies. */
+  private List<Review> listCopiedParents(ObjectReader reader, Review review, ObjectId targetId)
       throws IOException {
-    try (TreeWalk trees = new TreeWalk(walk.getObjectReader())) {
-      int forkIndex = trees.addTree(walk.parseTree(forkId));
-      int commonIndex = trees.addTree(walk.parseTree(commonId));
-      int targetIndex = trees.addTree(walk.parseTree(targetId));
-      int headIndex = trees.addTree(walk.parseTree(headId));
-      int subtreeCount = 0;
-      while (trees.next()) {
-        if (isSameEntry(trees, forkIndex, commonIndex)
-            || isSameEntry(trees, targetIndex, headIndex)) {
-          continue;
-        }
-        if (!trees.isSubtree() || ++subtreeCount > MAX_COMPARED_SUBTREE_COUNT) {
-          return true;
-        }
-        trees.enterSubtree();
-      }
-      return false;
-    }
-  }
-
-  private static boolean isSameEntry(TreeWalk trees, int firstIndex, int secondIndex) {
-    return trees.getRawMode(firstIndex) == trees.getRawMode(secondIndex)
-        && trees.getObjectId(firstIndex).equals(trees.getObjectId(secondIndex));
-  }
-
-  /** Returns {@code targetId}, and the head of each parent whose copy it has and the head lacks. */
-  private List<ObjectId> listMergedTips(
-      ObjectReader reader, Review review, ObjectId headId, ObjectId targetId) throws IOException {
-    List<ObjectId> tipIds = new ArrayList<>(List.of(targetId));
     if (Reviews.isSingleCommit(review) || review.getCurrentRevision().getNumber() == 1) {
-      return tipIds;
+      return List.of();
     }
+    List<Review> copied = new ArrayList<>();
+    List<ObjectId> tipIds = new ArrayList<>(List.of(targetId));
     for (Review parent : parentsByNumber.computeIfAbsent(review.getNumber(), this::listParents)) {
       ObjectId parentHeadId = ObjectId.fromString(Reviews.getHeadId(parent));
       ObjectId mergeId = ObjectId.fromString(parent.getMergeCommitId());
       if (reader.has(parentHeadId)
           && reader.has(mergeId)
           && !RevisionRanges.isAncestor(reader, parentHeadId, mergeId)
-          && !RevisionRanges.isAncestor(reader, mergeId, headId)
           && isReachable(reader, mergeId, tipIds)) {
         tipIds.add(parentHeadId);
+        copied.add(parent);
       }
     }
-    return tipIds;
+    return List.copyOf(copied);
   }
 
   /** Returns the merged reviews of the former targets of review {@code number}. */

@@ -68,14 +68,19 @@ public final class ReviewSnapshot implements AutoCloseable {
   /** Reads with {@code objectReader}, for a target tip that may be in a quarantine. */
   public Revision excludeCopiedParents(ObjectReader objectReader, Review review, Revision revision)
       throws IOException {
-    return copiedParents
-        .findBase(
-            objectReader,
-            review,
-            ObjectId.fromString(revision.getHeadId()),
-            ObjectId.fromString(revision.getTargetTipId()))
+    return getAncestry(objectReader, review, revision)
+        .diffBase()
         .map(base -> revision.toBuilder().setParentId(base.name()).build())
         .orElse(revision);
+  }
+
+  public CopiedParents.Ancestry getAncestry(
+      ObjectReader objectReader, Review review, Revision revision) throws IOException {
+    return copiedParents.getAncestry(
+        objectReader,
+        review,
+        ObjectId.fromString(revision.getHeadId()),
+        ObjectId.fromString(revision.getTargetTipId()));
   }
 
   /** Runs {@code step}, and then releases the memory estimate for what it has read. */

@@ -65,24 +65,34 @@ public final class RevisionRanges {
   /** Returns the commits of the review's current change, parents before children. */
   public static List<RevCommit> listCommits(ReviewSnapshot snapshot, Review review)
       throws IOException {
+    Revision revision = followTarget(snapshot, review, review.getCurrentRevision());
     return listCommits(
-        snapshot.reader(), followTarget(snapshot, review, review.getCurrentRevision()));
+        snapshot.reader(),
+        revision,
+        snapshot.getAncestry(snapshot.reader(), review, revision).supersededIds());
   }
 
   /**
    * Returns the commits of {@code revision}, parents before children. Each access parses one again,
    * because all messages together may not fit in memory.
+   *
+   * @param excludedIds further commits whose ancestors are omitted
    */
-  public static List<RevCommit> listCommits(ObjectReader reader, Revision revision)
-      throws IOException {
-    return Lists.transform(listCommitIds(reader, revision), id -> parseCommit(reader, id));
+  public static List<RevCommit> listCommits(
+      ObjectReader reader, Revision revision, List<ObjectId> excludedIds) throws IOException {
+    return Lists.transform(
+        listCommitIds(reader, revision, excludedIds), id -> parseCommit(reader, id));
   }
 
-  static List<ObjectId> listCommitIds(ObjectReader reader, Revision revision) throws IOException {
+  private static List<ObjectId> listCommitIds(
+      ObjectReader reader, Revision revision, List<ObjectId> excludedIds) throws IOException {
     try (RevWalk walk = new RevWalk(reader)) {
       walk.setRetainBody(false);
       RevCommit head = walk.parseCommit(ObjectId.fromString(revision.getHeadId()));
       List<RevCommit> excluded = new ArrayList<>();
+      for (ObjectId id : excludedIds) {
+        excluded.add(walk.parseCommit(id));
+      }
       excluded.add(walk.parseCommit(ObjectId.fromString(revision.getTargetTipId())));
       if (!revision.getParentId().isEmpty()) {
         excluded.add(walk.parseCommit(ObjectId.fromString(revision.getParentId())));

@@ -99,7 +99,7 @@ class RevisionRangesTest {
                   .setHeadId(pair.getFirst().name())
                   .setTargetTipId(pair.getLast().name())
                   .build();
-          assertThat(RevisionRanges.listCommits(repository.reader(), revision))
+          assertThat(RevisionRanges.listCommits(repository.reader(), revision, List.of()))
               .map(ObjectId::name)
               .containsExactlyInAnyOrderElementsOf(
                   Sets.difference(reachable.get(pair.getFirst()), reachable.get(pair.getLast())));

@@ -60,6 +60,11 @@ class SquashedParentTest {
     assertThat(fixture.fetchAndRun("show", "origin/main:app.txt")).isEqualTo(CHILD_TEXT);
     assertThat(fixture.fetchAndRun("rev-list", oldTipId + "..origin/main"))
         .hasLineCount(expectedCommitCount);
+    // The method merge also brings the parent's two original commits.
+    assertThat(listSubjectsSince(oldTipId))
+        .hasSize(childMethod.equals("merge") ? 3 : 1)
+        .filteredOn(subject -> subject.startsWith("Change child"))
+        .hasSize(1);
     assertThat(listFiles(child)).containsExactly("app.txt");
   }
 
@@ -169,15 +174,92 @@ class SquashedParentTest {
   }
 
   @Test
-  @ExpectedFailure(journal = "bug-squashed-parent-with-two-bases.md", message = "parent\\.txt")
   void childOmitsItsParentAfterMainEditsAFileThatTheChildMerged() {
     fixture.advanceMain("main.txt", "text\n");
     mergeIntoChild("main");
+    fixture.approveReview(replica, fixture.ben, child);
     fixture.advanceMain("main.txt", "later\n");
 
     mergeParent("squash");
 
     assertThat(listFiles(child)).doesNotContain("parent.txt");
+    mergeReview(child, "squash");
+    assertThat(fixture.fetchAndRun("show", "origin/main:app.txt", "origin/main:main.txt"))
+        .isEqualTo(CHILD_TEXT + "later\n");
+  }
+
+  @Test
+  @ExpectedFailure(journal = "bug-squashed-parent-with-two-bases.md", message = "parent\\.txt")
+  void childOmitsItsParentAfterEditingAFileThatItMerged() {
+    fixture.advanceMain("main.txt", "text\n");
+    mergeIntoChild("main");
+    git.commitFile("main.txt", "later\n", "Edit main.txt");
+    fixture.push(replica, "HEAD");
+
+    mergeParent("squash");
+
+    assertThat(listFiles(child)).doesNotContain("parent.txt");
+  }
+
+  @Test
+  void mergeKeepsTheTargetsRevertInAFileThatTheParentRenamed() {
+    squashRenamingParent();
+    git.run("fetch", "origin", "main:main");
+    fixture.advanceMain("new.txt", INITIAL_TEXT);
+
+    mergeReview(child, "squash");
+
+    assertThat(fixture.fetchAndRun("show", "origin/main:new.txt", "origin/main:app.txt"))
+        .isEqualTo(INITIAL_TEXT + CHILD_TEXT);
+  }
+
+  @Test
+  void refusesTheChildsRevertThatItsDiffOmits() {
+    squashRenamingParent();
+    git.run("switch", "bangalore/child");
+    git.commitFile("new.txt", INITIAL_TEXT, "Revert the target's edit");
+    fixture.push(replica, "HEAD");
+    fixture.approveReview(replica, fixture.ben, child);
+
+    assertThat(listFiles(child)).containsExactly("app.txt");
+    assertRefused(fixture.tryMerge(replica, child, Map.of()), 405, "reviewed content");
+
+    api.put(fixture.formatPullPath(child, "/update-branch"), Map.of());
+    assertThat(listFiles(child)).containsExactly("app.txt", "new.txt");
+  }
+
+  @Test
+  void updatedChildOmitsItsParentsCommits() {
+    mergeParent("squash");
+    String oldTipId = fixture.fetchAndRun("rev-parse", "origin/main").strip();
+
+    api.put(fixture.formatPullPath(child, "/update-branch"), Map.of());
+
+    assertThat(api.get(fixture.formatPullPath(child, "/commits"))).hasSize(2);
+    mergeReview(child, "rebase");
+    assertThat(listSubjectsSince(oldTipId)).containsExactly("Change child");
+  }
+
+  /** The parent renames old.txt to new.txt, and the child merges main's edit of that file. */
+  private void squashRenamingParent() {
+    fixture.advanceMain("old.txt", INITIAL_TEXT);
+    git.run("switch", "bangalore/parent");
+    git.run("merge", "--no-edit", "main");
+    git.run("mv", "old.txt", "new.txt");
+    git.run("commit", "--message", "Rename old.txt");
+    fixture.push(replica, "HEAD");
+    mergeIntoChild("bangalore/parent");
+    fixture.advanceMain("old.txt", replaceLine(INITIAL_TEXT, 5, "main"));
+    mergeIntoChild("main");
+    fixture.approveReview(replica, fixture.ben, child);
+    mergeParent("squash");
+  }
+
+  private List<String> listSubjectsSince(String oldTipId) {
+    return fixture
+        .fetchAndRun("log", "--no-merges", "--format=%s", oldTipId + "..origin/main")
+        .lines()
+        .toList();
   }
 
   private void mergeIntoChild(String branch) {
