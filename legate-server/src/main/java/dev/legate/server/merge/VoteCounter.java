@@ -15,6 +15,7 @@ import dev.legate.server.auth.Permission;
 import dev.legate.server.diff.CommitRange;
 import dev.legate.server.merge.MergeCheck.CountedVote;
 import dev.legate.server.merge.MergeCheck.Validity;
+import dev.legate.server.review.ChangedPaths;
 import dev.legate.server.review.ReviewSnapshot;
 import dev.legate.server.review.ReviewUsers;
 import dev.legate.server.review.RevisionRanges;
@@ -96,8 +97,7 @@ final class VoteCounter {
   }
 
   /** An approval holds for its target, and for the branch into which that target was merged. */
-  private static boolean hasSameDestination(
-      ReviewSnapshot snapshot, Review review, Revision approved) {
+  private boolean hasSameDestination(ReviewSnapshot snapshot, Review review, Revision approved) {
     ReviewView reviews = snapshot.reviews();
     Revision current = review.getCurrentRevision();
     return approved.getNumber() == current.getNumber()
@@ -105,7 +105,25 @@ final class VoteCounter {
             .reachesBranch(
                 BranchLifetime.ofTarget(reviews, review, current),
                 approved.getTargetTipId(),
-                (merged, commitId) -> containsCommit(snapshot, merged, commitId));
+                (merged, commitId) ->
+                    containsCommit(snapshot, merged, commitId)
+                        || snapshot.runTransientStep(
+                            _ -> isEditOfHead(snapshot, merged, commitId)));
+  }
+
+  /** A rebase or an amendment keeps a file of the change, whereas a replacement keeps none. */
+  private boolean isEditOfHead(ReviewSnapshot snapshot, Review merged, String headId)
+      throws IOException {
+    for (Revision revision : snapshot.reviews().listRevisions(merged.getNumber())) {
+      if (revision.getHeadId().equals(headId)) {
+        return snapshot.reader().has(ObjectId.fromString(headId))
+            && ChangedPaths.hasCommonPath(
+                snapshot.reader(),
+                ranges.getRange(snapshot, merged, revision),
+                ranges.getRange(snapshot, merged, merged.getCurrentRevision()));
+      }
+    }
+    return false;
   }
 
   private static boolean containsCommit(ReviewSnapshot snapshot, Review review, String commitId) {

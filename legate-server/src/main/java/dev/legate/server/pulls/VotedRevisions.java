@@ -38,7 +38,15 @@ record VotedRevisions(RenderContext context, Review review, ReviewUser voter) {
     return revision;
   }
 
-  private void requireUnambiguous(Revision latest) throws IOException {
+  /** Returns whether another revision has the head of {@code revision}. */
+  boolean hasSharedHead(Revision revision) {
+    return context.reviews().listRevisions(review.getNumber()).stream()
+        .anyMatch(other ->
+            other.getNumber() != revision.getNumber()
+                && other.getHeadId().equals(revision.getHeadId()));
+  }
+
+  void requireUnambiguous(Revision latest) throws IOException {
     for (Revision earlier : context.reviews().listRevisions(review.getNumber())) {
       if (earlier.getHeadId().equals(latest.getHeadId())
           && !traceTarget(earlier).isSameBranch(traceTarget(latest))

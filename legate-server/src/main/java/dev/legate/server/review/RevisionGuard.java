@@ -48,7 +48,9 @@ record RevisionGuard(ReviewView reviews, ObjectReader reader, DiffService diffs,
     boolean editedSince = false;
     for (int index = revisions.size() - 1; index > 0; index--) {
       Revision edit = revisions.get(index);
-      if (isSameChange(revisions.get(index - 1).getHeadId(), edit.getHeadId())) {
+      Revision previous = revisions.get(index - 1);
+      if (isSameChange(previous.getHeadId(), edit.getHeadId())
+          && (isOwn(edit) || !isSplit(previous, edit))) {
         continue;
       }
       if (!isOwn(edit)) {
@@ -101,6 +103,13 @@ record RevisionGuard(ReviewView reviews, ObjectReader reader, DiffService diffs,
       }
     }
     return false;
+  }
+
+  /** Returns whether {@code rebase} has left a part of the change to a new parent review. */
+  private boolean isSplit(Revision previous, Revision rebase) throws IOException {
+    return rebase.getParentReview() != 0
+        && rebase.getParentReview() != previous.getParentReview()
+        && !isSameChange(rebase.getHeadId(), previous.getHeadId());
   }
 
   private boolean isOwn(Revision revision) {

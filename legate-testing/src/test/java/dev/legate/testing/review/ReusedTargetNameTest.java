@@ -117,6 +117,39 @@ class ReusedTargetNameTest {
   }
 
   @Test
+  void approvalIgnoresTheMergeOfAReviewWhoseChangeWasReplaced() {
+    pushParentCommit();
+    int parentNumber = openParentReview();
+    git.run("switch", "main");
+    int number = openApprovedReview(TARGET);
+    commitUnrelatedFile();
+    fixture.push(replica, "--force", "HEAD:refs/heads/" + TARGET);
+
+    mergeAndKeepBranch(parentNumber);
+
+    awaitTarget(number, "main");
+    assertThat(getField(number, "/votes/0/validity")).isEqualTo("outdated");
+  }
+
+  @Test
+  void approvalFollowsAnAmendedParentOnlyWithoutItsReplacedCommit() {
+    pushParentCommit();
+    int parentNumber = openParentReview();
+    int number = openApprovedReview(TARGET);
+    git.run("switch", "--create", "amended", "main");
+    git.commitFile("parent.txt", "amended\n", "Add the parent's file");
+    fixture.push(replica, "--force", "HEAD:refs/heads/" + TARGET);
+    mergeAndKeepBranch(parentNumber);
+    awaitTarget(number, "main");
+    assertThat(getField(number, "/votes/0/validity")).isEqualTo("outdated");
+
+    git.run("rebase", "--onto", "amended", "parent", "bangalore/work");
+    fixture.push(replica, "--force", "HEAD");
+
+    assertThat(getField(number, "/votes/0/validity")).isEqualTo("carried_over");
+  }
+
+  @Test
   void reviewFollowsANewReviewOfItsRestoredTarget() {
     pushParentCommit();
     int number = openApprovedReview(TARGET);

@@ -246,7 +246,12 @@ class ReviewTargetTest {
     Map<String, ?> approval = Map.of("event", "APPROVE", "commit_id", headId);
     assertRefused(chen.send("POST", votesPath, approval), 422, "revisions 1 and 2");
     assertRefused(chen.send("POST", draftPath, approval), 422, "revisions 1 and 2");
-    assertRefused(chen.send("POST", votesPath, Map.of("commit_id", headId)), 422, "revisions 1");
+    Map<String, ?> pending = Map.of("commit_id", headId, "body", "A question");
+    String eventsPath = votesPath + "/" + chen.post(votesPath, pending).path("id") + "/events";
+    assertRefused(chen.send("POST", eventsPath, Map.of("event", "APPROVE")), 422, "revisions 1");
+    assertRefused(chen.send("POST", eventsPath, approval), 422, "revisions 1");
+    assertThat(chen.post(eventsPath, Map.of("event", "COMMENT")).path("body").asText())
+        .isEqualTo("A question");
     chen.post(votesPath, Map.of("event", "REQUEST_CHANGES", "commit_id", headId));
     chen.post(votesPath, Map.of("event", "APPROVE", "commit_id", headId, "revision", 1));
     assertRefused(fixture.tryMerge(replica, child, Map.of()), 405, "0 of 1");

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.legate.cli.client.RestClient;
 import dev.legate.testing.client.StockGit;
 import dev.legate.testing.cluster.TestSite;
-import dev.legate.testsupport.ExpectedFailure;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -93,7 +92,6 @@ class StackUploadTest {
   }
 
   @Test
-  @ExpectedFailure(journal = "bug-upload-undoes-split.md", message = "would replace revision 2")
   void refusesRebaseOfACommitThatAColleagueHasSplit() {
     git.run("switch", "--create", "work");
     git.commitFile("a.txt", "a\n", "Add a\n\nChange-Id: Ia");
