@@ -244,7 +244,7 @@ final class MergeBuilder implements AutoCloseable {
   private List<RevCommit> listCommits() throws IOException {
     return Reviews.isSingleCommit(review)
         ? List.of(head)
-        : RevisionRanges.listCommits(reader, revision);
+        : RevisionRanges.listCommits(reader, revision, ancestry.supersededIds());
   }
 
   /** Copies {@code commit} with another tree and another first parent. */
