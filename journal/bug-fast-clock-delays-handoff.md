@@ -7,4 +7,6 @@
 - **Fix:** `Handoff` uses the absolute difference, so a wrong clock can only advance a handoff, which is safe. The queue uses the time that
   most nodes have reached. A fast clock that stamps the target's update still delays the timeout of a silent entry.
 - **Test:** `LeasesTest.movesLeaseThatAFastClockStamped`. None covers the queue with a wrong clock.
+- **Twins:** Another tester, a model, showed the same for a prefix. Prefixes, delegations and claims now use `Intervals`.
+  `IntervalsTest` was written with that fix, and covers only the comparison.
 - **Cost:** None.

@@ -188,11 +188,11 @@ public final class Delegator {
       return false;
     }
     List<String> sites = site.topology().listActiveSites();
-    long elapsedMillis = clock.millis() - current.getReceivedAtMillisOrDefault(nextSite, 0);
+    long receivedAtMillis = current.getReceivedAtMillisOrDefault(nextSite, 0);
     return nextSite.isEmpty()
         || (sites.size() > 1
             && sites.contains(nextSite)
-            && elapsedMillis >= MIN_TRANSFER_INTERVAL.toMillis());
+            && Intervals.hasElapsed(MIN_TRANSFER_INTERVAL, receivedAtMillis, clock.millis()));
   }
 
   @CanIgnoreReturnValue

@@ -224,12 +224,12 @@ public final class LeaseReconciler implements RecordListener {
   }
 
   private boolean canGrant(ProjectView view, Lease grant) {
-    long latestMillis = clock.millis() - config.leases().minimumTenure().toMillis();
+    Duration tenure = config.leases().minimumTenure();
     return links.isReachable(grant.getSite())
         && links.isReachable(view.leases().getOwner(grant.getScope()))
         && view.leases()
             .findRow(grant.getScope())
-            .filter(row -> !row.getClaimed() && row.getSinceMillis() > latestMillis)
+            .filter(row -> !row.getClaimed() && !Intervals.hasElapsed(tenure, row.getSinceMillis(), clock.millis()))
             .isEmpty();
   }
 
