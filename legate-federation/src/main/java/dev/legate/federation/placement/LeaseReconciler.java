@@ -229,7 +229,9 @@ public final class LeaseReconciler implements RecordListener {
         && links.isReachable(view.leases().getOwner(grant.getScope()))
         && view.leases()
             .findRow(grant.getScope())
-            .filter(row -> !row.getClaimed() && !Intervals.hasElapsed(tenure, row.getSinceMillis(), clock.millis()))
+            .filter(row ->
+                !row.getClaimed()
+                    && !Intervals.hasElapsed(tenure, row.getSinceMillis(), clock.millis()))
             .isEmpty();
   }
 

@@ -129,7 +129,8 @@ public final class PersonalScopes {
           Scopes.listPersonalScopes(user.login()).stream()
               .filter(scope -> isClaimable(view, scope))
               .toList();
-      if (scopes.isEmpty() || !Intervals.hasElapsed(MIN_CLAIM_INTERVAL, claimedAtMillis, nowMillis)) {
+      if (scopes.isEmpty()
+          || !Intervals.hasElapsed(MIN_CLAIM_INTERVAL, claimedAtMillis, nowMillis)) {
         return view.exists();
       }
       if (!scopes.stream().map(view.leases()::getOwner).allMatch(links::isReachable)) {

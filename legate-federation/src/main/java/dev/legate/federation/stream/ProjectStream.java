@@ -56,20 +56,32 @@ final class ProjectStream {
     WINDOW_AND_CREDIT
   }
 
-  /** A batch whose delivery has not left. It need not wait for replies if it is pipelined. */
+  /**
+   * A batch whose delivery has not left.
+   *
+   * @param pipelined whether the delivery need not wait for the replies to the transfers
+   * @param resumed whether an earlier attempt may have sent most of the transfers
+   */
   private record PlannedBatch(
       Batch batch,
       VersionVector acknowledged,
       boolean live,
       List<StoredFile> files,
       List<Transfer> transfers,
-      boolean pipelined) {
+      boolean pipelined,
+      boolean resumed) {
     boolean isDeliverable() {
       return transfers.stream().allMatch(pipelined ? Transfer::isSent : Transfer::isStored);
     }
 
-    Optional<Transfer> findUnsent() {
-      return transfers.stream().filter(transfer -> !transfer.isSent()).findFirst();
+    boolean isSent() {
+      return transfers.stream().allMatch(Transfer::isSent);
+    }
+
+    Optional<Transfer> findSendable() {
+      return transfers.stream()
+          .filter(transfer -> !transfer.isSent() && !(resumed && transfer.isAwaitingOffset()))
+          .findFirst();
     }
   }
 
@@ -86,6 +98,9 @@ final class ProjectStream {
 
   /** Outlasts a restart: two snapshots at once would each discard the other's progress. */
   private boolean snapshotRunning;
+
+  /** Whether this attempt has planned a file of several chunks. */
+  private boolean largeFilePlanned;
 
   private boolean blocked;
   private int attempt;
@@ -154,6 +169,7 @@ final class ProjectStream {
     if (!blocked
         && !context.recordBudget().isWaiting(projectId)
         && findActiveBatch().isEmpty()
+        && (planned.isEmpty() || planned.getLast().isSent())
         && planned.size() + inFlightCount < MAX_UNANSWERED_BATCHES
         && getResumeMillis() <= context.nowMillis()) {
       context.readOutbox(projectId, log -> planBatch(log, maxBatchBytes));
@@ -177,7 +193,7 @@ final class ProjectStream {
       return request;
     }
     PlannedBatch next = findActiveBatch().orElseThrow();
-    return next.findUnsent()
+    return next.findSendable()
         .map(transfer -> takePiece(next.batch(), transfer, chunkBytes))
         .orElseGet(this::takeDelivery);
   }
@@ -194,7 +210,8 @@ final class ProjectStream {
     return Optional.ofNullable(planned.peek())
         .filter(PlannedBatch::isDeliverable)
         .or(() ->
-            Optional.ofNullable(planned.peekLast()).filter(last -> last.findUnsent().isPresent()));
+            Optional.ofNullable(planned.peekLast())
+                .filter(last -> last.findSendable().isPresent()));
   }
 
   private void planBatch(LogView log, long maxBatchBytes) {
@@ -240,9 +257,13 @@ final class ProjectStream {
         transfers.isEmpty()
             && (live
                 || batch.computeCost() - sumSizes(files) <= context.settings().partBytes() / 4);
+    // Asking before every batch of files would add a round trip to each pack of a backlog.
+    boolean resumed = (!live || attempt > 0) && (!largeFilePlanned || !transfers.isEmpty());
+    largeFilePlanned |=
+        files.stream().anyMatch(file -> file.getSize() > context.settings().partBytes());
     files.forEach(file -> transfers.add(Transfer.ofFile(projectId, file)));
     return new PlannedBatch(
-        batch, context.getAcknowledged(projectId, log), live, files, transfers, pipelined);
+        batch, context.getAcknowledged(projectId, log), live, files, transfers, pipelined, resumed);
   }
 
   /** The catalog never waits for credit, because deliveries that hold credit wait for it. */
@@ -380,6 +401,7 @@ final class ProjectStream {
     context.recordBudget().releaseProject(projectId);
     plannedEnd = VersionVector.getDefaultInstance();
     inFlightCount = 0;
+    largeFilePlanned = false;
     blocked = false;
     exclusiveRequest = null;
   }

@@ -44,6 +44,11 @@ final class Transfer {
     return started && nextOffset >= endOffset;
   }
 
+  /** Returns whether the first piece has left, and the peer has yet to say how much it has. */
+  boolean isAwaitingOffset() {
+    return started && storedOffset < 0;
+  }
+
   /** A file is stored from its start on. Parts are stored in any order. */
   boolean isStored() {
     return storedOffset >= endOffset && (parts.isEmpty() || inFlightCount == 0);

@@ -228,6 +228,52 @@ class ReplicatorTest {
   }
 
   @Example
+  void interruptedRecordRepeatsOnlyOneStoredPart() {
+    Link link = createLinkWithLargeWindow();
+    link.site.addLargeRecord(1, 4 << 20);
+    link.storedPartCount = 40;
+    List<Integer> sentIndexes = new ArrayList<>();
+
+    link.runRoundTrips(
+        20,
+        effect -> {
+          if (effect instanceof Effect.SendPart part) {
+            sentIndexes.add(part.part().getIndex());
+          }
+          return true;
+        });
+
+    assertThat(link.listPendingProjects()).isEmpty();
+    assertThat(sentIndexes).containsExactly(0, 40, 41);
+  }
+
+  @Example
+  void interruptedFileRepeatsOnlyOneStoredChunk() {
+    Link link = createLinkWithLargeWindow();
+    link.storedBytes.put(link.addFile(1, 5_000_000, /* live= */ false), 4_900_000L);
+    List<Long> sentOffsets = new ArrayList<>();
+
+    link.runRoundTrips(
+        20,
+        effect -> {
+          if (effect instanceof Effect.SendChunk chunk) {
+            sentOffsets.add(chunk.offset());
+          }
+          return true;
+        });
+
+    assertThat(link.listPendingProjects()).isEmpty();
+    assertThat(sentOffsets).containsExactly(0L, 4_900_000L);
+  }
+
+  private static Link createLinkWithLargeWindow() {
+    Link link = new Link();
+    link.addFile(2, 10_000_000, /* live= */ true);
+    link.runRoundTrips(5, _ -> true);
+    return link;
+  }
+
+  @Example
   void projectThatUserWaitsForGetsHalfOfCredit() {
     Link link = new Link();
     for (int projectId = 1; projectId <= 10; projectId++) {
@@ -255,6 +301,7 @@ class ReplicatorTest {
     final Map<Long, VersionVector> positions = new HashMap<>();
     long nowMillis;
     long receivedBytes;
+    int storedPartCount;
     boolean snapshotIncomplete;
 
     @CanIgnoreReturnValue
@@ -295,7 +342,8 @@ class ReplicatorTest {
     Reply answer(Effect effect) {
       return switch (effect) {
         case Effect.SendChunk chunk -> storeChunk(chunk);
-        case Effect.SendPart part -> new Reply.Stored(part.part().getIndex() + 1);
+        case Effect.SendPart part ->
+            new Reply.Stored(Math.max(storedPartCount, part.part().getIndex() + 1));
         case Effect.Deliver deliver -> applyDelivery(deliver);
         case Effect.StoreAcknowledgements acknowledgements -> {
           assertThat(acknowledgements.positions().values()).noneMatch(Acknowledge::getRewind);
