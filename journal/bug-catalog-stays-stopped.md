@@ -28,14 +28,24 @@ Creation times tell entities with one ID apart. Each project that the primary la
 A tester, a model, found that `cb048308` erased a project's last copy: the primary lost the project's restoration in a rollback and purged it again,
 and its purged row counted as present. A project that is deleted only in the primary's catalog must now be rescued too, even if the deletion was intended.
 
-**Open.** The catalog changes that a rolled-back primary lost are discarded, including revocations, so the operator must repeat them. An ID that was
-issued twice stays ambiguous in reviews, and in webhooks that a rolled-back replica created (read).
+The same tester found two more faults.
 
-Also open, from the same tester: after a replacement, a project's lifecycle and its writability can disagree. A project whose archiving or deletion
-was discarded reports `archived=false` but refuses pushes, until a `PATCH` with `archived=false`. One whose unarchiving was discarded reports
-`archived=true` but accepts pushes. `legate site verify` detects neither. The projects' `SetClosed` records are recovered while the catalog's records
-are discarded, and `ProjectInitializer` does not reconcile them. It was found too late for a fix, and has no test.
+| Fault | Cause | Fix |
+|---|---|---|
+| Revoked access returned | The replica had the only copy of the records. | It first sends their revocations to the primary (`LostRevocations`, `RevocationReplayer`). Each lowers the primary's access to the last level of the lost history, once. |
+| A project was archived but writable, or the reverse | The project's `SetClosed` records were recovered, and the catalog's discarded. | A lost archiving or deletion archives the project again, and `ProjectInitializer` closes or reopens every project to match the catalog. |
+
+The catalog refuses to remove a last administrator or owner, and their successor may be a lost account. Refusing the replacement
+would be final, because a stopped catalog takes no other write. A placeholder user without credentials takes the role instead.
+
+The developers read that `site resume --use-primary-history` at a healthy replica took an undelivered deletion for a lost project, and
+froze it. Projects now count as lost only if the catalog has diverged. The command then also succeeds, without an effect, for an undiverged project.
+
+**Open.** Revocations are not repeated before the operator's command, in a project that the primary's catalog has deleted, or if they are older than
+`cluster.recordRetention`. The primary's lost purges and webhook changes are discarded. An ID that was issued twice stays ambiguous in
+reviews, and in webhooks that a rolled-back replica created (read).
 
 **Cost.** One incarnation of each replica that differs, which is unavailable meanwhile. The primary writes one empty record for each catalog version that it lost.
+A lost revocation also removes equal access that the primary granted after its rollback.
 
-**Test.** `CatalogRollbackTest`. It replaces an expected failure that checked only the exit code of `legate site resume`.
+**Test.** `CatalogRollbackTest`, whose cases for these three faults failed before their fixes, and `RevocationReplayerTest`.

@@ -57,6 +57,13 @@ public final class SiteSettings {
         .filter(value -> !value.isEmpty());
   }
 
+  public boolean isSetAtSite(String site, String key) {
+    return view.tables()
+        .find(SETTINGS, Key.of(site + "/" + key))
+        .filter(setting -> !setting.getValue().isEmpty())
+        .isPresent();
+  }
+
   /** Returns the values whose key starts with {@code prefix}, in key order. */
   public List<ByteString> list(String prefix) {
     Map<String, ByteString> values = new TreeMap<>(view.local().list(prefix));

@@ -1,5 +1,6 @@
 package dev.legate.federation;
 
+import dev.legate.core.proto.Actor;
 import com.google.protobuf.Message;
 import dev.legate.core.OutcomeUnknownException;
 import dev.legate.core.policy.NumberReserve;
@@ -41,6 +42,12 @@ public interface Federation {
 
   /** Returns whether {@link #requireReadable} passes by this node's catalog. It never blocks. */
   boolean isReadable();
+
+  /**
+   * Asks the primary whether {@code actor} has lost its access, even while the catalog's stream
+   * lags or is stopped. Throws if the primary does not answer.
+   */
+  boolean isRevokedAtPrimary(Actor actor);
 
   /** Collects the outboxes of all shards of this site. Never crosses the link. */
   SiteStatus getStatus();

@@ -1,5 +1,7 @@
 package dev.legate.federation;
 
+import dev.legate.federation.admin.PrimaryAuthorizer;
+import dev.legate.core.proto.Actor;
 import com.google.common.base.Stopwatch;
 import com.google.protobuf.Message;
 import dev.legate.cluster.SiteCluster;
@@ -57,6 +59,7 @@ public final class FederationNode implements Federation, AutoCloseable {
   private final Links links;
   private final StreamScheduler streams;
   private final SiteCalls calls;
+  private final PrimaryAuthorizer authorizer;
   private final HandoffLimiter handoffs;
   private final ProjectInitializer initializer;
   private final CommandRouter router;
@@ -106,6 +109,7 @@ public final class FederationNode implements Federation, AutoCloseable {
                 new EarlyDelivery(site, cluster, scheduler, clock, transport, receiver, meters),
                 admission),
             watcher);
+    authorizer = new PrimaryAuthorizer(site, cluster, transport, calls);
     handoffs = new HandoffLimiter(site, cluster, config, scheduler, links, meters);
     initializer = new ProjectInitializer(site, cluster, scheduler, calls);
     LeaseSteps leaseSteps = new LeaseSteps(site, cluster, config, links, handoffs, streams, calls);
@@ -324,6 +328,11 @@ public final class FederationNode implements Federation, AutoCloseable {
 
   public SiteVerifier verifier() {
     return verifier;
+  }
+
+  @Override
+  public boolean isRevokedAtPrimary(Actor actor) {
+    return authorizer.isRevoked(actor);
   }
 
   public ContentVerifier getContentVerifier() {

@@ -18,10 +18,14 @@ public record Authorizations(CatalogView catalog) {
     if (actor.getAuthorization().getRevoked()
         || (view.projectId() == ProjectView.CATALOG_ID
             && new Authorizations(new CatalogView(view)).isRevoked(actor))) {
-      throw new RefusedException(
-          Code.FORBIDDEN,
-          "the credential or a permission of %s has been revoked".formatted(actor.getLogin()));
+      throw createRefusal(actor);
     }
+  }
+
+  public static RefusedException createRefusal(Actor actor) {
+    return new RefusedException(
+        Code.FORBIDDEN,
+        "the credential or a permission of %s has been revoked".formatted(actor.getLogin()));
   }
 
   /** The catalog must not be older than the one that authorized {@code actor}. */

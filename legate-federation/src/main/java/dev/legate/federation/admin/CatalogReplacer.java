@@ -1,5 +1,11 @@
 package dev.legate.federation.admin;
 
+import com.google.common.collect.Lists;
+import dev.legate.federation.write.ProjectInitializer;
+import java.util.stream.Gatherers;
+import dev.legate.federation.proto.LostRevocationList;
+import dev.legate.core.proto.CatalogResult;
+import dev.legate.core.ProjectView;
 import static dev.legate.core.ProjectView.CATALOG_ID;
 import static dev.legate.core.RefusedException.requireAccepted;
 
@@ -35,6 +41,9 @@ final class CatalogReplacer {
   private static final SiteMethod<Int64Value, Empty> RESUME =
       new SiteMethod<>("ResumeCatalog", Int64Value.parser(), Empty.parser());
 
+  private static final SiteMethod<LostRevocationList, Empty> REPLAY_REVOCATIONS =
+      new SiteMethod<>("ReplayRevocations", LostRevocationList.parser(), Empty.parser());
+
   private static final String FROZEN_VECTOR_KEY = "federation/frozen-catalog";
   private static final int BATCH_SIZE = 100;
   private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
@@ -44,6 +53,7 @@ final class CatalogReplacer {
   private final SiteTransport transport;
   private final DigestExchange digests;
   private final HistoryReplacer histories;
+  private final CatalogForks forks;
   private final SavedSettings settings;
 
   CatalogReplacer(
@@ -57,19 +67,21 @@ final class CatalogReplacer {
     this.transport = transport;
     this.digests = digests;
     this.histories = histories;
-    this.settings = new SavedSettings(site, cluster, transport);
+    this.forks = new CatalogForks(site, cluster, transport);
+    this.settings = new SavedSettings(site, cluster, forks);
+    transport.register(REPLAY_REVOCATIONS, Callers.PEERS, (_, _, batch) -> replayRevocations(batch));
     transport.register(RESUME, Callers.PEERS, (_, _, version) -> resumeCatalog(version.getValue()));
   }
 
   /** Freezes the catalog, and returns the mutation that makes a recovery replace it. */
   LocalMutation.Builder prepareReplacement() {
-    DigestPair pair = histories.compareWithPrimary(CATALOG_ID);
-    if (pair.local().getStreamFault().isEmpty() && !pair.remote().getRolledBack()) {
+    if (!histories.compareWithPrimary(CATALOG_ID).hasDiverged()) {
       throw new RefusedException(
           Code.CONFLICT, "the catalog of %s has the primary's history".formatted(site.name()));
     }
     histories.requireLostProjectsRescued();
     requireAccepted(cluster.submit(site.newCommand(CATALOG_ID).setFreezeHistory(true).build()));
+    sendLostRevocations();
     settings.saveSettings();
     return LocalEntries.putMessage(FROZEN_VECTOR_KEY, cluster.syncCatalog().log().getApplied());
   }
@@ -99,6 +111,31 @@ final class CatalogReplacer {
     return true;
   }
 
+  private void sendLostRevocations() {
+    String primary = site.topology().getPrimary();
+    ProjectView catalog = cluster.syncCatalog();
+    long commonVersion = forks.findCommonSequence(catalog.log(), primary);
+    Lists.partition(new LostRevocations(catalog).listRevocations(commonVersion), BATCH_SIZE).stream()
+        .map(batch -> LostRevocationList.newBuilder().addAllRevocations(batch).build())
+        .forEach(batch -> transport.openRoute(primary, CATALOG_ID).send(REPLAY_REVOCATIONS, batch));
+  }
+
+  private Empty replayRevocations(LostRevocationList batch) {
+    site.requireWritable();
+    RevocationReplayer replayer = new RevocationReplayer(cluster::syncCatalog, this::writeStoppedCatalog);
+    batch.getRevocationsList().forEach(replayer::replayRevocation);
+    return Empty.getDefaultInstance();
+  }
+
+  /** The catalog stops again at each comparison with a replica that has its other history. */
+  private CatalogResult writeStoppedCatalog(Command.Builder command) {
+    List<Command> commands =
+        List.of(
+            site.newCommand(CATALOG_ID).setClearStreamFault(true).build(),
+            site.stamp(command.setProjectId(CATALOG_ID)).build());
+    return requireAccepted(cluster.submitAll(commands).getLast()).getCatalog();
+  }
+
   /**
    * Returns whether this site has the primary's catalog. Each call resumes both copies, because a
    * late digest or another replica with the second history can stop them again.
@@ -125,6 +162,7 @@ final class CatalogReplacer {
   private Empty resumeCatalog(long discardedVersion) {
     site.requireWritable();
     clearStreamFault();
+    site.writeLocal(CATALOG_ID, ProjectInitializer.planReconciliation(site.getIncarnation(site.name())));
     Command increment =
         site.newCommand(CATALOG_ID)
             .setWriteSetting(LocalEntries.deleteKey("catalog_history/" + CATALOG_ID))

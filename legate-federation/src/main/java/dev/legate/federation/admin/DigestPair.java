@@ -29,6 +29,11 @@ public record DigestPair(ProjectDigest local, ProjectDigest remote, Optional<Str
                 && head.getSequence() > VersionVectors.getSequence(local.getApplied(), peer));
   }
 
+  /** Unlike {@link #getStreamFault}, ignores a fault that only a third site causes at the peer. */
+  boolean hasDiverged() {
+    return !local.getStreamFault().isEmpty() || remote.getRolledBack();
+  }
+
   String getStreamFault() {
     return local.getStreamFault().isEmpty() ? remote.getStreamFault() : local.getStreamFault();
   }

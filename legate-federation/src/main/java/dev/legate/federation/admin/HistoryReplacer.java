@@ -76,15 +76,20 @@ public final class HistoryReplacer {
         });
   }
 
-  /** Runs on a node of a replica that holds the project, which stays read-only afterwards. */
+  /** Runs on a node of a replica that holds the project, which a rescue leaves read-only. */
   public void rescueHistory(Actor actor, long projectId) {
     DigestPair catalog = compareWithPrimary(CATALOG_ID);
     if (catalog.getStreamFault().isEmpty()) {
       // With a stopped catalog, a recovery can depend on this rescue.
       site.requireWritable();
     }
-    boolean lost = lostProjects.isLost(projectId);
+    // With one history of the catalog, a difference is only an undelivered change.
+    boolean lost = catalog.hasDiverged() && lostProjects.isLost(projectId);
     if (!lost && compareWithPrimary(projectId).getStreamFault().isEmpty()) {
+      if (catalog.hasDiverged()) {
+        // The project has the primary's history, and resumes with the catalog.
+        return;
+      }
       throw new RefusedException(
           Code.CONFLICT, "the project is not stopped here or at the primary");
     }

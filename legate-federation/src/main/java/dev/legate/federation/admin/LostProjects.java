@@ -1,5 +1,6 @@
 package dev.legate.federation.admin;
 
+import dev.legate.core.proto.Team;
 import static dev.legate.core.ProjectView.CATALOG_ID;
 import static dev.legate.core.RefusedException.requireAccepted;
 
@@ -40,7 +41,7 @@ public final class LostProjects {
   private static final int IDS_PER_REQUEST = 2500;
 
   /** Leaves room for the suffix in a project name of 100 characters. */
-  private static final int MAX_NAME_PREFIX_LENGTH = 50;
+  static final int MAX_NAME_PREFIX_LENGTH = 50;
 
   private final LocalSite site;
   private final SiteLog cluster;
@@ -65,6 +66,7 @@ public final class LostProjects {
         .findProject(entityId)
         .map(Project::getCreatedAtMillis)
         .or(() -> catalog.findAccount(entityId).map(Account::getCreatedAtMillis))
+        .or(() -> catalog.findTeam(entityId).map(Team::getCreatedAtMillis))
         .orElse(0L);
   }
 

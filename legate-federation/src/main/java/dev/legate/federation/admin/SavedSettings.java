@@ -30,23 +30,17 @@ import java.util.function.Predicate;
 
 /** Carries a replica's own settings, such as webhooks, over the replacement of its catalog. */
 final class SavedSettings {
-  /** Takes the sequence number and hash of one of the caller's catalog records. */
-  private static final SiteMethod<StreamHead, BoolValue> HAS_RECORD =
-      new SiteMethod<>("HasCatalogRecord", StreamHead.parser(), BoolValue.parser());
-
   private static final String KEY_PREFIX = "federation/saved-setting/";
   private static final int BATCH_SIZE = 100;
 
   private final LocalSite site;
   private final SiteLog cluster;
-  private final SiteTransport transport;
+  private final CatalogForks forks;
 
-  SavedSettings(LocalSite site, SiteLog cluster, SiteTransport transport) {
+  SavedSettings(LocalSite site, SiteLog cluster, CatalogForks forks) {
     this.site = site;
     this.cluster = cluster;
-    this.transport = transport;
-    transport.register(
-        HAS_RECORD, Callers.PEERS, (peer, _, head) -> BoolValue.of(hasRecord(peer, head)));
+    this.forks = forks;
   }
 
   /** Copies the settings of the frozen catalog to local entries. */
@@ -79,7 +73,7 @@ final class SavedSettings {
   private Predicate<String> selectDeliveredKeys(LogView log) {
     Set<String> writtenKeys = new HashSet<>();
     long lastSequence = log.getAppliedSequence(site.name());
-    for (long sequence = findCommonSequence(log) + 1; sequence <= lastSequence; sequence++) {
+    for (long sequence = forks.findCommonSequence(log, site.name()) + 1; sequence <= lastSequence; sequence++) {
       Optional<LoggedRecord> logged =
           log.findIndexEntry(site.name(), sequence).flatMap(entry -> log.find(entry.getPosition()));
       if (logged.isEmpty()) {
@@ -91,39 +85,6 @@ final class SavedSettings {
           .forEach(change -> writtenKeys.add(change.getSetting().getKey()));
     }
     return key -> !writtenKeys.contains(key);
-  }
-
-  /**
-   * Returns the last sequence number of this site's stream that both histories share. The outbox
-   * cannot tell, because a rollback of either site invalidates its acknowledgements.
-   */
-  private long findCommonSequence(LogView log) {
-    long low = 0;
-    long high = log.getAppliedSequence(site.name());
-    while (low < high) {
-      long middle = high - (high - low) / 2;
-      StreamHead.Builder head = StreamHead.newBuilder().setSequence(middle);
-      log.findIndexEntry(site.name(), middle).ifPresent(entry -> head.setHash(entry.getHash()));
-      if (transport
-          .openRoute(site.topology().getPrimary(), CATALOG_ID)
-          .send(HAS_RECORD, head.build())
-          .getValue()) {
-        low = middle;
-      } else {
-        high = middle - 1;
-      }
-    }
-    return low;
-  }
-
-  /** Compares only the sequence number if either site has trimmed the record. */
-  private boolean hasRecord(String origin, StreamHead head) {
-    LogView log = cluster.syncCatalog().log();
-    return head.getSequence() <= log.getAppliedSequence(origin)
-        && (head.getHash().isEmpty()
-            || log.findIndexEntry(origin, head.getSequence())
-                .map(entry -> entry.getHash().equals(head.getHash()))
-                .orElse(true));
   }
 
   private LocalMutation.Builder planSave(SiteSetting setting, boolean delivered) {

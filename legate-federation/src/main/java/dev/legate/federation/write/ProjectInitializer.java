@@ -1,5 +1,7 @@
 package dev.legate.federation.write;
 
+import dev.legate.core.proto.LocalMutation;
+import com.google.protobuf.BoolValue;
 import static dev.legate.core.ProjectView.CATALOG_ID;
 import static dev.legate.core.RefusedException.requireAccepted;
 
@@ -36,6 +38,7 @@ public final class ProjectInitializer {
 
   // The cursor of format 4, under another key, skipped deleted projects.
   private static final String CURSOR_PREFIX = "federation/site-list-cursor/";
+  private static final String AUTHORITATIVE_PREFIX = "federation/authoritative-catalog/";
   private static final Duration SCAN_INTERVAL = Duration.ofMillis(500);
   private static final int PROJECTS_PER_BATCH = 250;
   private static final double RETRIES_PER_SECOND = 0.1;
@@ -63,13 +66,21 @@ public final class ProjectInitializer {
     calls.call(site.topology().getPrimary(), projectId, INITIALIZE, Empty.getDefaultInstance());
   }
 
+  /**
+   * Returns the mutation that makes all projects follow the lifecycles in the primary's catalog
+   * again, even while a replica with another history keeps that catalog stopped.
+   */
+  public static LocalMutation.Builder planReconciliation(int incarnation) {
+    return LocalEntries.putMessage(AUTHORITATIVE_PREFIX + incarnation, BoolValue.of(true));
+  }
+
   /** Returns how many projects may not have the current list of sites. Zero at a replica. */
   public long countOutdatedProjects() {
     Topology topology = site.loadTopology();
     if (!topology.isPrimary()) {
       return 0;
     }
-    MembershipCursor cursor = readCursor(topology, site.getIncarnation(site.name()));
+    MembershipCursor cursor = readCursor(topology, getCursorKey());
     return cursor.getFailedProjectIdsCount()
         + site.catalog().streamProjectsById(cursor.getLastProjectId()).count();
   }
@@ -100,8 +111,8 @@ public final class ProjectInitializer {
       initializeAtPrimary(CATALOG_ID);
     }
     Topology topology = site.loadTopology();
-    int incarnation = site.getIncarnation(site.name());
-    MembershipCursor cursor = readCursor(topology, incarnation);
+    String cursorKey = getCursorKey();
+    MembershipCursor cursor = readCursor(topology, cursorKey);
     MembershipCursor.Builder next = cursor.toBuilder();
     // Read before the projects, so that any later closing has a higher version.
     long catalogVersion = site.catalog().getVersion();
@@ -132,7 +143,7 @@ public final class ProjectInitializer {
             .toList();
     next.addAllFailedProjectIds(site.evaluateAll(commands));
     site.writeLocal(
-        CATALOG_ID, LocalEntries.putMessage(formatCursorKey(incarnation), next.build()));
+        CATALOG_ID, LocalEntries.putMessage(cursorKey, next.build()));
     return true;
   }
 
@@ -148,16 +159,20 @@ public final class ProjectInitializer {
   }
 
   /** A backup copies the catalog last, so a restored cursor can be ahead of the projects. */
-  private static String formatCursorKey(int incarnation) {
-    return CURSOR_PREFIX + incarnation;
+  private String getCursorKey() {
+    return CURSOR_PREFIX + site.getIncarnation(site.name()) + (isAuthoritative() ? "/authoritative" : "");
+  }
+
+  private boolean isAuthoritative() {
+    return cluster.catalog().local().find(AUTHORITATIVE_PREFIX + site.getIncarnation(site.name())).isPresent();
   }
 
   /** Returns the stored cursor, or a new one if the sites have changed since it was stored. */
-  private MembershipCursor readCursor(Topology topology, int incarnation) {
+  private MembershipCursor readCursor(Topology topology, String cursorKey) {
     JoinSites sites = createJoinSites(topology);
     MembershipCursor cursor =
         Messages.readLocal(
-            cluster.catalog(), formatCursorKey(incarnation), MembershipCursor.parser());
+            cluster.catalog(), cursorKey, MembershipCursor.parser());
     return cursor.getSites().equals(sites)
         ? cursor
         : MembershipCursor.newBuilder().setSites(sites).build();
@@ -179,15 +194,15 @@ public final class ProjectInitializer {
                     .setExistingOnly(erasable)
                     .setDefaultBranch(project.getDefaultBranch()))
             .build());
-    // A backup's shard can lack a reopening that its catalog has. A stopped catalog can be older.
-    if (project.getLifecycle() == Project.Lifecycle.ACTIVE
-        && project.getUpdatedAtMillis() != project.getCreatedAtMillis()
+    // After a restore or a rollback, a project and the catalog can each have a closing or a
+    // reopening that the other lacks. A stopped catalog can be the older one.
+    if (project.getLifecycle() != Project.Lifecycle.DELETED
         && site.getIncarnation(site.name()) > 0
-        && cluster.catalog().log().state().getStreamFault().isEmpty()) {
+        && (cluster.catalog().log().state().getStreamFault().isEmpty() || isAuthoritative())) {
       commands.add(
           site.newCommand(project.getId())
               .setLifecycleVersion(catalogVersion)
-              .setSetClosed(false)
+              .setSetClosed(project.getLifecycle() != Project.Lifecycle.ACTIVE)
               .build());
     }
     return commands;

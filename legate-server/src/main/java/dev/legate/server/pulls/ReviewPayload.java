@@ -1,5 +1,6 @@
 package dev.legate.server.pulls;
 
+import dev.legate.core.proto.ReviewUser;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.legate.core.catalog.CatalogNames;
 import dev.legate.core.proto.Comment;
@@ -86,6 +87,14 @@ record ReviewPayload(RenderContext context, ObjectNode payload) {
     }
   }
 
+  /** Prefers the review, whose record can arrive long before the catalog's record of a new user. */
+  private ReviewUser getReviewer(Review review, String login) {
+    return review.getReviewersList().stream()
+        .filter(reviewer -> reviewer.getLogin().equals(login))
+        .findFirst()
+        .orElseGet(() -> context.services().users().requireUser(login));
+  }
+
   private void putEventDetail(Review review, ReviewEvent event) {
     String detail = event.getDetail();
     ReviewView reviews = context.reviews();
@@ -105,7 +114,7 @@ record ReviewPayload(RenderContext context, ObjectNode payload) {
       case REVIEWER_ADDED, REVIEWER_REMOVED ->
           payload.set(
               "requested_reviewer",
-              context.links().renderUser(context.services().users().requireUser(detail)));
+              context.links().renderUser(getReviewer(review, detail)));
       case LABEL_ADDED, LABEL_REMOVED -> payload.set("label", context.links().renderLabel(detail));
       case AUTO_MERGE_CANCELED -> payload.put("reason", detail);
       default -> {}

@@ -1,5 +1,8 @@
 package dev.legate.server.purge;
 
+import java.util.function.Function;
+import java.util.function.Supplier;
+import com.google.common.base.Suppliers;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.protobuf.BoolValue;
 import com.google.protobuf.StringValue;
@@ -62,7 +65,7 @@ public final class PurgeRoutes {
   }
 
   private void listPurges(RequestContext request) {
-    request.respondPage(purges.listPurges(request.access().projectId()), this::renderPurge);
+    request.respondPage(purges.listPurges(request.access().projectId()), createRenderer(request));
     catalog.requireUnrevoked(request.access().toActor());
   }
 
@@ -89,7 +92,7 @@ public final class PurgeRoutes {
         LocalEntries.putValue(PurgeList.formatKey(projectId, id.name()), purge.toByteString())
             .build(),
         request.requestId());
-    request.respond(202, renderPurge(purge));
+    request.respond(202, createRenderer(request).apply(purge));
   }
 
   private void deletePurge(RequestContext request) {
@@ -145,7 +148,14 @@ public final class PurgeRoutes {
     }
   }
 
-  private ObjectNode renderPurge(Purge purge) {
+  /** Only a caller whom the primary still accepts reaches the other sites. */
+  private Function<Purge, ObjectNode> createRenderer(RequestContext request) {
+    Supplier<Boolean> revoked =
+        Suppliers.memoize(() -> federation.isRevokedAtPrimary(request.access().toActor()));
+    return purge -> renderPurge(purge, revoked);
+  }
+
+  private ObjectNode renderPurge(Purge purge, Supplier<Boolean> revoked) {
     ObjectNode json =
         Json.object()
             .put("objectId", purge.getObjectId())
@@ -153,12 +163,15 @@ public final class PurgeRoutes {
             .put("site", purge.getSite())
             .put("time", Instant.ofEpochMilli(purge.getTimeMillis()).toString());
     ObjectNode states = json.putObject("sites");
-    federation.sites().forEach(site -> states.put(site, queryState(site, purge)));
+    federation.sites().forEach(site -> states.put(site, queryState(site, purge, revoked)));
     return json;
   }
 
-  private String queryState(String site, Purge purge) {
+  private String queryState(String site, Purge purge, Supplier<Boolean> revoked) {
     try {
+      if (!site.equals(federation.site()) && revoked.get()) {
+        return "unreachable";
+      }
       return federation
               .call(site, purge.getProjectId(), HAS_OBJECT, StringValue.of(purge.getObjectId()))
               .getValue()

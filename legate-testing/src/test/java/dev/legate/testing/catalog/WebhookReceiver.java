@@ -1,5 +1,6 @@
 package dev.legate.testing.catalog;
 
+import java.util.Optional;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.awaitility.Awaitility.await;
 
@@ -81,6 +82,15 @@ public final class WebhookReceiver implements AutoCloseable {
     return await()
         .atMost(TestCluster.TIMEOUT)
         .until(() -> listDistinct(status), deliveries -> deliveries.size() >= count);
+  }
+
+  public String awaitBodyContaining(String text) {
+    return await()
+        .atMost(TestCluster.TIMEOUT)
+        .until(
+            () -> received.stream().map(Received::body).filter(body -> body.contains(text)).findFirst(),
+            Optional::isPresent)
+        .orElseThrow();
   }
 
   /** Returns the new IDs in the accepted push events of {@code ref}, in order of arrival. */

@@ -1,5 +1,11 @@
 package dev.legate.testing.federation;
 
+import dev.legate.testing.catalog.WebhookReceiver;
+import java.io.IOException;
+import java.util.UUID;
+import static org.awaitility.Awaitility.await;
+import java.time.Duration;
+import org.assertj.core.api.AutoCloseableSoftAssertions;
 import static dev.legate.testing.federation.Conditions.waitUntil;
 import static dev.legate.testing.federation.Rollbacks.awaitRecovery;
 import static dev.legate.testing.federation.Rollbacks.countStartedRecoveries;
@@ -52,6 +58,9 @@ class CatalogRollbackTest {
       healAndAwaitRecovery(cluster, primary);
 
       pending.verifyContent(primary);
+      replica
+          .runCli(admin, "site", "resume", shared.fullName(), "--use-primary-history")
+          .requireSuccess();
 
       // This push has a catalog version that the primary has yet to reach.
       pending.push(replica);
@@ -171,6 +180,123 @@ class CatalogRollbackTest {
   }
 
   @Test
+  void replacementKeepsRevocationsAndReconcilesLifecycles() throws IOException {
+    try (TestCluster cluster = TestCluster.builder().nodesPerSite(1).start();
+        WebhookReceiver receiver = new WebhookReceiver();
+        AutoCloseableSoftAssertions softly = new AutoCloseableSoftAssertions()) {
+      TestSite primary = cluster.primary();
+      TestSite replica = cluster.replica();
+      TestUser admin = cluster.admin();
+      var api = primary.api(admin);
+      TestProject archived = cluster.createProject(admin);
+      TestProject deleted = cluster.createProject(admin);
+      TestProject reopened = cluster.createProject(admin);
+      TestUser revoked = cluster.createUser("revoked");
+      TestUser suspended = cluster.createUser("suspended");
+      TestUser removed = cluster.createUser("removed");
+      TestUser operator = createSiteAdmin(primary, admin, "operator");
+      String grantPath = archived.apiPath("/collaborators/" + removed.login());
+      api.put(grantPath, Map.of("permission", "push"));
+      TestProject reviewed = cluster.createProject(admin);
+      TrackedBranch main = new TrackedBranch(admin, reviewed, "main");
+      main.push(primary);
+      main.fork("frankfurt/topic").push(primary, "review.create");
+      main.fork("frankfurt/leak").push(primary);
+      String leakedId = api.get(reviewed.apiPath("/git/refs/heads/frankfurt/leak")).at("/object/sha").asText();
+      api.delete(reviewed.apiPath("/git/refs/heads/frankfurt/leak"));
+      String purgesPath = reviewed.legateApiPath("/purges");
+      api.put(purgesPath + "/" + leakedId, Map.of());
+      api.patch(reopened.apiPath(""), Map.of("archived", true));
+      saveDisk(cluster, primary);
+      replica
+          .api(admin)
+          .post(
+              reviewed.apiPath("/hooks"),
+              Map.of("events", List.of("pull_request"), "config", Map.of("url", receiver.getUrl())));
+      revokeToken(primary, admin, revoked);
+      api.put("/api/legate/v1/local-suspensions/" + suspended.login(), null);
+      api.delete(grantPath);
+      api.patch(archived.apiPath(""), Map.of("archived", true));
+      api.delete(deleted.apiPath(""));
+      api.patch(reopened.apiPath(""), Map.of("archived", false));
+      cluster.awaitConvergence();
+      rollBackDuringCut(cluster, primary);
+      revokeToken(primary, admin, operator);
+      api.post(USERS_PATH, Map.of("login", "reviewer"));
+      api.put(reviewed.apiPath("/collaborators/reviewer"), Map.of());
+      JsonNode number = api.get(reviewed.apiPath("/pulls")).at("/0/number");
+      api.post(
+          reviewed.apiPath("/pulls/" + number + "/requested_reviewers"),
+          Map.of("reviewers", List.of("reviewer")));
+      healAndAwaitRecovery(cluster, primary);
+
+      // The stopped catalog withholds the reviewer and the operator's revocation from the replica.
+      softly
+          .assertThat(receiver.awaitBodyContaining("review_requested"))
+          .contains("\"requested_reviewer\":")
+          .doesNotContain("\"truncated\":true");
+      String statePointer = "/0/sites/" + primary.name();
+      softly
+          .assertThat(replica.api(admin).get(purgesPath).at(statePointer).asText())
+          .isIn("pending", "removed");
+      softly
+          .assertThat(replica.api(operator).get(purgesPath).at(statePointer).asText())
+          .isEqualTo("unreachable");
+      for (String check : List.of("verify", "verify-content")) {
+        String path = "/api/legate/v1/sites/%s/%s".formatted(primary.name(), check);
+        softly
+            .assertThat(replica.api(operator).send("POST", path, null).status())
+            .as(path)
+            .isEqualTo(403);
+      }
+      adoptPrimaryCatalog(replica, admin);
+      awaitReplacement(cluster, List.of(replica));
+
+      softly
+          .assertThat(primary.api(suspended).send("GET", "/api/v3/user", null).status())
+          .isIn(401, 403);
+      for (TestSite site : cluster.sites()) {
+        softly.assertThat(site.api(revoked).send("GET", "/api/v3/user", null).status()).isEqualTo(401);
+        softly
+            .assertThat(site.api(removed).send("GET", archived.apiPath(""), null).status())
+            .isEqualTo(404);
+        for (TestProject project : List.of(archived, deleted, reopened)) {
+          waitUntil(
+              "the archiving of " + project.fullName(), () -> isArchived(site, admin, project));
+        }
+      }
+    }
+  }
+
+  @Test
+  void refusesRescueOfProjectWhoseDeletionIsUndelivered() {
+    TestCluster cluster = TestCluster.shared();
+    TestUser admin = cluster.admin();
+    TestProject project = cluster.createProject(cluster.createUser("owner"));
+    var api = cluster.primary().api(admin);
+    cluster.awaitConvergence();
+    cluster.cutLinkAndAwaitDetection();
+    // The backlog delays the deletion beyond the first requests that cross the link.
+    for (int index = 0; index < 40; index++) {
+      api.patch(project.apiPath(""), Map.of("description", index + "x".repeat(900)));
+    }
+    api.delete(project.apiPath(""));
+    cluster.setBandwidth(200_000);
+    cluster.healLink();
+
+    String path = project.legateApiPath("/outbox/resume?history=primary");
+    int status =
+        await()
+            .atMost(TestCluster.TIMEOUT)
+            .pollInterval(Duration.ofMillis(1))
+            .until(
+                () -> cluster.replica().api(admin).send("POST", path, null).status(),
+                code -> code < 503);
+
+    assertThat(status).isIn(404, 409);
+  }
+
+  @Test
   void rolledBackReplicaWhoseRecoveryWaitsForTheCatalogKeepsItsSettings() {
     try (TestCluster cluster = TestCluster.builder().nodesPerSite(1).start()) {
       TestSite replica = cluster.replica();
@@ -226,6 +352,28 @@ class CatalogRollbackTest {
 
   private static String getApiPath(JsonNode project) {
     return "/api/v3/repos/" + project.path("full_name").asText();
+  }
+
+  private static boolean isArchived(TestSite site, TestUser user, TestProject project) {
+    return site.api(user).get(project.apiPath("")).path("lifecycle").asText().equals("archived")
+        && new TrackedBranch(user, project, site.name() + "/" + UUID.randomUUID())
+            .tryPush(site, TrackedBranch.SMALL_PUSH_BYTES)
+            .toString()
+            .contains("read-only");
+  }
+
+  private static TestUser createSiteAdmin(TestSite site, TestUser admin, String login) {
+    var api = site.api(admin);
+    api.post(USERS_PATH, Map.of("login", login));
+    api.put("/api/v3/users/" + login + "/site_admin", null);
+    String path = USERS_PATH + "/" + login + "/authorizations";
+    JsonNode token = api.post(path, Map.of("scopes", List.of("site_admin")));
+    return new TestUser(login, token.path("token").asText());
+  }
+
+  private static void revokeToken(TestSite site, TestUser admin, TestUser user) {
+    String path = USERS_PATH + "/" + user.login() + "/authorizations";
+    site.api(admin).delete(path + "/" + site.api(admin).get(path).at("/0/id"));
   }
 
   private static void addHook(TestSite site, TestUser user, TestProject project) {
