@@ -17,7 +17,8 @@ then stopped a project with it. Peers now name the retired sites in their answer
 those. It accepts no records until all peers have answered.
 
 **Limit.** If neither the backup nor any site that the primary hears from has the retirement, nothing distinguishes the retired site from
-a current one. A replica that joined after the backup can also call too late. Keep the retired site stopped
+a current one. No fix exists, because the only copy of the retirement was on the lost disks, and a retirement
+must work without a peer. A replica that joined after the backup can also call too late. Keep the retired site stopped
 until `legate site list` shows every current replica.
 
-**Test.** `RestoreAfterRetirementTest`.
+**Test.** `RestoreAfterRetirementTest`. Its `retirementThatReachedNoOtherSiteSurvivesTheRestore` is expected to fail.

@@ -19,11 +19,15 @@ The rule for a new default branch was still guarded only by a read, so a node th
 cannot be an ordinary step: a refused attempt removes the rule, and the step's record would make that refusal unknown. It now has the ID of a
 *reversible step*, which is unique to the attempt. The request's stored outcome stops such a step, but the step is no effect of the request.
 
-**Limit.** The removal has no such guard, because it must also run after another attempt's stored refusal. An attempt that pauses between
-its refusal and the removal can thus remove the rule after a concurrent repeat has succeeded. It then reports an unknown outcome.
+An attempt that paused between its refusal and the removal could still remove the rule after a concurrent repeat had succeeded. It now
+stores the refusal first. If another attempt has succeeded, or the refusal is temporary, the rule stays and the outcome is unknown.
+
+**Limit.** Requests with different keys are not ordered in this way. If two select the same branch at once and one is refused, it can
+remove the rule (read).
 
 **Cost.** One read for each keyed write, and up to two commits and 30-day rows for one that changes nothing or has several parts.
 
 **Test.** `RepeatedWriteTest.repeatOfAWriteThatChangedNothingUndoesNoLaterWrite`, `repeatOfAPinThatMovedNothingUndoesNoLaterMove` and
 `repeatOfAnUpdateThatKeptTheDefaultBranchProtectsNoBranch`.
 `RequestTableTest.completedRequestStopsTheReversibleStepOfAPausedAttempt` was written with its fix; no test pauses a real node there.
+`DefaultBranchesTest` failed without the stored refusal.

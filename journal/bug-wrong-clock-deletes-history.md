@@ -20,10 +20,12 @@ because after a restore or an upgrade it has no earlier offsets.
 **Rejected:** A bound on the rate at which the time catches up, and a waiting period after a jump. Both still delete early if the
 clock stays wrong.
 
-**Not covered:** A record carries the time of the site that wrote it. If that whole site's clock is behind by more than the retention,
-another site trims the record as soon as all earlier ones have expired. Fixing that needs the time of arrival in each log entry.
+**Third fix:** A record carries the time of the site that wrote it. If that whole site's clock was behind by more than the retention,
+another site trimmed the record at once. A log entry now stores its time of arrival, and its retention starts at the later of the two times.
+Entries that earlier builds received have no such time.
 
-**Cost:** A node's downtime delays deletions by as long. After a clock was set far back, they can pause for one retention. So they do at
+**Cost:** A new or restored site keeps the records that it receives for a whole retention. A node's downtime delays deletions by as long. After a clock was set far back, they can pause for one retention. So they do at
 a site of one node after its upgrade or restore. Each node writes one small file a minute.
 
-**Test:** `RetentionTest`, which failed before the second fix, `RetentionClockTest`, `HealthMonitorTest` and `MajorityClockTest`.
+**Test:** `RetentionTest`, which failed before the second fix, `RecordStreamTest.retainsRecordOfASlowClockFromItsArrival`, which failed
+before the third, `RetentionClockTest`, `HealthMonitorTest` and `MajorityClockTest`.

@@ -334,6 +334,11 @@ public final class ClusterNode implements SiteCluster, AutoCloseable {
     return context.consensus().health().getMajorityTime();
   }
 
+  /** Returns a time that one wrong clock cannot set back. */
+  public Instant getMajorityUpperBound() {
+    return context.consensus().health().getMajorityUpperBound();
+  }
+
   @Override
   public Instant getRetentionTime(Duration retention) {
     // Only other nodes' clocks can confirm an age that exceeds this node's running time.

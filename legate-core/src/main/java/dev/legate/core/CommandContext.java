@@ -218,7 +218,12 @@ public final class CommandContext {
     ProjectRecord finished = record.setResult(result.setSequence(record.getSequence())).build();
     LoggedRecord logged =
         new LogWriter(changes.tables(), site())
-            .append(finished, finished.toByteString(), command.getObjects(), site());
+            .append(
+                finished,
+                finished.toByteString(),
+                command.getObjects(),
+                site(),
+                /* arrivalMillis= */ 0);
     return new Outcome(finished.getResult(), List.of(logged), command.hasObjects());
   }
 }

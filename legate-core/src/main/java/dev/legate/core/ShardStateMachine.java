@@ -192,7 +192,7 @@ public final class ShardStateMachine {
           receiver::rescue);
     }
     List<LoggedRecord> records = new ArrayList<>();
-    records.add(receiver.apply(command.getObjects()));
+    records.add(receiver.apply(command.getObjects(), command.getArrivalMillis()));
     if (receiver.needsResponse()) {
       records.addAll(runHandler(tables, response.build(), receiver::respond).records());
     }

@@ -1,9 +1,9 @@
 package dev.legate.federation;
 
-import dev.legate.core.proto.Actor;
 import com.google.protobuf.Message;
 import dev.legate.core.OutcomeUnknownException;
 import dev.legate.core.policy.NumberReserve;
+import dev.legate.core.proto.Actor;
 import dev.legate.core.proto.Command;
 import dev.legate.core.proto.CommandResult;
 import dev.legate.core.proto.Refusal;

@@ -1,12 +1,11 @@
 package dev.legate.federation;
 
-import dev.legate.federation.admin.PrimaryAuthorizer;
-import dev.legate.core.proto.Actor;
 import com.google.common.base.Stopwatch;
 import com.google.protobuf.Message;
 import dev.legate.cluster.SiteCluster;
 import dev.legate.core.RefusedException;
 import dev.legate.core.policy.NumberReserve;
+import dev.legate.core.proto.Actor;
 import dev.legate.core.proto.Command;
 import dev.legate.core.proto.CommandResult;
 import dev.legate.core.proto.Refusal;
@@ -14,6 +13,7 @@ import dev.legate.federation.admin.ContentVerifier;
 import dev.legate.federation.admin.DigestExchange;
 import dev.legate.federation.admin.HistoryReplacer;
 import dev.legate.federation.admin.LostProjects;
+import dev.legate.federation.admin.PrimaryAuthorizer;
 import dev.legate.federation.admin.RescueNotifier;
 import dev.legate.federation.admin.SiteMembership;
 import dev.legate.federation.admin.SiteMonitor;

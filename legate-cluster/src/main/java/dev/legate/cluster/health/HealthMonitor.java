@@ -149,16 +149,25 @@ public final class HealthMonitor implements AutoCloseable {
 
   /** Returns the latest time that the clocks of most connected nodes have reached. */
   public Instant getMajorityTime() {
-    long[] times =
-        LongStream.concat(
-                LongStream.of(System.currentTimeMillis()),
-                links.values().stream()
-                    .flatMap(link -> link.findReport().stream())
-                    .mapToLong(NodeHealth::getWallClockMillis))
-            .filter(millis -> millis != 0)
-            .sorted()
-            .toArray();
+    long[] times = listSortedTimes();
     return Instant.ofEpochMilli(times[(times.length - 1) / 2]);
+  }
+
+  /** Returns the earliest time that the clocks of most connected nodes have not passed. */
+  public Instant getMajorityUpperBound() {
+    long[] times = listSortedTimes();
+    return Instant.ofEpochMilli(times[times.length / 2]);
+  }
+
+  private long[] listSortedTimes() {
+    return LongStream.concat(
+            LongStream.of(System.currentTimeMillis()),
+            links.values().stream()
+                .flatMap(link -> link.findReport().stream())
+                .mapToLong(NodeHealth::getWallClockMillis))
+        .filter(millis -> millis != 0)
+        .sorted()
+        .toArray();
   }
 
   /** Returns the fraction of its usual load that {@code node} can take. */

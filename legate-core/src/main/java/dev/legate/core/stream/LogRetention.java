@@ -12,7 +12,6 @@ import dev.legate.core.kv.WriteBuffer;
 import dev.legate.core.proto.Command;
 import dev.legate.core.proto.LogState;
 import dev.legate.core.proto.OutboxState;
-import dev.legate.core.proto.ProjectRecord;
 import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.proto.TrimLog;
 import dev.legate.core.request.RequestTable;
@@ -49,7 +48,7 @@ public final class LogRetention {
             trim,
             ShardView.OLDEST_PAYLOADS,
             state.getPayloadTrimmedPosition(),
-            logged -> logged.record().getTimeMillis() < trim.getPayloadsBeforeMillis(),
+            logged -> logged.getRetentionStartMillis() < trim.getPayloadsBeforeMillis(),
             logged -> {
               tables.delete(LogView.PAYLOADS, Key.of(logged.position()));
               Records.flatten(logged.record())
@@ -62,7 +61,7 @@ public final class LogRetention {
             ShardView.OLDEST_RECORDS,
             state.getTrimmedPosition(),
             logged ->
-                logged.record().getTimeMillis() < trim.getRecordsBeforeMillis()
+                logged.getRetentionStartMillis() < trim.getRecordsBeforeMillis()
                     && logged.position() <= payloadPosition,
             logged -> {
               tables.delete(LogView.ENTRIES, Key.of(logged.position()));
@@ -171,12 +170,10 @@ public final class LogRetention {
         indexed && !state.getStreamFault().isEmpty());
     log.find(state.getPayloadTrimmedPosition() + 1)
         .ifPresent(oldest ->
-            shard.putOrDelete(
-                ShardView.OLDEST_PAYLOADS, createAgeKey(oldest.record()), projectId, indexed));
+            shard.putOrDelete(ShardView.OLDEST_PAYLOADS, createAgeKey(oldest), projectId, indexed));
     log.find(state.getTrimmedPosition() + 1)
         .ifPresent(oldest ->
-            shard.putOrDelete(
-                ShardView.OLDEST_RECORDS, createAgeKey(oldest.record()), projectId, indexed));
+            shard.putOrDelete(ShardView.OLDEST_RECORDS, createAgeKey(oldest), projectId, indexed));
   }
 
   private static void requireDelivered(ProjectView view) {
@@ -190,14 +187,13 @@ public final class LogRetention {
     }
   }
 
-  /** Enters the project in the shard's age indexes when {@code record} is its oldest entry. */
-  static void indexIfOldest(
-      MutableTables tables, LogState stateBeforeAppend, ProjectRecord record) {
+  /** Enters the project in the shard's age indexes when {@code logged} is its oldest entry. */
+  static void indexIfOldest(MutableTables tables, LogState stateBeforeAppend, LoggedRecord logged) {
     if (stateBeforeAppend.getPosition() == stateBeforeAppend.getPayloadTrimmedPosition()) {
-      putAgeIndex(tables, ShardView.OLDEST_PAYLOADS, record);
+      putAgeIndex(tables, ShardView.OLDEST_PAYLOADS, logged);
     }
     if (stateBeforeAppend.getPosition() == stateBeforeAppend.getTrimmedPosition()) {
-      putAgeIndex(tables, ShardView.OLDEST_RECORDS, record);
+      putAgeIndex(tables, ShardView.OLDEST_RECORDS, logged);
     }
   }
 
@@ -218,7 +214,7 @@ public final class LogRetention {
         logged ->
             (isExpired.test(logged)
                     || (trim.hasMaxValidMillis()
-                        && logged.record().getTimeMillis() > trim.getMaxValidMillis()))
+                        && logged.getRetentionStartMillis() > trim.getMaxValidMillis()))
                 && outboxes.stream()
                     .allMatch(
                         outbox -> VersionVectors.covers(outbox.getAcknowledged(), logged.record()))
@@ -233,24 +229,23 @@ public final class LogRetention {
     }
     expired.forEach(delete);
     long lastPosition = expired.getLast().position();
-    deleteAgeIndex(tables, ageIndex, expired.getFirst().record());
-    log.find(lastPosition + 1).ifPresent(oldest -> putAgeIndex(tables, ageIndex, oldest.record()));
+    deleteAgeIndex(tables, ageIndex, expired.getFirst());
+    log.find(lastPosition + 1).ifPresent(oldest -> putAgeIndex(tables, ageIndex, oldest));
     return lastPosition;
   }
 
-  private static void putAgeIndex(
-      MutableTables tables, Table<Long> ageIndex, ProjectRecord record) {
+  private static void putAgeIndex(MutableTables tables, Table<Long> ageIndex, LoggedRecord logged) {
     tables
         .withProject(ShardView.SHARD_TABLES_ID)
-        .put(ageIndex, createAgeKey(record), record.getProjectId());
+        .put(ageIndex, createAgeKey(logged), logged.record().getProjectId());
   }
 
   private static void deleteAgeIndex(
-      MutableTables tables, Table<Long> ageIndex, ProjectRecord record) {
-    tables.withProject(ShardView.SHARD_TABLES_ID).delete(ageIndex, createAgeKey(record));
+      MutableTables tables, Table<Long> ageIndex, LoggedRecord logged) {
+    tables.withProject(ShardView.SHARD_TABLES_ID).delete(ageIndex, createAgeKey(logged));
   }
 
-  private static Key createAgeKey(ProjectRecord record) {
-    return Key.of(record.getTimeMillis()).add(record.getProjectId());
+  private static Key createAgeKey(LoggedRecord logged) {
+    return Key.of(logged.getRetentionStartMillis()).add(logged.record().getProjectId());
   }
 }

@@ -46,7 +46,11 @@ public final class LogWriter {
 
   /** Appends a record whose changes are applied. {@code sender} is a site known to have it. */
   public LoggedRecord append(
-      ProjectRecord record, ByteString encoded, ObjectPayload payload, String sender) {
+      ProjectRecord record,
+      ByteString encoded,
+      ObjectPayload payload,
+      String sender,
+      long arrivalMillis) {
     LogState previous = log.state();
     long position = previous.getPosition() + 1;
     long transferBytes =
@@ -55,7 +59,8 @@ public final class LogWriter {
             + payload.getSerializedSize()
             + encoded.size();
     LoggedRecord logged =
-        new LoggedRecord(position, record, encoded, transferBytes, payload.getFilesCount() == 0);
+        new LoggedRecord(
+            position, record, encoded, transferBytes, payload.getFilesCount() == 0, arrivalMillis);
     StreamHead head = logged.computeHead();
 
     tables.put(
@@ -64,6 +69,7 @@ public final class LogWriter {
         LogEntry.newBuilder()
             .setPosition(position)
             .setEncodedRecord(encoded)
+            .setArrivalMillis(arrivalMillis)
             .setWithoutFiles(logged.withoutFiles())
             .setTransferBytes(transferBytes)
             .build());
@@ -81,7 +87,7 @@ public final class LogWriter {
       logicalTime = Math.max(logicalTime, applied.getLogicalTime());
       new RequestTable(tables, view.site()).addRecord(applied, position);
     }
-    LogRetention.indexIfOldest(tables, previous, record);
+    LogRetention.indexIfOldest(tables, previous, logged);
 
     LogState.Builder state =
         previous.toBuilder()

@@ -15,13 +15,15 @@ import java.io.UncheckedIOException;
  * @param encoded the bytes that the hash chain covers, which peers must receive unchanged
  * @param transferBytes the size of the record, its payload and the files that the payload names
  * @param withoutFiles if true, the payload is known to name no file
+ * @param arrivalMillis when a peer delivered the record, by this site's clock, or 0
  */
 public record LoggedRecord(
     long position,
     ProjectRecord record,
     ByteString encoded,
     long transferBytes,
-    boolean withoutFiles) {
+    boolean withoutFiles,
+    long arrivalMillis) {
   static LoggedRecord fromEntry(LogEntry entry) {
     try {
       return new LoggedRecord(
@@ -29,7 +31,8 @@ public record LoggedRecord(
           ProjectRecord.parseFrom(entry.getEncodedRecord()),
           entry.getEncodedRecord(),
           entry.getTransferBytes(),
-          entry.getWithoutFiles());
+          entry.getWithoutFiles(),
+          entry.getArrivalMillis());
     } catch (InvalidProtocolBufferException e) {
       throw new UncheckedIOException("Corrupt log entry: position=" + entry.getPosition(), e);
     }
@@ -46,6 +49,11 @@ public record LoggedRecord(
 
   static ByteString computeHash(ByteString encodedRecord) {
     return ByteString.copyFrom(Hashing.sha256().hashBytes(encodedRecord.toByteArray()).asBytes());
+  }
+
+  /** The origin's clock alone could be far behind, and end the retention early. */
+  long getRetentionStartMillis() {
+    return Math.max(record.getTimeMillis(), arrivalMillis);
   }
 
   public RecordHeader computeHeader() {

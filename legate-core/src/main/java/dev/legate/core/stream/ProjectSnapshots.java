@@ -131,7 +131,10 @@ public final class ProjectSnapshots {
       // The sender repeats chunks whose reply was lost.
       return;
     }
-    chunk.getHistoryList().forEach(part -> SnapshotHistory.installPart(tables, site, part));
+    chunk
+        .getHistoryList()
+        .forEach(
+            part -> SnapshotHistory.installPart(tables, site, part, command.getArrivalMillis()));
     log = new LogView(tables).state();
     if (chunk.getKeepsRows() && chunk.hasRange()) {
       RowRange range = chunk.getRange();

@@ -56,13 +56,13 @@ final class SnapshotHistory {
     return parts;
   }
 
-  static void installPart(MutableTables tables, String site, HistoryPart part) {
+  static void installPart(MutableTables tables, String site, HistoryPart part, long arrivalMillis) {
     if (!part.getLast()) {
       tables.put(PARTS, Key.of(part.getOffset()), part);
       return;
     }
     ByteString start = part.getOffset() == 0 ? ByteString.EMPTY : removeParts(tables);
-    appendRecord(tables, site, start.concat(part.getData()));
+    appendRecord(tables, site, start.concat(part.getData()), arrivalMillis);
   }
 
   /** Deletes the stored parts, and returns their data. */
@@ -73,7 +73,8 @@ final class SnapshotHistory {
     return ByteString.copyFrom(parts.stream().map(HistoryPart::getData).toList());
   }
 
-  private static void appendRecord(MutableTables tables, String site, ByteString encoded) {
+  private static void appendRecord(
+      MutableTables tables, String site, ByteString encoded, long arrivalMillis) {
     LogState state = new LogView(tables).state();
     ProjectRecord record = LoggedRecord.decode(encoded);
     // A snapshot that starts again repeats its records.
@@ -82,13 +83,16 @@ final class SnapshotHistory {
       return;
     }
     long position = state.getPosition() + 1;
-    tables.put(
-        LogView.ENTRIES,
-        Key.of(position),
-        LogEntry.newBuilder().setPosition(position).setEncodedRecord(encoded).build());
+    LogEntry entry =
+        LogEntry.newBuilder()
+            .setPosition(position)
+            .setEncodedRecord(encoded)
+            .setArrivalMillis(arrivalMillis)
+            .build();
+    tables.put(LogView.ENTRIES, Key.of(position), entry);
     Records.flatten(record)
         .forEach(inner -> new RequestTable(tables, site).addRecord(inner, position));
-    LogRetention.indexIfOldest(tables, state, record);
+    LogRetention.indexIfOldest(tables, state, LoggedRecord.fromEntry(entry));
     StreamHead head = StreamHead.newBuilder().setSequence(record.getSequence()).build();
     tables.put(
         LogView.STATE,

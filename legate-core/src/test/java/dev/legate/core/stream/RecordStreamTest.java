@@ -16,6 +16,8 @@ import dev.legate.core.proto.TrimLog;
 import dev.legate.core.proto.VersionVector;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RecordStreamTest extends TwoSiteFixture {
   @Test
@@ -185,6 +187,41 @@ class RecordStreamTest extends TwoSiteFixture {
 
       LogState log = bangalore.view().log().state();
       assertThat(log.getPosition() - log.getTrimmedPosition()).isEqualTo(timeMillis > 9000 ? 1 : 0);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void retainsRecordOfASlowClockFromItsArrival(boolean inSnapshot) {
+    frankfurt.timeMillis = 1000;
+    frankfurt.accept(frankfurt.buildPush("a", 2));
+    long arrivalMillis = 1_000_000;
+    if (inSnapshot) {
+      var applied = bangalore.view().log().getApplied();
+      ProjectSnapshotChunk chunk = null;
+      do {
+        chunk = ProjectSnapshots.readChunk(frankfurt.view(), applied, chunk, 1 << 20);
+        bangalore.accept(
+            Command.newBuilder().setInstallSnapshot(chunk).setArrivalMillis(arrivalMillis));
+      } while (!chunk.getLast());
+    } else {
+      bangalore.accept(
+          frankfurt.buildDeliveries(bangalore).getFirst().setArrivalMillis(arrivalMillis));
+    }
+    long position = bangalore.view().log().state().getPosition();
+
+    for (long cutoff : List.of(arrivalMillis, arrivalMillis + 1)) {
+      TrimLog trim =
+          TrimLog.newBuilder()
+              .setPayloadsBeforeMillis(cutoff)
+              .setRecordsBeforeMillis(cutoff)
+              .build();
+      assertThat(new ShardView(bangalore.store).listTrimmableProjects(trim)).isNotEmpty();
+      bangalore.accept(Command.newBuilder().setTrimLog(trim));
+
+      assertThat(bangalore.view().log().find(position).isPresent())
+          .isEqualTo(cutoff == arrivalMillis);
+      assertThat(new ShardView(bangalore.store).listTrimmableProjects(trim)).isEmpty();
     }
   }
 

@@ -1,20 +1,20 @@
 package dev.legate.federation.admin;
 
-import dev.legate.core.proto.StreamIndexEntry;
-import com.google.protobuf.ByteString;
-import java.util.Optional;
-import java.util.ArrayList;
-import java.util.List;
 import static dev.legate.core.ProjectView.CATALOG_ID;
 
 import com.google.protobuf.BoolValue;
+import com.google.protobuf.ByteString;
 import dev.legate.cluster.SiteLog;
 import dev.legate.core.proto.StreamHead;
+import dev.legate.core.proto.StreamIndexEntry;
 import dev.legate.core.stream.LogView;
 import dev.legate.federation.SiteMethod;
 import dev.legate.federation.link.SiteTransport;
 import dev.legate.federation.link.SiteTransport.Callers;
 import dev.legate.federation.site.LocalSite;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
 
 /** Finds where a replica's history of the catalog diverges from the primary's. */
 final class CatalogForks {
@@ -84,7 +84,8 @@ final class CatalogForks {
     log.scanBackward(
         Long.MAX_VALUE,
         logged -> {
-          if (logged.record().getOrigin().equals(origin) && logged.record().getSequence() == sequence) {
+          if (logged.record().getOrigin().equals(origin)
+              && logged.record().getSequence() == sequence) {
             hashes.add(logged.computeHead().getHash());
           }
           return hashes.isEmpty();

@@ -1,22 +1,19 @@
 package dev.legate.federation.admin;
 
-import com.google.common.collect.Lists;
-import dev.legate.federation.write.ProjectInitializer;
-import java.util.stream.Gatherers;
-import dev.legate.federation.proto.LostRevocationList;
-import dev.legate.core.proto.CatalogResult;
-import dev.legate.core.ProjectView;
 import static dev.legate.core.ProjectView.CATALOG_ID;
 import static dev.legate.core.RefusedException.requireAccepted;
 
+import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Empty;
 import com.google.protobuf.Int64Value;
 import dev.legate.cluster.SiteLog;
 import dev.legate.core.LocalEntries;
 import dev.legate.core.Messages;
+import dev.legate.core.ProjectView;
 import dev.legate.core.RefusedException;
 import dev.legate.core.catalog.CatalogView;
+import dev.legate.core.proto.CatalogResult;
 import dev.legate.core.proto.Command;
 import dev.legate.core.proto.LocalMutation;
 import dev.legate.core.proto.Refusal.Code;
@@ -25,8 +22,10 @@ import dev.legate.core.stream.VersionVectors;
 import dev.legate.federation.SiteMethod;
 import dev.legate.federation.link.SiteTransport;
 import dev.legate.federation.link.SiteTransport.Callers;
+import dev.legate.federation.proto.LostRevocationList;
 import dev.legate.federation.site.Blocking;
 import dev.legate.federation.site.LocalSite;
+import dev.legate.federation.write.ProjectInitializer;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
@@ -69,7 +68,8 @@ final class CatalogReplacer {
     this.histories = histories;
     this.forks = new CatalogForks(site, cluster, transport);
     this.settings = new SavedSettings(site, cluster, forks);
-    transport.register(REPLAY_REVOCATIONS, Callers.PEERS, (_, _, batch) -> replayRevocations(batch));
+    transport.register(
+        REPLAY_REVOCATIONS, Callers.PEERS, (_, _, batch) -> replayRevocations(batch));
     transport.register(RESUME, Callers.PEERS, (_, _, version) -> resumeCatalog(version.getValue()));
   }
 
@@ -115,14 +115,16 @@ final class CatalogReplacer {
     String primary = site.topology().getPrimary();
     ProjectView catalog = cluster.syncCatalog();
     long commonVersion = forks.findCommonSequence(catalog.log(), primary);
-    Lists.partition(new LostRevocations(catalog).listRevocations(commonVersion), BATCH_SIZE).stream()
+    Lists.partition(new LostRevocations(catalog).listRevocations(commonVersion), BATCH_SIZE)
+        .stream()
         .map(batch -> LostRevocationList.newBuilder().addAllRevocations(batch).build())
         .forEach(batch -> transport.openRoute(primary, CATALOG_ID).send(REPLAY_REVOCATIONS, batch));
   }
 
   private Empty replayRevocations(LostRevocationList batch) {
     site.requireWritable();
-    RevocationReplayer replayer = new RevocationReplayer(cluster::syncCatalog, this::writeStoppedCatalog);
+    RevocationReplayer replayer =
+        new RevocationReplayer(cluster::syncCatalog, this::writeStoppedCatalog);
     batch.getRevocationsList().forEach(replayer::replayRevocation);
     return Empty.getDefaultInstance();
   }
@@ -162,7 +164,8 @@ final class CatalogReplacer {
   private Empty resumeCatalog(long discardedVersion) {
     site.requireWritable();
     clearStreamFault();
-    site.writeLocal(CATALOG_ID, ProjectInitializer.planReconciliation(site.getIncarnation(site.name())));
+    site.writeLocal(
+        CATALOG_ID, ProjectInitializer.planReconciliation(site.getIncarnation(site.name())));
     Command increment =
         site.newCommand(CATALOG_ID)
             .setWriteSetting(LocalEntries.deleteKey("catalog_history/" + CATALOG_ID))

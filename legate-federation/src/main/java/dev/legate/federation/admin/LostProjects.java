@@ -1,6 +1,5 @@
 package dev.legate.federation.admin;
 
-import dev.legate.core.proto.Team;
 import static dev.legate.core.ProjectView.CATALOG_ID;
 import static dev.legate.core.RefusedException.requireAccepted;
 
@@ -18,6 +17,7 @@ import dev.legate.core.proto.CommandResult;
 import dev.legate.core.proto.Project;
 import dev.legate.core.proto.Project.Lifecycle;
 import dev.legate.core.proto.Refusal.Code;
+import dev.legate.core.proto.Team;
 import dev.legate.federation.SiteMethod;
 import dev.legate.federation.link.SiteTransport;
 import dev.legate.federation.link.SiteTransport.Callers;

@@ -1,25 +1,22 @@
 package dev.legate.federation.admin;
 
-import dev.legate.core.stream.LoggedRecord;
-import java.util.ArrayList;
-import java.util.List;
 import com.google.common.collect.Streams;
 import dev.legate.core.ProjectView;
 import dev.legate.core.SiteSettings;
 import dev.legate.core.catalog.CatalogView;
 import dev.legate.core.proto.CatalogChange;
-import dev.legate.core.proto.Change;
 import dev.legate.core.proto.Grant;
 import dev.legate.core.proto.Membership;
 import dev.legate.core.proto.Project;
 import dev.legate.core.proto.Revocation;
 import dev.legate.core.proto.SiteSetting;
-import dev.legate.core.proto.StreamIndexEntry;
+import dev.legate.core.stream.LoggedRecord;
 import dev.legate.federation.proto.LostRevocation;
 import dev.legate.federation.proto.LostRevocation.Kind;
+import java.util.ArrayList;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.Optional;
-import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /** Reads from a replica's frozen catalog the revocations that a rolled-back primary has lost. */
@@ -57,10 +54,11 @@ final class LostRevocations {
     String hash = HexFormat.of().formatHex(logged.computeHead().getHash().toByteArray());
     long version = logged.record().getSequence();
     return Streams.mapWithIndex(
-        logged.record().getChangesList().stream().flatMap(change ->
-            change.hasSetting()
-                ? describeSetting(change.getSetting())
-                : describeChange(change.getCatalog(), version)),
+        logged.record().getChangesList().stream()
+            .flatMap(change ->
+                change.hasSetting()
+                    ? describeSetting(change.getSetting())
+                    : describeChange(change.getCatalog(), version)),
         (revocation, index) -> revocation.setId("lost-%s-%d".formatted(hash, index)).build());
   }
 
@@ -74,7 +72,8 @@ final class LostRevocations {
           change.getRemoved()
               ? Stream.of(
                   createRevocation(Kind.REMOVAL, change.toBuilder())
-                      .putCreationMillis(change.getTeam().getId(), change.getTeam().getCreatedAtMillis()))
+                      .putCreationMillis(
+                          change.getTeam().getId(), change.getTeam().getCreatedAtMillis()))
               : Stream.empty();
       case ACCOUNT -> describeAccount(change.getAccount().getId(), version);
       case MEMBERSHIP -> describeMembership(change.getMembership(), version);
@@ -96,11 +95,13 @@ final class LostRevocations {
   }
 
   private Stream<LostRevocation.Builder> describeAccount(long id, long version) {
-    CatalogChange.Builder entity = CatalogChange.newBuilder().setAccount(catalog.requireAccount(id));
+    CatalogChange.Builder entity =
+        CatalogChange.newBuilder().setAccount(catalog.requireAccount(id));
     return Streams.concat(
             streamRows(id, version, "user_suspended").map(_ -> Kind.SUSPENSION),
             streamRows(id, version, "user_demoted").map(_ -> Kind.DEMOTION),
-            streamRows(/* subjectId= */ 0, version, "member_role_reduced").map(_ -> Kind.MEMBER_ROLE))
+            streamRows(/* subjectId= */ 0, version, "member_role_reduced")
+                .map(_ -> Kind.MEMBER_ROLE))
         .map(kind -> createRevocation(kind, entity, id));
   }
 
@@ -112,7 +113,11 @@ final class LostRevocations {
     return streamRows(member.getUserId(), version, "membership_reduced")
         .map(_ ->
             createRevocation(
-                Kind.MEMBERSHIP, entity, member.getUserId(), member.getOrganizationId(), member.getTeamId()));
+                Kind.MEMBERSHIP,
+                entity,
+                member.getUserId(),
+                member.getOrganizationId(),
+                member.getTeamId()));
   }
 
   private Stream<LostRevocation.Builder> describeGrant(Grant grant, long version) {
@@ -134,7 +139,8 @@ final class LostRevocations {
             .map(row ->
                 createRevocation(Kind.TRANSFER, entity, id)
                     .setFormerOwnerId(row.getFormerOwnerId())
-                    .setOwnerCreatedAtMillis(LostProjects.getCreationMillis(catalog, last.getOwnerId()))),
+                    .setOwnerCreatedAtMillis(
+                        LostProjects.getCreationMillis(catalog, last.getOwnerId()))),
         Stream.of(Project.Lifecycle.ARCHIVING, Project.Lifecycle.DELETING)
             .filter(changed.getLifecycle()::equals)
             .map(_ -> createRevocation(Kind.CLOSING, entity, id)));

@@ -1,10 +1,10 @@
 package dev.legate.federation.admin;
 
-import dev.legate.cluster.rpc.RpcException;
 import static dev.legate.core.ProjectView.CATALOG_ID;
 
 import com.google.protobuf.BoolValue;
 import dev.legate.cluster.SiteLog;
+import dev.legate.cluster.rpc.RpcException;
 import dev.legate.core.RefusedException;
 import dev.legate.core.catalog.Authorizations;
 import dev.legate.core.catalog.CatalogView;

@@ -45,7 +45,8 @@ final class RevocationReplayer {
     ProjectView view = catalogReader.get();
     CatalogView catalog = new CatalogView(view);
     if (lost.getCreationMillisMap().entrySet().stream()
-        .anyMatch(entry -> LostProjects.getCreationMillis(catalog, entry.getKey()) != entry.getValue())) {
+        .anyMatch(
+            entry -> LostProjects.getCreationMillis(catalog, entry.getKey()) != entry.getValue())) {
       return;
     }
     CatalogResult result =
@@ -59,7 +60,9 @@ final class RevocationReplayer {
     for (int step = 1; result.hasNextStep(); step++) {
       result =
           executor.apply(
-              Command.newBuilder().setRequestId(lost.getId() + "/" + step).setCatalog(result.getNextStep()));
+              Command.newBuilder()
+                  .setRequestId(lost.getId() + "/" + step)
+                  .setCatalog(result.getNextStep()));
     }
   }
 
@@ -78,12 +81,15 @@ final class RevocationReplayer {
           case TOKEN ->
               catalog
                   .findToken(entity.getToken().getHash())
-                  .map(token -> command.setDeleteToken(createCredentialId(token.getUserId(), token.getId())));
+                  .map(token ->
+                      command.setDeleteToken(createCredentialId(token.getUserId(), token.getId())));
           case SSH_KEY ->
               catalog
                   .findSshKey(entity.getSshKey().getFingerprint())
-                  .filter(key -> key.getCreatedAtMillis() == entity.getSshKey().getCreatedAtMillis())
-                  .map(key -> command.setDeleteSshKey(createCredentialId(key.getUserId(), key.getId())));
+                  .filter(
+                      key -> key.getCreatedAtMillis() == entity.getSshKey().getCreatedAtMillis())
+                  .map(key ->
+                      command.setDeleteSshKey(createCredentialId(key.getUserId(), key.getId())));
           case TEAM -> Optional.of(command.setDeleteTeam(entity.getTeam().getId()));
           case ACCOUNT -> prepareAccountUpdate(catalog, lost).map(command::setUpdateAccount);
           case MEMBERSHIP -> prepareMembershipChange(catalog, entity);
@@ -143,10 +149,12 @@ final class RevocationReplayer {
       return Optional.empty();
     }
     if (current.get().getAdmin()
-        && catalog.streamMembers(last.getOrganizationId(), 0).filter(Membership::getAdmin).count() == 1) {
+        && catalog.streamMembers(last.getOrganizationId(), 0).filter(Membership::getAdmin).count()
+            == 1) {
       long ownerId = findOrCreatePlaceholder(catalog, last.getUserId());
       executeCommand(
-          CatalogCommand.newBuilder().setPutMembership(current.get().toBuilder().setUserId(ownerId)));
+          CatalogCommand.newBuilder()
+              .setPutMembership(current.get().toBuilder().setUserId(ownerId)));
     }
     // Each grant that ended with the membership has its own revocation.
     return Optional.of(
@@ -190,7 +198,10 @@ final class RevocationReplayer {
     String prefix = Ascii.truncate(project.getName(), LostProjects.MAX_NAME_PREFIX_LENGTH, "");
     return Stream.concat(Stream.of(project.getName()), streamNumberedNames(prefix))
         .filter(name ->
-            catalog.findProject(ownerLogin, name).filter(other -> other.getId() != project.getId()).isEmpty())
+            catalog
+                .findProject(ownerLogin, name)
+                .filter(other -> other.getId() != project.getId())
+                .isEmpty())
         .findFirst()
         .orElseThrow();
   }
@@ -204,7 +215,8 @@ final class RevocationReplayer {
         streamNumberedNames("rollback-placeholder")
             .filter(name ->
                 catalog.findAccount(name).stream()
-                    .allMatch(account -> account.getId() != replacedId && isPlaceholder(catalog, account)))
+                    .allMatch(account ->
+                        account.getId() != replacedId && isPlaceholder(catalog, account)))
             .findFirst()
             .orElseThrow();
     Account.Builder user =

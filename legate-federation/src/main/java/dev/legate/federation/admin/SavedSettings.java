@@ -4,7 +4,6 @@ import static dev.legate.core.ProjectView.CATALOG_ID;
 import static dev.legate.core.RefusedException.requireAccepted;
 
 import com.google.common.collect.Lists;
-import com.google.protobuf.BoolValue;
 import com.google.protobuf.ByteString;
 import dev.legate.cluster.SiteLog;
 import dev.legate.core.LocalEntries;
@@ -14,12 +13,8 @@ import dev.legate.core.SiteSettings;
 import dev.legate.core.proto.Change;
 import dev.legate.core.proto.LocalMutation;
 import dev.legate.core.proto.SiteSetting;
-import dev.legate.core.proto.StreamHead;
 import dev.legate.core.stream.LogView;
 import dev.legate.core.stream.LoggedRecord;
-import dev.legate.federation.SiteMethod;
-import dev.legate.federation.link.SiteTransport;
-import dev.legate.federation.link.SiteTransport.Callers;
 import dev.legate.federation.proto.SavedSetting;
 import dev.legate.federation.site.LocalSite;
 import java.util.HashSet;
@@ -73,7 +68,9 @@ final class SavedSettings {
   private Predicate<String> selectDeliveredKeys(LogView log) {
     Set<String> writtenKeys = new HashSet<>();
     long lastSequence = log.getAppliedSequence(site.name());
-    for (long sequence = forks.findCommonSequence(log, site.name()) + 1; sequence <= lastSequence; sequence++) {
+    for (long sequence = forks.findCommonSequence(log, site.name()) + 1;
+        sequence <= lastSequence;
+        sequence++) {
       Optional<LoggedRecord> logged =
           log.findIndexEntry(site.name(), sequence).flatMap(entry -> log.find(entry.getPosition()));
       if (logged.isEmpty()) {

@@ -140,6 +140,8 @@ final class Arrival {
     }
     ByteString encoded = delivered.getEncodedRecord();
     ProjectRecord record = Messages.parse(ProjectRecord.parser(), encoded);
-    return new LoggedRecord(0, record, encoded, 0, /* withoutFiles= */ false).computeHeader();
+    return new LoggedRecord(
+            0, record, encoded, 0, /* withoutFiles= */ false, /* arrivalMillis= */ 0)
+        .computeHeader();
   }
 }

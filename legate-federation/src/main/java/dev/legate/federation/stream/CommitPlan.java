@@ -94,6 +94,7 @@ final class CommitPlan {
         command.getObjects().getObjectsList().forEach(object -> ids.add(object.getId()));
         command.getObjectsBuilder().setPruneEpoch(log.getPruneEpoch());
       }
+      command.setArrivalMillis(template.getTimeMillis());
       if (command.hasApplyRecord()) {
         command.getApplyRecordBuilder().setRecovering(recoveryCheck.get());
       }

@@ -1,13 +1,12 @@
 package dev.legate.federation.write;
 
-import dev.legate.core.proto.LocalMutation;
-import com.google.protobuf.BoolValue;
 import static dev.legate.core.ProjectView.CATALOG_ID;
 import static dev.legate.core.RefusedException.requireAccepted;
 
 import com.google.common.collect.Iterables;
 import com.google.common.util.concurrent.RateLimiter;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import com.google.protobuf.BoolValue;
 import com.google.protobuf.Empty;
 import dev.legate.cluster.SiteLog;
 import dev.legate.core.LocalEntries;
@@ -15,6 +14,7 @@ import dev.legate.core.Messages;
 import dev.legate.core.RefusedException;
 import dev.legate.core.proto.Command;
 import dev.legate.core.proto.JoinSites;
+import dev.legate.core.proto.LocalMutation;
 import dev.legate.core.proto.Project;
 import dev.legate.core.proto.Refusal.Code;
 import dev.legate.federation.SiteMethod;
@@ -142,8 +142,7 @@ public final class ProjectInitializer {
                 createCommands(project, topology, cursor.getSites(), catalogVersion).stream())
             .toList();
     next.addAllFailedProjectIds(site.evaluateAll(commands));
-    site.writeLocal(
-        CATALOG_ID, LocalEntries.putMessage(cursorKey, next.build()));
+    site.writeLocal(CATALOG_ID, LocalEntries.putMessage(cursorKey, next.build()));
     return true;
   }
 
@@ -160,19 +159,24 @@ public final class ProjectInitializer {
 
   /** A backup copies the catalog last, so a restored cursor can be ahead of the projects. */
   private String getCursorKey() {
-    return CURSOR_PREFIX + site.getIncarnation(site.name()) + (isAuthoritative() ? "/authoritative" : "");
+    return CURSOR_PREFIX
+        + site.getIncarnation(site.name())
+        + (isAuthoritative() ? "/authoritative" : "");
   }
 
   private boolean isAuthoritative() {
-    return cluster.catalog().local().find(AUTHORITATIVE_PREFIX + site.getIncarnation(site.name())).isPresent();
+    return cluster
+        .catalog()
+        .local()
+        .find(AUTHORITATIVE_PREFIX + site.getIncarnation(site.name()))
+        .isPresent();
   }
 
   /** Returns the stored cursor, or a new one if the sites have changed since it was stored. */
   private MembershipCursor readCursor(Topology topology, String cursorKey) {
     JoinSites sites = createJoinSites(topology);
     MembershipCursor cursor =
-        Messages.readLocal(
-            cluster.catalog(), cursorKey, MembershipCursor.parser());
+        Messages.readLocal(cluster.catalog(), cursorKey, MembershipCursor.parser());
     return cursor.getSites().equals(sites)
         ? cursor
         : MembershipCursor.newBuilder().setSites(sites).build();

@@ -28,7 +28,8 @@ class RevocationReplayerTest {
   private final long adminId = common.executeText("create_user {login: 'root' site_admin: true}");
   private final long userId = common.executeText("create_user {login: 'ben'}");
   private final long organizationId =
-      common.executeText("create_organization {organization {login: 'bank'} admin_id: %d}", adminId);
+      common.executeText(
+          "create_organization {organization {login: 'bank'} admin_id: %d}", adminId);
   private final long projectId =
       common.executeText("create_project {owner_id: %d name: 'ledger'}", organizationId);
   private final History lost = new History(new WriteBuffer(common.store));
@@ -43,28 +44,38 @@ class RevocationReplayerTest {
       lost.executeText("delete_token {user_id: %d id: %d}", userId, id);
     }
     lost.executeText("delete_ssh_key {user_id: %d id: %d}", userId, keyId);
-    assertThat(kept.executeText("create_token {user_id: %d hash: 'new'}", userId)).isEqualTo(reusedId);
+    assertThat(kept.executeText("create_token {user_id: %d hash: 'new'}", userId))
+        .isEqualTo(reusedId);
     kept.executeText("create_token {user_id: %d hash: 'child' issuer_id: %d}", userId, tokenId);
 
     replayRevocations();
 
-    assertThat(kept.catalog.listTokens(userId)).map(token -> token.getHash()).containsExactly("new");
+    assertThat(kept.catalog.listTokens(userId))
+        .map(token -> token.getHash())
+        .containsExactly("new");
     assertThat(kept.catalog.listSshKeys(userId)).isEmpty();
   }
 
   @Test
   void revokesEverySourceOfARole() {
-    long leftTeamId = common.executeText("create_team {organization_id: %d name: 'a'}", organizationId);
-    long deletedTeamId = common.executeText("create_team {organization_id: %d name: 'b'}", organizationId);
+    long leftTeamId =
+        common.executeText("create_team {organization_id: %d name: 'a'}", organizationId);
+    long deletedTeamId =
+        common.executeText("create_team {organization_id: %d name: 'b'}", organizationId);
     for (long teamId : List.of(leftTeamId, deletedTeamId)) {
-      common.executeText("put_membership {user_id: %d organization_id: %d team_id: %d}", userId, organizationId, teamId);
+      common.executeText(
+          "put_membership {user_id: %d organization_id: %d team_id: %d}",
+          userId, organizationId, teamId);
       putGrant(common, teamId, Role.WRITE);
     }
-    common.executeText("put_membership {user_id: %d organization_id: %d admin: true}", userId, organizationId);
+    common.executeText(
+        "put_membership {user_id: %d organization_id: %d admin: true}", userId, organizationId);
     common.executeText("update_account {id: %d member_role: WRITE}", organizationId);
     common.executeText("update_project {id: %d visibility: INTERNAL}", projectId);
     putGrant(common, userId, Role.WRITE);
-    lost.executeText("delete_membership {user_id: %d organization_id: %d team_id: %d}", userId, organizationId, leftTeamId);
+    lost.executeText(
+        "delete_membership {user_id: %d organization_id: %d team_id: %d}",
+        userId, organizationId, leftTeamId);
     lost.executeText("delete_team: %d", deletedTeamId);
     lost.executeText("put_membership {user_id: %d organization_id: %d}", userId, organizationId);
     lost.executeText("update_account {id: %d member_role: NONE}", organizationId);
@@ -109,8 +120,11 @@ class RevocationReplayerTest {
   void replacesLastAdministratorAndOwnerWhoseSuccessorIsLost() {
     long personalId = common.executeText("create_project {owner_id: %d name: 'ledger'}", userId);
     long successorId = lost.executeText("create_user {login: 'next' site_admin: true}");
-    lost.executeText("put_membership {user_id: %d organization_id: %d admin: true}", successorId, organizationId);
-    lost.executeText("delete_membership {user_id: %d organization_id: %d}", adminId, organizationId);
+    lost.executeText(
+        "put_membership {user_id: %d organization_id: %d admin: true}",
+        successorId, organizationId);
+    lost.executeText(
+        "delete_membership {user_id: %d organization_id: %d}", adminId, organizationId);
     lost.executeText("update_account {id: %d site_admin: false}", adminId);
     lost.executeText("update_account {id: %d suspended: true}", adminId);
     for (long id : List.of(projectId, personalId)) {
@@ -130,11 +144,13 @@ class RevocationReplayerTest {
   }
 
   private void putGrant(History history, long granteeId, Role role) {
-    history.executeText("put_grant {project_id: %d grantee_id: %d role: %s}", projectId, granteeId, role);
+    history.executeText(
+        "put_grant {project_id: %d grantee_id: %d role: %s}", projectId, granteeId, role);
   }
 
   private Role getKeptRole(long id) {
-    return new Authorizations(kept.catalog).getProjectRole(id, kept.catalog.requireProject(projectId));
+    return new Authorizations(kept.catalog)
+        .getProjectRole(id, kept.catalog.requireProject(projectId));
   }
 
   private void replayRevocations() {
@@ -145,7 +161,8 @@ class RevocationReplayerTest {
 
   private History createHistory() {
     History history = new History(new WriteBuffer(new MemoryStore()));
-    history.executeCommand(Command.newBuilder().setJoinSites(JoinSites.newBuilder().addSites("frankfurt")));
+    history.executeCommand(
+        Command.newBuilder().setJoinSites(JoinSites.newBuilder().addSites("frankfurt")));
     return history;
   }
 
@@ -165,7 +182,8 @@ class RevocationReplayerTest {
     @FormatMethod
     long executeText(String format, Object... arguments) {
       try {
-        CatalogCommand command = TextFormat.parse(format.formatted(arguments), CatalogCommand.class);
+        CatalogCommand command =
+            TextFormat.parse(format.formatted(arguments), CatalogCommand.class);
         return executeCommand(Command.newBuilder().setCatalog(command)).getId();
       } catch (TextFormat.ParseException e) {
         throw new IllegalArgumentException(e);
@@ -175,7 +193,8 @@ class RevocationReplayerTest {
     @CanIgnoreReturnValue
     CatalogResult executeCommand(Command.Builder command) {
       command.setFormatVersion(FormatVersion.CURRENT).setTimeMillis(++timeMillis);
-      return requireAccepted(new ShardStateMachine("frankfurt", 0).apply(store, command.build()).result())
+      return requireAccepted(
+              new ShardStateMachine("frankfurt", 0).apply(store, command.build()).result())
           .getCatalog();
     }
   }

@@ -1,5 +1,6 @@
 package dev.legate.server.catalog;
 
+import static dev.legate.core.ProjectView.CATALOG_ID;
 import static dev.legate.core.RefusedException.requireAccepted;
 
 import com.google.common.base.Splitter;
@@ -96,17 +97,35 @@ public final class DefaultBranches {
     try {
       catalog.execute(actor, CatalogCommand.newBuilder().setUpdateProject(update), requestId);
     } catch (RefusedException e) {
-      if (addedRule
-          && federation
-              .execute(access.newCommand("").setUnprotectPattern(branch).build())
-              .hasRefusal()) {
-        throw new OutcomeUnknownException(
-            "%s was protected, but did not become the default: %s"
-                .formatted(branch, e.getMessage()),
-            e);
+      if (addedRule) {
+        removeAddedRule(
+            federation, access.newCommand("").setUnprotectPattern(branch).build(), requestId, e);
       }
       throw e;
     }
+  }
+
+  /** Runs {@code removal} after {@code refusal}, unless another attempt may rely on the rule. */
+  static void removeAddedRule(
+      Federation federation, Command removal, String requestId, RefusedException refusal) {
+    if (RepeatableIds.isRepeatable(requestId)) {
+      // A stored refusal is final, but a client may repeat these two with the same key.
+      if (refusal.getCode() == Code.UNAVAILABLE || refusal.getCode() == Code.OVERLOADED) {
+        throw reportRemainingRule(removal, refusal);
+      }
+      federation.storeRefusal(CATALOG_ID, requestId, refusal.getMessage());
+    }
+    if (federation.execute(removal).hasRefusal()) {
+      throw reportRemainingRule(removal, refusal);
+    }
+  }
+
+  private static OutcomeUnknownException reportRemainingRule(
+      Command removal, RefusedException refusal) {
+    return new OutcomeUnknownException(
+        "%s was protected, but did not become the default: %s"
+            .formatted(removal.getUnprotectPattern(), refusal.getMessage()),
+        refusal);
   }
 
   /** Returns whether it added a rule. */

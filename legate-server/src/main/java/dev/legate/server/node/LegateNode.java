@@ -122,7 +122,8 @@ public final class LegateNode implements AutoCloseable {
                 scheduler,
                 admission,
                 meters,
-                new MajorityClock(clock, cluster::getMajorityTime).withZone(clock.getZone())));
+                new MajorityClock(clock, cluster::getMajorityTime, cluster::getMajorityUpperBound)
+                    .withZone(clock.getZone())));
 
     CatalogModule catalog =
         closeOnStop(

@@ -1,6 +1,5 @@
 package dev.legate.server.pulls;
 
-import dev.legate.core.proto.ReviewUser;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.legate.core.catalog.CatalogNames;
 import dev.legate.core.proto.Comment;
@@ -9,6 +8,7 @@ import dev.legate.core.proto.Review;
 import dev.legate.core.proto.ReviewActivity;
 import dev.legate.core.proto.ReviewChange;
 import dev.legate.core.proto.ReviewEvent;
+import dev.legate.core.proto.ReviewUser;
 import dev.legate.core.proto.Verdict;
 import dev.legate.core.review.ReviewView;
 import dev.legate.core.review.Reviews;
@@ -113,8 +113,7 @@ record ReviewPayload(RenderContext context, ObjectNode payload) {
       }
       case REVIEWER_ADDED, REVIEWER_REMOVED ->
           payload.set(
-              "requested_reviewer",
-              context.links().renderUser(getReviewer(review, detail)));
+              "requested_reviewer", context.links().renderUser(getReviewer(review, detail)));
       case LABEL_ADDED, LABEL_REMOVED -> payload.set("label", context.links().renderLabel(detail));
       case AUTO_MERGE_CANCELED -> payload.put("reason", detail);
       default -> {}

@@ -1,9 +1,7 @@
 package dev.legate.server.purge;
 
-import java.util.function.Function;
-import java.util.function.Supplier;
-import com.google.common.base.Suppliers;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.base.Suppliers;
 import com.google.protobuf.BoolValue;
 import com.google.protobuf.StringValue;
 import dev.legate.cluster.ProjectHandle;
@@ -32,6 +30,8 @@ import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Function;
+import java.util.function.Supplier;
 import org.eclipse.jgit.lib.Constants;
 import org.eclipse.jgit.lib.ObjectId;
 

@@ -1,6 +1,5 @@
 package dev.legate.testing.catalog;
 
-import java.util.Optional;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.awaitility.Awaitility.await;
 
@@ -15,6 +14,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
@@ -88,7 +88,11 @@ public final class WebhookReceiver implements AutoCloseable {
     return await()
         .atMost(TestCluster.TIMEOUT)
         .until(
-            () -> received.stream().map(Received::body).filter(body -> body.contains(text)).findFirst(),
+            () ->
+                received.stream()
+                    .map(Received::body)
+                    .filter(body -> body.contains(text))
+                    .findFirst(),
             Optional::isPresent)
         .orElseThrow();
   }

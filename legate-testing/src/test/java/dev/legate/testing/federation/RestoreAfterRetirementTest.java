@@ -10,6 +10,7 @@ import dev.legate.testing.cluster.TestCluster;
 import dev.legate.testing.cluster.TestProject;
 import dev.legate.testing.cluster.TestSite;
 import dev.legate.testing.cluster.TestUser;
+import dev.legate.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Map;
@@ -77,6 +78,33 @@ class RestoreAfterRetirementTest {
           () -> frankfurt.smartHttp(admin, project).listRefs("refs/rescue/").size() == 1);
       assertThat(frankfurt.smartHttp(admin, project).listRefs("refs/heads/bangalore/")).isEmpty();
       assertThat(api.get(STATUS_PATH).path("stoppedStreams")).isEmpty();
+    }
+  }
+
+  @Test
+  @ExpectedFailure(
+      journal = "bug-recovery-from-retired-site.md",
+      message = "branches of the retired site")
+  void retirementThatReachedNoOtherSiteSurvivesTheRestore(@TempDir Path backup) throws IOException {
+    try (TestCluster cluster = TestCluster.builder().nodesPerSite(1).start()) {
+      TestSite frankfurt = cluster.primary();
+      TestUser admin = cluster.admin();
+      TestProject project = cluster.createProject(admin);
+      cluster.awaitConvergence();
+      frankfurt.runCli(admin, "backup", "create", backup.toString()).requireSuccess();
+      cluster.cutLinkAndAwaitDetection();
+      frankfurt
+          .api(admin)
+          .post("/api/legate/v1/sites/bangalore/retire", Map.of("confirm", "bangalore"));
+      new TrackedBranch(admin, project, "bangalore/late").push(cluster.replica());
+
+      cluster.restoreSite(frankfurt, backup);
+      cluster.healLink();
+      cluster.startSite(frankfurt);
+
+      assertThat(frankfurt.smartHttp(admin, project).listRefs("refs/heads/bangalore/"))
+          .as("branches of the retired site")
+          .isEmpty();
     }
   }
 
