@@ -14,8 +14,9 @@ cannot make them expire early. That left a site of one node, and a site whose cl
 **Second fix:** `RetentionClock` stores the node's total monotonic running time, and the offsets of the site's time from it. A retention
 uses the lowest offset within that much running time. So neither a jump forward nor the correction of a slow clock adds age.
 The age of a webhook delivery uses it too. That of an email does not: a new tester, a model, showed that a site of one node then
-announced events of any age. No test covers that. A site of one node deletes nothing before it has run for the retention,
-because after a restore or an upgrade it has no earlier offsets.
+announced events of any age. No test covers that. A node deletes nothing before it has run for the retention,
+because with an empty disk, or after a restore or an upgrade, it has no earlier offsets. Sites of several nodes were exempt at first, until another tester,
+a model, emptied one disk after all clocks had jumped, and that node deleted fresh history. The list of flagged writes uses this time too.
 
 **Rejected:** A bound on the rate at which the time catches up, and a waiting period after a jump. Both still delete early if the
 clock stays wrong.
@@ -24,8 +25,8 @@ clock stays wrong.
 another site trimmed the record at once. A log entry now stores its time of arrival, and its retention starts at the later of the two times.
 Entries that earlier builds received have no such time.
 
-**Cost:** A new or restored site keeps the records that it receives for a whole retention. A node's downtime delays deletions by as long. After a clock was set far back, they can pause for one retention. So they do at
-a site of one node after its upgrade or restore. Each node writes one small file a minute.
+**Cost:** A new or restored site keeps the records that it receives for a whole retention. A node's downtime delays deletions by as long. After a clock was set far back, they can pause for one retention. So they do in
+the shards that a new, restored or upgraded node leads. Each node writes one small file a minute.
 
 **Test:** `RetentionTest`, which failed before the second fix, `RecordStreamTest.retainsRecordOfASlowClockFromItsArrival`, which failed
 before the third, `RetentionClockTest`, `HealthMonitorTest` and `MajorityClockTest`.

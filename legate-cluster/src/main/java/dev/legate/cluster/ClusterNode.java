@@ -341,8 +341,8 @@ public final class ClusterNode implements SiteCluster, AutoCloseable {
 
   @Override
   public Instant getRetentionTime(Duration retention) {
-    // Only other nodes' clocks can confirm an age that exceeds this node's running time.
-    return listNodes().size() > 1 || retentionClock.getRunningTime().compareTo(retention) >= 0
+    // All clocks of the site may have jumped before this node first ran.
+    return retentionClock.getRunningTime().compareTo(retention) >= 0
         ? retentionClock.getTime(retention)
         : Instant.EPOCH;
   }

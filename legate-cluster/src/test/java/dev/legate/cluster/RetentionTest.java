@@ -10,15 +10,20 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
-import org.junit.jupiter.api.Test;
+import java.util.Arrays;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RetentionTest {
   private static final long PROJECT_ID = 7;
 
-  @Test
-  void singleNodeKeepsRecordThatOnlyItsClockFindsOld(@TempDir Path directory) throws IOException {
-    try (TestSite site = TestSite.create(directory, "a")) {
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void newNodesKeepRecordThatOnlyTheirClocksFindOld(int nodeCount, @TempDir Path directory)
+      throws IOException {
+    String[] names = Arrays.copyOf(new String[] {"a", "b", "c"}, nodeCount);
+    try (TestSite site = TestSite.create(directory, names)) {
       ClusterNode node = site.getNode("a");
       Command.Builder command =
           Command.newBuilder()
@@ -27,7 +32,10 @@ class RetentionTest {
       command.getJoinSitesBuilder().addSites(node.site());
       RefusedException.requireAccepted(node.submit(command.build()));
 
-      new RetentionEnforcer(node, ClusterConfig.defaults(), site.getMeters("a")).trimLogs();
+      for (String name : names) {
+        new RetentionEnforcer(site.getNode(name), ClusterConfig.defaults(), site.getMeters(name))
+            .trimLogs();
+      }
 
       LogState log = node.read(PROJECT_ID, view -> view.log().state());
       assertThat(log.getPosition()).isPositive();

@@ -1,5 +1,7 @@
 package dev.legate.federation.admin;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.Streams;
 import dev.legate.core.ProjectView;
 import dev.legate.core.SiteSettings;
@@ -59,7 +61,8 @@ final class LostRevocations {
                 change.hasSetting()
                     ? describeSetting(change.getSetting())
                     : describeChange(change.getCatalog(), version)),
-        (revocation, index) -> revocation.setId("lost-%s-%d".formatted(hash, index)).build());
+        (revocation, index) ->
+            requireNonNull(revocation).setId("lost-%s-%d".formatted(hash, index)).build());
   }
 
   private Stream<LostRevocation.Builder> describeChange(CatalogChange change, long version) {

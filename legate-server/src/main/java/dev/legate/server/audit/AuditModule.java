@@ -27,7 +27,9 @@ public final class AuditModule implements AutoCloseable {
       Admission admission,
       Clock clock,
       MeterRegistry meters) {
-    FlaggedWrites flaggedWrites = new FlaggedWrites(catalog, federation, retention, clock);
+    FlaggedWrites flaggedWrites =
+        new FlaggedWrites(
+            catalog, federation, retention, clock, () -> cluster.getRetentionTime(retention));
     log = new AuditLog(cluster, flaggedWrites);
     checker =
         scheduler.repeat(

@@ -21,6 +21,7 @@ import dev.legate.server.http.Json;
 import java.io.UncheckedIOException;
 import java.time.Clock;
 import java.time.Duration;
+import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -42,12 +43,19 @@ final class FlaggedWrites {
   private final Federation federation;
   private final Duration retention;
   private final Clock clock;
+  private final InstantSource retentionClock;
 
-  FlaggedWrites(Catalog catalog, Federation federation, Duration retention, Clock clock) {
+  FlaggedWrites(
+      Catalog catalog,
+      Federation federation,
+      Duration retention,
+      Clock clock,
+      InstantSource retentionClock) {
     this.catalog = catalog;
     this.federation = federation;
     this.retention = retention;
     this.clock = clock;
+    this.retentionClock = retentionClock;
     federation.register(LIST, (_, _, query) -> readPage(catalog.syncLocal(), query));
   }
 
@@ -99,7 +107,7 @@ final class FlaggedWrites {
   /** Removes a bounded number of the writes that were detected before the retention period. */
   void trimExpiredWrites() {
     List<LocalMutation> mutations =
-        planTrim(catalog.local(), clock.millis() - retention.toMillis());
+        planTrim(catalog.local(), retentionClock.millis() - retention.toMillis());
     if (!mutations.isEmpty()) {
       catalog.writeLocal(mutations);
     }

@@ -113,7 +113,7 @@ public final class DefaultBranches {
       if (refusal.getCode() == Code.UNAVAILABLE || refusal.getCode() == Code.OVERLOADED) {
         throw reportRemainingRule(removal, refusal);
       }
-      federation.storeRefusal(CATALOG_ID, requestId, refusal.getMessage());
+      federation.storeRefusal(CATALOG_ID, requestId, refusal.getRefusal().getMessage());
     }
     if (federation.execute(removal).hasRefusal()) {
       throw reportRemainingRule(removal, refusal);
