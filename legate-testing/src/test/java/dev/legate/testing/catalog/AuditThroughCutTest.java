@@ -3,6 +3,7 @@ package dev.legate.testing.catalog;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import dev.legate.testsupport.ExpectedFailure;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.legate.cli.client.RestClient;
 import dev.legate.testing.client.StockGit;
@@ -89,6 +90,34 @@ class AuditThroughCutTest {
     healLink();
 
     assertFlagged(project, "user_suspended");
+  }
+
+  @Test
+  @ExpectedFailure(journal = "bug-audit-log-omits-flagged-writes.md", message = "user_suspended")
+  void flagsThreadResolutionOfSuspendedUser(@TempDir Path directory) {
+    TestProject project = cluster.createProject(user);
+    RestClient replica = cluster.replica().api(user);
+    StockGit git = StockGit.init(directory, cluster.replica().remoteUrl(user, project));
+    git.commitFile("file", "first\n", "Add a file");
+    git.run("push", "origin", "main");
+    String headId = git.commitFile("file", "second\n", "Change the file");
+    git.run("push", "origin", "HEAD:refs/for/main");
+    int number = replica.get(project.apiPath("/pulls")).at("/0/number").asInt();
+    JsonNode comment =
+        replica.post(
+            project.apiPath("/pulls/" + number + "/comments"),
+            Map.of("body", "Why?", "commit_id", headId, "path", "file", "line", 1));
+    cluster.cutLinkAndAwaitDetection();
+    admin.put("/api/v3/users/" + user.login() + "/suspended", null);
+    replica.put(project.legateApiPath("/reviews/%d/threads/%d/resolution".formatted(number, comment.path("id").asLong())), null);
+    healLink();
+
+    assertFlagged(project, "user_suspended");
+    assertThat(
+            admin
+                .getAllPages(project.legateApiPath("/audit-log?flagged=true"))
+                .findValuesAsText("action"))
+        .contains("review.resolution");
   }
 
   private void healLink() {

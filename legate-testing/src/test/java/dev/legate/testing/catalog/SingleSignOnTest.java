@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import dev.legate.testsupport.ExpectedFailure;
 import dev.legate.cli.client.RestClient;
 import dev.legate.server.http.Json;
 import dev.legate.testing.client.WebSession;
@@ -202,6 +203,28 @@ class SingleSignOnTest {
 
     assertThat(admin.get(collaborator + "/permission").path("permission").asText())
         .isEqualTo("none");
+  }
+
+  @Test
+  @ExpectedFailure(journal = "bug-omitted-claim-keeps-grants.md", message = "ledger")
+  void endsGrantsThatAnOmittedClaimKeptButNotLaterGrants() throws Exception {
+    String collaborator = "/api/v3/repos/org-former/%s/collaborators/former";
+    joinMirroredTeam("former");
+    for (String name : List.of("ledger", "later")) {
+      admin.post("/api/v3/orgs/org-former/repos", Map.of("name", name));
+    }
+    admin.put(collaborator.formatted("ledger"), Map.of("permission", "admin"));
+    assertThat(signIn(Map.of("sub", "former", "preferred_username", "former")).uri())
+        .hasPath("/projects");
+    admin.put(collaborator.formatted("later"), Map.of("permission", "write"));
+
+    signInWithGroups(cluster.replica(), "former", List.of("other"));
+
+    assertThat(List.of("ledger", "later"))
+        .map(name -> admin.get(collaborator.formatted(name) + "/permission"))
+        .map(response -> response.path("permission").asText())
+        .as("permissions on ledger and later")
+        .containsExactly("none", "write");
   }
 
   @Test

@@ -7,6 +7,8 @@ import static dev.legate.testing.web.Chromium.submitForm;
 import static dev.legate.testing.web.Chromium.triggerPoll;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.legate.testing.cluster.TestUser;
+import dev.legate.testsupport.ExpectedFailure;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.microsoft.playwright.Page;
 import dev.legate.cli.client.RestClient;
@@ -30,6 +32,23 @@ class OpenPageTest extends ReviewBrowserBase {
     JsonNode user = api.get("/api/v3/user");
     assertThat(user.path("home_site").asText()).isEqualTo("bangalore");
     assertThat(user.path("email_disabled").asBoolean()).as("email_disabled").isTrue();
+  }
+
+  @Test
+  @ExpectedFailure(journal = "bug-email-form-changes-home-site.md", message = "Timeout")
+  void emailSettingsDoNotSaveTheDefaultHomeSite() {
+    TestSite site = review.project().cluster().primary();
+    TestUser newUser = review.project().cluster().createUser("unassigned");
+    RestClient api = site.api(newUser);
+    Page page = chromium.openPage(site, newUser, "/settings/email");
+    api.patch("/api/v3/user", Map.of("home_site", "bangalore"));
+
+    page.locator("input[name=enabled]").uncheck();
+    submitForm(page, "Save");
+
+    JsonNode user = api.get("/api/v3/user");
+    assertThat(user.path("email_disabled").asBoolean()).as("email_disabled").isTrue();
+    assertThat(user.path("home_site").asText()).isEqualTo("bangalore");
   }
 
   @Test
