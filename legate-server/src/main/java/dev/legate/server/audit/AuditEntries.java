@@ -2,6 +2,8 @@ package dev.legate.server.audit;
 
 import static com.google.common.base.Strings.emptyToNull;
 
+import com.google.common.base.Ascii;
+import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.legate.core.ProjectView;
 import dev.legate.core.catalog.CatalogView;
@@ -35,10 +37,27 @@ record AuditEntries(CatalogView catalog, ProjectView project) {
             .put("site", record.getWriterSite())
             .put("request_id", record.getRequestId())
             .put("final", project.isFinal(record.getOrigin(), record.getSequence()));
-    changes.stream()
-        .flatMap(new AuditEvents(catalog)::describeChange)
-        .forEach(entry.putArray("events")::add);
-    listFlags(record, missed).forEach(entry.putArray("flags")::add);
+    ArrayNode events = entry.putArray("events");
+    changes.stream().flatMap(new AuditEvents(catalog)::describeChange).forEach(events::add);
+    List<String> flags = listFlags(record, missed);
+    flags.forEach(entry.putArray("flags")::add);
+    // The audit log omits an entry without events, but must list every flagged write.
+    if (events.isEmpty() && !flags.isEmpty()) {
+      changes.stream()
+          // An early record has an entry of its own.
+          .filter(change -> !change.hasEarlyRecord())
+          .map(AuditEntries::describeKind)
+          .distinct()
+          .forEach(events::add);
+    }
     return entry;
+  }
+
+  private static ObjectNode describeKind(Change change) {
+    return change.hasReview()
+        ? Json.object()
+            .put("action", "review." + Ascii.toLowerCase(change.getReview().getKindCase().name()))
+            .put("number", change.getReview().getNumber())
+        : Json.object().put("action", Ascii.toLowerCase(change.getKindCase().name()));
   }
 }

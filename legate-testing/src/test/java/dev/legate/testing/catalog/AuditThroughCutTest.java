@@ -3,7 +3,6 @@ package dev.legate.testing.catalog;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import dev.legate.testsupport.ExpectedFailure;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.legate.cli.client.RestClient;
 import dev.legate.testing.client.StockGit;
@@ -93,7 +92,6 @@ class AuditThroughCutTest {
   }
 
   @Test
-  @ExpectedFailure(journal = "bug-audit-log-omits-flagged-writes.md", message = "user_suspended")
   void flagsThreadResolutionOfSuspendedUser(@TempDir Path directory) {
     TestProject project = cluster.createProject(user);
     RestClient replica = cluster.replica().api(user);
