@@ -1,5 +1,7 @@
 package dev.legate.server.webhook;
 
+import dev.legate.core.ref.RefNames;
+import java.util.Optional;
 import com.google.common.collect.EvictingQueue;
 import dev.legate.core.ProjectView;
 import dev.legate.core.catalog.CatalogView;
@@ -106,12 +108,13 @@ final class RecordRebuilder {
             .setName(name)
             .setOldId(entry.getOldId())
             .setNewId(entry.getNewId())
+            .setRenamedTo(entry.getRenamedTo())
             .setVersion(entry.getVersion());
     sorter.addChange(RecordId.of(entry), actor, Change.newBuilder().setRef(ref).build());
   }
 
   private void addTimeline(Review current) {
-    Review.Builder review = current.toBuilder();
+    Review.Builder review = current.toBuilder().setSourceBranch(findOriginalSource(current));
     List<ReviewEvent> recordEvents = new ArrayList<>();
     reviews.scanEvents(
         current.getNumber(),
@@ -130,15 +133,62 @@ final class RecordRebuilder {
 
   /** Advances {@code review} by the {@code events} of one record. */
   private void addUpdate(Review.Builder review, Review current, List<ReviewEvent> events) {
-    events.forEach(event -> applyStateChange(review, event));
+    for (ReviewEvent event : events) {
+      applyStateChange(review, event);
+      applyBranchChange(review, current, event);
+    }
     ReviewEvent last = events.getLast();
     if (isMissing.test(RecordId.of(last.getStamp()))) {
       setRevision(review, current, reviews.getRevision(current, last.getRevision()));
-      ReviewUpdate.Builder update =
-          ReviewUpdate.newBuilder().setReview(review).addAllEvents(events);
+      ReviewUpdate.Builder update = ReviewUpdate.newBuilder().setReview(review);
+      events.stream()
+          .filter(event -> !isRename(event) || findNewName(event).isPresent())
+          .forEach(update::addEvents);
       addReviewChange(
           last.getStamp(), last.getActor(), ReviewChange.newBuilder().setUpdate(update));
     }
+  }
+
+  private String findOriginalSource(Review current) {
+    List<ReviewEvent> renames = new ArrayList<>();
+    reviews.scanEvents(current.getNumber(), event -> !isRename(event) || renames.add(event));
+    String source = current.getSourceBranch();
+    for (ReviewEvent rename : renames.reversed()) {
+      if (findNewName(rename).equals(Optional.of(source))) {
+        source = rename.getDetail();
+      }
+    }
+    return source;
+  }
+
+  /** Leaves the target of {@code review} empty while it is that of the event's revision. */
+  private void applyBranchChange(Review.Builder review, Review current, ReviewEvent event) {
+    switch (event.getKind()) {
+      case OPENED, REVISION_ADDED, RETARGETED -> review.clearTargetBranch();
+      case BRANCH_RENAMED -> {
+        setRevision(review, current, reviews.getRevision(current, event.getRevision()));
+        if (review.getTargetBranch().equals(event.getDetail())) {
+          findNewName(event).ifPresent(review::setTargetBranch);
+        } else if (review.getSourceBranch().equals(event.getDetail())) {
+          findNewName(event).ifPresent(review::setSourceBranch);
+        }
+      }
+      default -> {}
+    }
+  }
+
+  /** Returns the branch's name after {@code rename}, which format 4 did not record. */
+  private Optional<String> findNewName(ReviewEvent rename) {
+    return view.refs()
+        .streamHistoryBackward(RefNames.BRANCH_PREFIX + rename.getDetail())
+        .filter(entry -> !entry.getRenamedTo().isEmpty())
+        .filter(entry -> RecordId.of(entry).equals(RecordId.of(rename.getStamp())))
+        .findFirst()
+        .map(entry -> RefNames.shortenBranch(entry.getRenamedTo()));
+  }
+
+  private static boolean isRename(ReviewEvent event) {
+    return event.getKind() == ReviewEvent.Kind.BRANCH_RENAMED;
   }
 
   private void addComment(Comment header) {
@@ -188,9 +238,11 @@ final class RecordRebuilder {
   }
 
   private static void setRevision(Review.Builder review, Review current, Revision revision) {
+    if (review.getTargetBranch().isEmpty()) {
+      review.setTargetBranch(revision.getTargetBranch());
+    }
     review
         .setCurrentRevision(revision)
-        .setTargetBranch(revision.getTargetBranch())
         .clearVotes()
         .addAllVotes(
             current.getVotesList().stream()

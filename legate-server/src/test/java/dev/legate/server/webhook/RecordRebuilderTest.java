@@ -15,7 +15,6 @@ import dev.legate.core.proto.Command;
 import dev.legate.core.proto.JoinSites;
 import dev.legate.core.proto.Project;
 import dev.legate.core.proto.Push;
-import dev.legate.testsupport.ExpectedFailure;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -28,7 +27,6 @@ class RecordRebuilderTest {
   private final ShardStateMachine machine = new ShardStateMachine("frankfurt", 0);
 
   @Test
-  @ExpectedFailure(journal = "bug-rebuilt-rename-event.md", message = "branch names")
   void rebuildsTheBranchNamesOfEachEvent() {
     executeCommand(Command.newBuilder().setJoinSites(JoinSites.newBuilder().addSites("frankfurt")));
     executeCommand(Command.newBuilder().setPush(createPush("base", BASE_ID)));
