@@ -5,10 +5,10 @@
 @param Page page
 @param Account user
 @param List<String> sites
-!{String homeSite = sites.contains(user.getHomeSite()) ? user.getHomeSite() : page.primary();}
+!{String homeSite = EmailPages.getHomeSite(user, sites);}
 @template.account.layout(page = page, title = "Email", content = @`
   @template.ui.form(page = page, action = "/settings/email", layout = "card card-body stack", requiredSite = page.primary(), content = @`
-    @template.ui.originals(EmailPages.toFormValues(user))
+    @template.ui.originals(EmailPages.toFormValues(user, sites))
     @if(user.getEmail().isEmpty())
       <p>Your account has no address. Ask an administrator to add one.</p>
     @else

@@ -8,7 +8,6 @@ import static dev.legate.testing.web.Chromium.triggerPoll;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.legate.testing.cluster.TestUser;
-import dev.legate.testsupport.ExpectedFailure;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.microsoft.playwright.Page;
 import dev.legate.cli.client.RestClient;
@@ -35,7 +34,6 @@ class OpenPageTest extends ReviewBrowserBase {
   }
 
   @Test
-  @ExpectedFailure(journal = "bug-email-form-changes-home-site.md", message = "Timeout")
   void emailSettingsDoNotSaveTheDefaultHomeSite() {
     TestSite site = review.project().cluster().primary();
     TestUser newUser = review.project().cluster().createUser("unassigned");

@@ -31,15 +31,20 @@ public record EmailPages(
         request, "account/email", Map.of("user", user, "sites", List.copyOf(federation.sites())));
   }
 
-  public static FormValues toFormValues(Account user) {
+  /** Returns the user's home site, or the primary, which is first in {@code sites}. */
+  public static String getHomeSite(Account user, List<String> sites) {
+    return sites.contains(user.getHomeSite()) ? user.getHomeSite() : sites.getFirst();
+  }
+
+  public static FormValues toFormValues(Account user, List<String> sites) {
     return new FormValues()
         .addCheckbox("enabled", !user.getEmailDisabled())
-        .add("home_site", user.getHomeSite());
+        .add("home_site", getHomeSite(user, sites));
   }
 
   private void updateSettings(RequestContext request) {
     Account user = catalog.syncView().requireAccount(request.principal().id());
-    Form form = toFormValues(user).readChanges(request);
+    Form form = toFormValues(user, federation.sites()).readChanges(request);
     UpdateAccount.Builder update = UpdateAccount.newBuilder().setId(user.getId());
     form.findChange("enabled", form::has).ifPresent(enabled -> update.setEmailDisabled(!enabled));
     form.findChange("home_site", form::get).ifPresent(update::setHomeSite);
