@@ -1,0 +1,49 @@
+package dev.legate.testing.transfer;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import dev.legate.testing.client.ProcessResult;
+import dev.legate.testing.client.StockGit;
+import dev.legate.testing.cluster.TestCluster;
+import dev.legate.testing.cluster.TestUser;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import dev.legate.testsupport.ExpectedFailure;
+
+class ImportThroughCutTest {
+  private final TestCluster cluster = TestCluster.shared();
+  private final TestUser user = cluster.createUser("importer");
+
+  @TempDir Path directory;
+
+  @Test
+  @ExpectedFailure(journal = "bug-import-in-cut-overlaps-numbers.md", message = "1 failed")
+  void failsUntilEverySiteHasSkippedTheReviewNumbers() throws IOException {
+    Files.createDirectory(directory.resolve("sources"));
+    StockGit source = StockGit.init(directory.resolve("sources/numbers"), "unused");
+    source.commitFile("README", "text", "Start");
+    source.run("update-ref", "refs/pull/7/head", "HEAD");
+    runImport().requireSuccess();
+    cluster.awaitConvergence();
+    cluster.cutLinkAndAwaitDetection();
+    try {
+      assertThat(runImport().requireSuccess().stderr()).contains("numbered above 7");
+      source.run("update-ref", "refs/pull/500/head", "HEAD");
+
+      assertThat(runImport().output())
+          .contains("1 failed", "not confirmed by bangalore")
+          .doesNotContain("numbered above 500");
+    } finally {
+      cluster.healLink();
+      cluster.awaitConvergence();
+    }
+
+    assertThat(runImport().requireSuccess().stderr()).contains("numbered above 500");
+  }
+
+  private ProcessResult runImport() {
+    return cluster.primary().runCli(user, "project", "import", "--owner=" + user.login(), "--work-dir=" + directory.resolve("work"), directory.resolve("sources").toString());
+  }
+}
