@@ -3,6 +3,7 @@ package dev.legate.server.auth;
 import static dev.legate.core.ProjectView.CATALOG_ID;
 import static dev.legate.core.RefusedException.requireAccepted;
 
+import dev.legate.core.ProjectView;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.Empty;
@@ -80,6 +81,11 @@ public final class Catalog {
   /** Returns the catalog with every write that this site has acknowledged. */
   public CatalogView syncView() {
     return new CatalogView(cluster.syncCatalog());
+  }
+
+  /** Like {@link #syncView}, but with the log and the site-local data. */
+  ProjectView syncProjectView() {
+    return cluster.syncCatalog();
   }
 
   /** Runs {@code query} on this node's copy and, if that finds nothing, on the site's. */

@@ -2,6 +2,8 @@ package dev.legate.server.auth;
 
 import static dev.legate.core.ProjectView.CATALOG_ID;
 
+import dev.legate.core.proto.Revocation;
+import java.util.Map;
 import com.google.protobuf.Empty;
 import dev.legate.core.LocalEntries;
 import dev.legate.core.LocalView;
@@ -88,7 +90,8 @@ public final class TeamMirror {
             .build();
     catalog.writeLocal(
         List.of(LocalEntries.putMessage(PENDING_PREFIX + user.id(), report).build()));
-    if (!listOutdatedTeams(view, report).isEmpty()) {
+    if (!listOutdatedTeams(view, report).isEmpty()
+        || !listConfirmedDepartures(view, report).stream().allMatch(RetainedGrants::isEmpty)) {
       deliverReport(report, /* delayed= */ false);
     }
   }
@@ -126,11 +129,33 @@ public final class TeamMirror {
       catalog.writeLocal(
           List.of(LocalEntries.replaceCounter(key, appliedMillis, report.getTimeMillis())));
       listOutdatedTeams(catalog.syncView(), report).forEach(team -> updateMembership(team, report));
+      listConfirmedDepartures(catalog.syncView(), report).forEach(RetainedGrants::removeGrants);
     }
     return Empty.getDefaultInstance();
   }
 
+  /** Covers the organizations that the user has left, and has no group of by a complete claim. */
+  private List<RetainedGrants> listConfirmedDepartures(CatalogView view, GroupReport report) {
+    if (report.getClaimOmitted()) {
+      return List.of();
+    }
+    Map<Long, Boolean> hasGroupByOrganizationId =
+        streamMirroredTeams(view)
+            .collect(
+                Collectors.toMap(
+                    Team::getOrganizationId, team -> isInGroup(team, report), Boolean::logicalOr));
+    return view.listRevocationsAfter(report.getUserId(), 0).stream()
+        .map(Revocation::getResourceId)
+        .distinct()
+        .filter(resourceId -> !hasGroupByOrganizationId.getOrDefault(resourceId, true))
+        .map(organizationId -> new RetainedGrants(catalog, report.getUserId(), organizationId))
+        .toList();
+  }
+
   private void updateMembership(Team team, GroupReport report) {
+    if (report.getClaimOmitted()) {
+      new RetainedGrants(catalog, report.getUserId(), team.getOrganizationId()).markDeparture();
+    }
     Membership.Builder membership =
         Membership.newBuilder()
             .setUserId(report.getUserId())

@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import dev.legate.testsupport.ExpectedFailure;
 import dev.legate.cli.client.RestClient;
 import dev.legate.server.http.Json;
 import dev.legate.testing.client.WebSession;
@@ -206,7 +205,6 @@ class SingleSignOnTest {
   }
 
   @Test
-  @ExpectedFailure(journal = "bug-omitted-claim-keeps-grants.md", message = "ledger")
   void endsGrantsThatAnOmittedClaimKeptButNotLaterGrants() throws Exception {
     String collaborator = "/api/v3/repos/org-former/%s/collaborators/former";
     joinMirroredTeam("former");
