@@ -2,9 +2,9 @@ package dev.legate.server.audit;
 
 import static com.google.common.base.Strings.emptyToNull;
 
-import com.google.common.base.Ascii;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.base.Ascii;
 import dev.legate.core.ProjectView;
 import dev.legate.core.catalog.CatalogView;
 import dev.legate.core.proto.Change;

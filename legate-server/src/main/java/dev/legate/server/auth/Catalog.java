@@ -3,7 +3,6 @@ package dev.legate.server.auth;
 import static dev.legate.core.ProjectView.CATALOG_ID;
 import static dev.legate.core.RefusedException.requireAccepted;
 
-import dev.legate.core.ProjectView;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.Empty;
@@ -14,6 +13,7 @@ import dev.legate.cluster.rpc.RpcException;
 import dev.legate.cluster.rpc.RpcMethod;
 import dev.legate.core.LocalView;
 import dev.legate.core.OutcomeUnknownException;
+import dev.legate.core.ProjectView;
 import dev.legate.core.RefusedException;
 import dev.legate.core.SiteSettings;
 import dev.legate.core.catalog.Authorizations;

@@ -85,7 +85,9 @@ record RetainedGrants(Catalog catalog, long userId, long organizationId) {
     boolean marked = isMarked(state);
     String primary = state.state().getPrimary();
     long lastVersion = view.getVersion();
-    for (long sequence = version + 1; sequence <= lastVersion && !projectIds.isEmpty(); sequence++) {
+    for (long sequence = version + 1;
+        sequence <= lastVersion && !projectIds.isEmpty();
+        sequence++) {
       Optional<ProjectRecord> record =
           state
               .log()

@@ -2,8 +2,6 @@ package dev.legate.server.auth;
 
 import static dev.legate.core.ProjectView.CATALOG_ID;
 
-import dev.legate.core.proto.Revocation;
-import java.util.Map;
 import com.google.protobuf.Empty;
 import dev.legate.core.LocalEntries;
 import dev.legate.core.LocalView;
@@ -15,6 +13,7 @@ import dev.legate.core.proto.Actor;
 import dev.legate.core.proto.CatalogCommand;
 import dev.legate.core.proto.LocalMutation;
 import dev.legate.core.proto.Membership;
+import dev.legate.core.proto.Revocation;
 import dev.legate.core.proto.Team;
 import dev.legate.federation.Federation;
 import dev.legate.federation.SiteMethod;
@@ -22,6 +21,7 @@ import dev.legate.server.auth.proto.GroupReport;
 import java.time.Clock;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;

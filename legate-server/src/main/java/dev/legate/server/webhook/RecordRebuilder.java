@@ -1,7 +1,5 @@
 package dev.legate.server.webhook;
 
-import dev.legate.core.ref.RefNames;
-import java.util.Optional;
 import com.google.common.collect.EvictingQueue;
 import dev.legate.core.ProjectView;
 import dev.legate.core.catalog.CatalogView;
@@ -22,9 +20,11 @@ import dev.legate.core.proto.ReviewUser;
 import dev.legate.core.proto.Revision;
 import dev.legate.core.proto.SiteChange;
 import dev.legate.core.proto.WriteStamp;
+import dev.legate.core.ref.RefNames;
 import dev.legate.core.review.ReviewView;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.function.Predicate;
 

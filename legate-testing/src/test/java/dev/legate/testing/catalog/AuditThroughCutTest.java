@@ -107,7 +107,10 @@ class AuditThroughCutTest {
             Map.of("body", "Why?", "commit_id", headId, "path", "file", "line", 1));
     cluster.cutLinkAndAwaitDetection();
     admin.put("/api/v3/users/" + user.login() + "/suspended", null);
-    replica.put(project.legateApiPath("/reviews/%d/threads/%d/resolution".formatted(number, comment.path("id").asLong())), null);
+    replica.put(
+        project.legateApiPath(
+            "/reviews/%d/threads/%d/resolution".formatted(number, comment.path("id").asLong())),
+        null);
     healLink();
 
     assertFlagged(project, "user_suspended");

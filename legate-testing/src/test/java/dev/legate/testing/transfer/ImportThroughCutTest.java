@@ -1,16 +1,17 @@
 package dev.legate.testing.transfer;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.legate.testing.client.ProcessResult;
 import dev.legate.testing.client.StockGit;
 import dev.legate.testing.cluster.TestCluster;
 import dev.legate.testing.cluster.TestUser;
+import dev.legate.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import dev.legate.testsupport.ExpectedFailure;
 
 class ImportThroughCutTest {
   private final TestCluster cluster = TestCluster.shared();
@@ -44,6 +45,14 @@ class ImportThroughCutTest {
   }
 
   private ProcessResult runImport() {
-    return cluster.primary().runCli(user, "project", "import", "--owner=" + user.login(), "--work-dir=" + directory.resolve("work"), directory.resolve("sources").toString());
+    return cluster
+        .primary()
+        .runCli(
+            user,
+            "project",
+            "import",
+            "--owner=" + user.login(),
+            "--work-dir=" + directory.resolve("work"),
+            directory.resolve("sources").toString());
   }
 }

@@ -7,11 +7,11 @@ import static dev.legate.testing.web.Chromium.submitForm;
 import static dev.legate.testing.web.Chromium.triggerPoll;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.legate.testing.cluster.TestUser;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.microsoft.playwright.Page;
 import dev.legate.cli.client.RestClient;
 import dev.legate.testing.cluster.TestSite;
+import dev.legate.testing.cluster.TestUser;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
