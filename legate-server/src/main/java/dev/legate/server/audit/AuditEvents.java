@@ -27,6 +27,7 @@ import dev.legate.core.proto.StatusReporter;
 import dev.legate.core.proto.Team;
 import dev.legate.server.catalog.DeployKeyService;
 import dev.legate.server.http.Json;
+import dev.legate.server.webhook.StartPoints;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -61,7 +62,11 @@ final class AuditEvents {
       case PROTECTION -> Stream.of(describeProtection(change.getProtection()));
       case SITE -> Stream.of(describeSite(change.getSite()));
       case CATALOG -> Stream.of(describeCatalogChange(change.getCatalog()));
-      case SETTING -> Stream.of(describeSetting(change.getSetting()));
+      case SETTING -> 
+          Stream.of(change.getSetting())
+              // The hook's own setting has the entry.
+              .filter(setting -> !SiteSettings.getFeature(setting).equals(StartPoints.FEATURE))
+              .map(this::describeSetting);
       case LFS_LOCK ->
           Stream.of(
               createEvent(change.getLfsLock().getReleased() ? "lfs.unlock" : "lfs.lock")

@@ -90,7 +90,8 @@ final class EventEnqueuer {
       if (!cursor.hasProcessed()) {
         cursor
             .setProcessed(log.computeLoggedThrough(cursor.getLogPosition()))
-            .setRebuildFromMillis(hook.getActivatedAtMillis());
+            .setRebuildFromMillis(
+                cursor.getStartPoint().getSequencesCount() > 0 ? 0 : hook.getActivatedAtMillis());
       }
       Batch batch = new Batch(project, hook, handle, cursor);
       reader.readBatch(project, handle.view(), queue.order(), cursor, batch);
@@ -108,7 +109,10 @@ final class EventEnqueuer {
     // The incarnation changes at the end of a recovery.
     catalog.requireSiteReadable();
     if (hook.getIncarnation() < hooks.getSite().getIncarnation()) {
-      cursor.setSkipBeforeMillis(hook.getActivatedAtMillis());
+      StartPoints.findPoint(catalog.syncSettings(), hook, project.getId())
+          .ifPresentOrElse(
+              point -> cursor.setStartPoint(point).clearSkipBeforeMillis(),
+              () -> cursor.setSkipBeforeMillis(hook.getActivatedAtMillis()));
     }
     if (cursor.getActivatedAtMillis() == 0) {
       cursor.setLogPosition(findStartPosition(log, project)).clearEventIndex();
@@ -219,6 +223,7 @@ final class EventEnqueuer {
       int index = -1;
       for (ProjectRecord record : records) {
         if (record.getTimeMillis() < cursor.getSkipBeforeMillis()
+            || StartPoints.coversRecord(cursor.getStartPoint(), record)
             || belongsToFormerOwner(project, hook, record)) {
           continue;
         }

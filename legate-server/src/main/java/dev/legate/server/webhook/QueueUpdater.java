@@ -1,7 +1,7 @@
 package dev.legate.server.webhook;
 
 import com.google.common.collect.Lists;
-import com.google.protobuf.Empty;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.legate.cluster.ProjectHandle;
 import dev.legate.cluster.SiteCluster;
 import dev.legate.cluster.rpc.RpcException;
@@ -13,9 +13,12 @@ import dev.legate.core.proto.Project;
 import dev.legate.core.proto.Refusal.Code;
 import dev.legate.server.auth.Catalog;
 import dev.legate.server.webhook.proto.QueueUpdate;
+import dev.legate.server.webhook.proto.StartPoint;
+import dev.legate.server.webhook.proto.StartPointMap;
 import dev.legate.server.webhook.proto.Webhook;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -23,9 +26,9 @@ import java.util.stream.Stream;
 
 /** Starts and deletes a hook's queues, which for an organization are spread over all shards. */
 final class QueueUpdater {
-  private static final RpcMethod<QueueUpdate, Empty> UPDATE_QUEUES =
+  private static final RpcMethod<QueueUpdate, StartPointMap> UPDATE_QUEUES =
       RpcMethod.unary(
-          "Webhooks/UpdateQueues", QueueUpdate.getDefaultInstance(), Empty.getDefaultInstance());
+          "Webhooks/UpdateQueues", QueueUpdate.getDefaultInstance(), StartPointMap.getDefaultInstance());
   private static final Duration NODE_TIMEOUT = Duration.ofSeconds(10);
   private static final int PROJECTS_PER_CALL = 100;
 
@@ -38,9 +41,9 @@ final class QueueUpdater {
     cluster.rpcServer().register(UPDATE_QUEUES, (_, update) -> applyUpdate(update));
   }
 
-  /** Moves the cursors of the inactive {@code hook} to the end of each project's log. */
-  void startQueues(Webhook hook) {
-    updateQueues(
+  /** Moves the cursors of the inactive {@code hook} to the end of each project's log, and returns those ends by project ID. */
+  Map<Long, StartPoint> startQueues(Webhook hook) {
+    return updateQueues(
         QueueUpdate.Action.START,
         hook,
         HookStore.streamProjects(catalog.syncView(), hook.getTargetId()));
@@ -62,33 +65,35 @@ final class QueueUpdater {
                             || project.getTransferVersion() > 0)));
   }
 
-  private void updateQueues(QueueUpdate.Action action, Webhook hook, Stream<Project> projects) {
+  @CanIgnoreReturnValue
+  private Map<Long, StartPoint> updateQueues(QueueUpdate.Action action, Webhook hook, Stream<Project> projects) {
     Map<Integer, List<Long>> idsByShard =
         projects
             .map(Project::getId)
             .collect(Collectors.groupingBy(id -> cluster.locate(id).shardId()));
+    Map<Long, StartPoint> points = new HashMap<>();
     idsByShard.forEach((shardId, ids) -> {
       for (List<Long> batch : Lists.partition(ids, PROJECTS_PER_CALL)) {
-        sendUpdate(
+        points.putAll(sendUpdate(
             QueueUpdate.newBuilder()
                 .setAction(action)
                 .setHook(hook)
                 .setShardId(shardId)
                 .addAllProjectIds(batch)
-                .build());
+                .build()).getPointsMap());
       }
     });
+    return points;
   }
 
-  private void sendUpdate(QueueUpdate update) {
+  private StartPointMap sendUpdate(QueueUpdate update) {
     RefusedException unavailable =
         new RefusedException(
             Code.UNAVAILABLE,
             "no node of shard %d could update the webhook's queues".formatted(update.getShardId()));
     for (String node : cluster.locate(update.getProjectIds(0)).nodes()) {
       try {
-        cluster.getChannel(node, "catalog").call(UPDATE_QUEUES, update, NODE_TIMEOUT);
-        return;
+        return cluster.getChannel(node, "catalog").call(UPDATE_QUEUES, update, NODE_TIMEOUT);
       } catch (RpcException | RefusedException e) {
         unavailable.addSuppressed(e);
       }
@@ -96,11 +101,13 @@ final class QueueUpdater {
     throw unavailable;
   }
 
-  private Empty applyUpdate(QueueUpdate update) {
+  private StartPointMap applyUpdate(QueueUpdate update) {
+    StartPointMap.Builder points = StartPointMap.newBuilder();
     List<Command> commands = new ArrayList<>();
     for (long projectId : update.getProjectIdsList()) {
       try (ProjectHandle project = cluster.read(projectId)) {
         DeliveryQueue queue = new DeliveryQueue(project.view(), update.getHook());
+        points.putPoints(projectId, StartPoints.readCurrent(project.view()));
         commands.addAll(
             update.getAction() == QueueUpdate.Action.DELETE
                 ? queue.deleteAll()
@@ -108,6 +115,6 @@ final class QueueUpdater {
       }
     }
     cluster.submitAll(commands).forEach(RefusedException::requireAccepted);
-    return Empty.getDefaultInstance();
+    return points.build();
   }
 }

@@ -86,6 +86,7 @@ final class RecordReader {
                 catalog.view(),
                 id ->
                     id.timeMillis() >= cursor.getRebuildFromMillis()
+                        && !StartPoints.coversId(cursor.getStartPoint(), id)
                         && !order.isProcessed(
                             id, cursor.getProcessed(), cursor.getLogPosition() + 1))
             .rebuildRecords(project);

@@ -171,12 +171,17 @@ public final class WebhookService {
         federation.execute(
             Command.newBuilder().setProjectId(CATALOG_ID).setAdoptIncarnation(true).build()));
     SiteState site = hooks.getSite();
-    Webhook created =
-        hook.setId(hooks.allocateId(site)).setIncarnation(site.getIncarnation()).build();
+    hook.setId(hooks.allocateId(site)).setIncarnation(site.getIncarnation());
     // The cursors come first, so that no clock has to decide which records predate the hook.
-    queues.startQueues(created);
-    hooks.insertHook(target.actor, created);
+    startQueues(hook);
+    hooks.insertHook(target.actor, hook.build());
     dispatcher.wakeLeaders(target.id);
+  }
+
+  private void startQueues(Webhook.Builder hook) {
+    Webhook started = hook.build();
+    hook.setStartBucketCount(
+        StartPoints.storePoints(federation, started, queues.startQueues(started)));
   }
 
   public Webhook updateHook(Target target, int hookId, Settings settings, String requestId) {
@@ -190,7 +195,7 @@ public final class WebhookService {
     boolean activated = hook.getActive() && !previous.getActive();
     if (activated) {
       hook.setActivatedAtMillis(clock.millis()).setIncarnation(hooks.getSite().getIncarnation());
-      queues.startQueues(hook.build());
+      startQueues(hook);
     }
     hooks.replaceHook(target.actor, previous, hook.build(), requestId);
     if (activated) {
@@ -209,6 +214,7 @@ public final class WebhookService {
         target.actor, hook, hook.toBuilder().setActive(false).build(), /* requestId= */ "");
     try {
       queues.deleteQueues(hook);
+      StartPoints.deletePoints(federation, hook);
       hooks.deleteHook(target.actor, hook, requestId);
     } catch (RefusedException e) {
       throw new OutcomeUnknownException(

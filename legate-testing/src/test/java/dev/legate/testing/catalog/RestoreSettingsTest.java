@@ -25,15 +25,16 @@ class RestoreSettingsTest {
       throws IOException {
     try (TestCluster cluster = TestCluster.builder().nodesPerSite(1).start()) {
       for (TestSite site : cluster.sites()) {
-        try (WebhookReceiver receiver = new WebhookReceiver()) {
-          verifyRecovery(cluster, site, receiver, directory.resolve(site.name()));
+        try (WebhookReceiver receiver = new WebhookReceiver();
+            WebhookReceiver backlogReceiver = new WebhookReceiver()) {
+          verifyRecovery(cluster, site, receiver, backlogReceiver, directory.resolve(site.name()));
         }
       }
     }
   }
 
   private static void verifyRecovery(
-      TestCluster cluster, TestSite site, WebhookReceiver receiver, Path directory) {
+      TestCluster cluster, TestSite site, WebhookReceiver receiver, WebhookReceiver backlogReceiver, Path directory) {
     TestUser admin = cluster.admin();
     TestUser suspended = cluster.createUser("suspended");
     TestProject project = cluster.createProject(admin);
@@ -61,15 +62,26 @@ class RestoreSettingsTest {
     api.put(leaking.legateApiPath("/purges/" + leaker.resolveRevision("HEAD:file")), Map.of());
     awaitPurge(api, leaking);
     String foreignBranch = site.equals(cluster.primary()) ? "bangalore/topic" : "frankfurt/topic";
+    TestProject lagging = cluster.createProject(admin);
+    TestSite peer = site.equals(cluster.primary()) ? cluster.replica() : cluster.primary();
+    String peerRef = "refs/heads/" + peer.name() + "/topic";
+    git.run("push", peer.remoteUrl(admin, lagging), "HEAD~:" + peerRef);
+    cluster.awaitConvergence();
     cluster.cutLinkAndAwaitDetection();
+    // This push precedes the hook by the clock, but follows it at the hook's site.
+    git.run("push", peer.remoteUrl(admin, lagging), "HEAD:" + peerRef);
+    api.post(lagging.apiPath("/hooks"), Map.of("config", Map.of("url", backlogReceiver.getUrl())));
     git.run("push", "-o", "redirect", "origin", "HEAD:refs/heads/" + foreignBranch);
     cluster.healLink();
     cluster.awaitConvergence();
     cluster.restoreSite(site, backup);
     receiver.clearDeliveries();
+    backlogReceiver.clearDeliveries();
     cluster.startSite(site);
 
     receiver.awaitDeliveries(200, 2);
+    backlogReceiver.awaitDeliveries(200, 1);
+    assertThat(backlogReceiver.listPushedIds(peerRef)).containsOnly(firstId);
     assertThat(api.get(hooks)).containsExactly(created);
     String secondId = pushCommit(git, "after the restore");
     receiver.awaitDeliveries(200, 3);
