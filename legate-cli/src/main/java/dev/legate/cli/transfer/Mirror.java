@@ -82,15 +82,11 @@ final class Mirror {
       git.run("config", "lfs.pushurl", targetUrl + "/info/lfs");
       git.run("config", "lfs.locksverify", "false");
       git.run("lfs", "fetch", "--all", "origin");
-      git.run("lfs", "push", "--all", targetUrl);
-      // Without arguments, git-lfs reads only branches and tags.
-      List<String> otherRefs =
-          listRefs().idsByName().keySet().stream()
-              .filter(name -> name.matches("refs/(?!heads/|tags/).*"))
-              .toList();
-      for (List<String> names : Lists.partition(otherRefs, 500)) {
+      // By itself, git-lfs reads only branches and tags, and confuses refs with one short name.
+      List<String> tipIds = listRefs().idsByName().values().stream().distinct().toList();
+      for (List<String> ids : Lists.partition(tipIds, 500)) {
         git.run(
-            Stream.concat(Stream.of("lfs", "push", "--all", targetUrl), names.stream()).toList(),
+            Stream.concat(Stream.of("lfs", "push", "--all", targetUrl), ids.stream()).toList(),
             "");
       }
     } catch (CommandException e) {

@@ -220,6 +220,28 @@ class ImportExportTest {
   }
 
   @Test
+  void importsLfsObjectsOfBranchesWithAmbiguousNames() {
+    StockGit source = createSource("app");
+    source.run("lfs", "install", "--local");
+    source.commitFile(".gitattributes", "*.bin filter=lfs -text\n", "Track binaries");
+    source.run("tag", "--message=Release", "v1");
+    source.run("tag", "blob", "HEAD:.gitattributes");
+    for (String branch : List.of("v1", "refs/notes/x")) {
+      source.commitFile("logo.bin", branch, "Add a logo");
+      source.run("update-ref", "refs/heads/" + branch, "HEAD");
+      source.run("reset", "--hard", "HEAD~");
+    }
+    source.commitFile("logo.bin", "large content", "Add a logo");
+    source.run("update-ref", "refs/notes/x", "HEAD");
+    source.run("reset", "--hard", "HEAD~");
+
+    runImport().requireSuccess();
+
+    // The export fails if any LFS object is missing.
+    assertExportsLfsObject(new TestProject(user.login(), "app"));
+  }
+
+  @Test
   void importsLfsObjectsThatAnEarlierImportSkipped() {
     StockGit source = createSource("app");
     source.run("lfs", "install", "--local");
