@@ -10,6 +10,7 @@ import dev.legate.cli.client.RestClient;
 import dev.legate.testing.cluster.ClusterClient;
 import dev.legate.testing.cluster.TestNode;
 import dev.legate.testing.cluster.TestProject;
+import dev.legate.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -104,13 +105,7 @@ class ReviewSearchTest {
 
   @Test
   void marksResultThatTextBeyondTheLimitCouldChange() {
-    int number = fixture.openReview(fixture.replica, "login", "a.txt", "a\n");
-    RestClient asha = fixture.replica.api(fixture.asha);
-    String path = fixture.formatIssuePath(number, "/comments");
-    for (int index = 0; index < 17; index++) {
-      asha.post(path, Map.of("body", "log ".repeat(16_000)));
-    }
-    asha.post(path, Map.of("body", "A deadlock"));
+    RestClient asha = openReviewWithLongComments();
 
     assertThat(List.of("deadlock", "-deadlock"))
         .allMatch(query ->
@@ -119,6 +114,28 @@ class ReviewSearchTest {
     assertThat(searchTitles(asha, "deadlock is:closed")).isEmpty();
     assertThat(searchTitles(fixture.replica.api(fixture.cluster.createUser("eve")), "deadlock"))
         .isEmpty();
+  }
+
+  @Test
+  @ExpectedFailure(journal = "bug-search-omits-text.md", message = "late comment")
+  void findsTextAfterTheFirstMebibyte() {
+    RestClient asha = openReviewWithLongComments();
+
+    assertThat(asha.get("/api/v3/search/issues?q=deadlock+org:" + fixture.asha.login()).path("items"))
+        .as("matches of the late comment")
+        .hasSize(1);
+  }
+
+  /** Returns the author's client. */
+  private RestClient openReviewWithLongComments() {
+    int number = fixture.openReview(fixture.replica, "login", "a.txt", "a\n");
+    RestClient asha = fixture.replica.api(fixture.asha);
+    String path = fixture.formatIssuePath(number, "/comments");
+    for (int index = 0; index < 17; index++) {
+      asha.post(path, Map.of("body", "log ".repeat(16_000)));
+    }
+    asha.post(path, Map.of("body", "A deadlock"));
+    return asha;
   }
 
   /** Searches only Asha's projects, because other tests create projects that everyone can read. */
