@@ -86,8 +86,7 @@ final class Mirror {
       List<String> tipIds = listRefs().idsByName().values().stream().distinct().toList();
       for (List<String> ids : Lists.partition(tipIds, 500)) {
         git.run(
-            Stream.concat(Stream.of("lfs", "push", "--all", targetUrl), ids.stream()).toList(),
-            "");
+            Stream.concat(Stream.of("lfs", "push", "--all", targetUrl), ids.stream()).toList(), "");
       }
     } catch (CommandException e) {
       throw new CommandException(

@@ -62,7 +62,7 @@ final class AuditEvents {
       case PROTECTION -> Stream.of(describeProtection(change.getProtection()));
       case SITE -> Stream.of(describeSite(change.getSite()));
       case CATALOG -> Stream.of(describeCatalogChange(change.getCatalog()));
-      case SETTING -> 
+      case SETTING ->
           Stream.of(change.getSetting())
               // The hook's own setting has the entry.
               .filter(setting -> !SiteSettings.getFeature(setting).equals(StartPoints.FEATURE))

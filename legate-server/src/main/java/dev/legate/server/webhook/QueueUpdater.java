@@ -28,7 +28,9 @@ import java.util.stream.Stream;
 final class QueueUpdater {
   private static final RpcMethod<QueueUpdate, StartPointMap> UPDATE_QUEUES =
       RpcMethod.unary(
-          "Webhooks/UpdateQueues", QueueUpdate.getDefaultInstance(), StartPointMap.getDefaultInstance());
+          "Webhooks/UpdateQueues",
+          QueueUpdate.getDefaultInstance(),
+          StartPointMap.getDefaultInstance());
   private static final Duration NODE_TIMEOUT = Duration.ofSeconds(10);
   private static final int PROJECTS_PER_CALL = 100;
 
@@ -41,7 +43,10 @@ final class QueueUpdater {
     cluster.rpcServer().register(UPDATE_QUEUES, (_, update) -> applyUpdate(update));
   }
 
-  /** Moves the cursors of the inactive {@code hook} to the end of each project's log, and returns those ends by project ID. */
+  /**
+   * Moves the cursors of the inactive {@code hook} to the end of each project's log, and returns
+   * those ends by project ID.
+   */
   Map<Long, StartPoint> startQueues(Webhook hook) {
     return updateQueues(
         QueueUpdate.Action.START,
@@ -66,7 +71,8 @@ final class QueueUpdater {
   }
 
   @CanIgnoreReturnValue
-  private Map<Long, StartPoint> updateQueues(QueueUpdate.Action action, Webhook hook, Stream<Project> projects) {
+  private Map<Long, StartPoint> updateQueues(
+      QueueUpdate.Action action, Webhook hook, Stream<Project> projects) {
     Map<Integer, List<Long>> idsByShard =
         projects
             .map(Project::getId)
@@ -74,13 +80,15 @@ final class QueueUpdater {
     Map<Long, StartPoint> points = new HashMap<>();
     idsByShard.forEach((shardId, ids) -> {
       for (List<Long> batch : Lists.partition(ids, PROJECTS_PER_CALL)) {
-        points.putAll(sendUpdate(
-            QueueUpdate.newBuilder()
-                .setAction(action)
-                .setHook(hook)
-                .setShardId(shardId)
-                .addAllProjectIds(batch)
-                .build()).getPointsMap());
+        points.putAll(
+            sendUpdate(
+                    QueueUpdate.newBuilder()
+                        .setAction(action)
+                        .setHook(hook)
+                        .setShardId(shardId)
+                        .addAllProjectIds(batch)
+                        .build())
+                .getPointsMap());
       }
     });
     return points;

@@ -34,7 +34,11 @@ class RestoreSettingsTest {
   }
 
   private static void verifyRecovery(
-      TestCluster cluster, TestSite site, WebhookReceiver receiver, WebhookReceiver backlogReceiver, Path directory) {
+      TestCluster cluster,
+      TestSite site,
+      WebhookReceiver receiver,
+      WebhookReceiver backlogReceiver,
+      Path directory) {
     TestUser admin = cluster.admin();
     TestUser suspended = cluster.createUser("suspended");
     TestProject project = cluster.createProject(admin);

@@ -66,7 +66,9 @@ class SnapshotEmailTest {
       String logLine = "Sent a snapshot of project " + primary.get(project.apiPath("")).path("id");
       await()
           .atMost(TestCluster.TIMEOUT)
-          .until(() -> Files.readString(cluster.process(cluster.primary().node(0)).getLogFile()).contains(logLine));
+          .until(() ->
+              Files.readString(cluster.process(cluster.primary().node(0)).getLogFile())
+                  .contains(logLine));
     }
   }
 }

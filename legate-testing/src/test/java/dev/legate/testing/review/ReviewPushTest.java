@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.legate.testing.client.PushReport;
 import dev.legate.testing.client.StockGit;
+import dev.legate.testsupport.ExpectedFailure;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -152,6 +153,21 @@ class ReviewPushTest {
     git.run("switch", "main");
     git.run("review", "--download", Integer.toString(number));
     assertThat(git.resolveRevision("HEAD")).isEqualTo(amended);
+  }
+
+  @Test
+  @ExpectedFailure(journal = "bug-git-review-needs-gitreview.md", message = "JSONDecodeError")
+  void gitReviewListsAndDownloadsWithoutItsConfigurationFile() {
+    git.run("config", "gitreview.remote", "origin");
+    git.run("config", "gitreview.branch", "main");
+    git.run("review", "--setup");
+    String commitId = git.commitFile("a.txt", "a\n", "Fix login");
+    int number = PushReport.parseReviewNumbers(git.run("review").output()).getFirst();
+    git.run("reset", "--hard", "HEAD~");
+
+    assertThat(git.run("review", "--list").stdout()).contains("Fix login");
+    git.run("review", "--download", fixture.getReview(number, "").path("change_id").asText());
+    assertThat(git.resolveRevision("HEAD")).isEqualTo(commitId);
   }
 
   @Test

@@ -121,7 +121,8 @@ class ReviewSearchTest {
   void findsTextAfterTheFirstMebibyte() {
     RestClient asha = openReviewWithLongComments();
 
-    assertThat(asha.get("/api/v3/search/issues?q=deadlock+org:" + fixture.asha.login()).path("items"))
+    assertThat(
+            asha.get("/api/v3/search/issues?q=deadlock+org:" + fixture.asha.login()).path("items"))
         .as("matches of the late comment")
         .hasSize(1);
   }
