@@ -26,14 +26,50 @@ import org.eclipse.jgit.revwalk.RevWalk;
 record RevisionGuard(ReviewView reviews, ObjectReader reader, DiffService diffs, long pusherId) {
   /** Checks the commits of {@code upload}, and adds the heads with which it compared them. */
   void checkUpload(ReviewUpload.Builder upload) throws IOException {
+    boolean hasOutdatedCommit = false;
     for (int index = 0; index < upload.getCommitsCount(); index++) {
       UploadedCommit.Builder commit = upload.getCommitsBuilder(index);
+      boolean hasOutdatedAncestor = hasOutdatedCommit;
       for (Review review : reviews.listByChangeId(commit.getChangeId())) {
         if (Reviews.isOpen(review) && review.getTargetBranch().equals(upload.getTargetBranch())) {
           checkCommit(review, commit, index == upload.getCommitsCount() - 1);
           upload.addCheckedHeadIds(Reviews.getHeadId(review));
+          if (commit.getOutdated() || reviews.listByHead(commit.getId()).contains(review)) {
+            hasOutdatedCommit |= !commit.getId().equals(Reviews.getHeadId(review));
+          } else if (hasOutdatedAncestor) {
+            requireWholeChange(review, commit.getId());
+          }
         }
       }
+    }
+  }
+
+  /**
+   * An outdated ancestor does not merge. Refuses {@code commitId} if it has a part of the current
+   * revision only through that ancestor, because no review would keep that part.
+   */
+  private void requireWholeChange(Review review, String commitId) throws IOException {
+    String headId = Reviews.getHeadId(review);
+    if (isReplay(headId, commitId) && !isReplay(commitId, headId)) {
+      throw new RefusedException(
+          Code.CONFLICT,
+          "commit %.10s would drop a part of revision %d of review #%d, because a commit below it is outdated; continue from %s"
+              .formatted(
+                  commitId,
+                  review.getCurrentRevision().getNumber(),
+                  review.getNumber(),
+                  Reviews.formatHeadRef(review.getNumber())));
+    }
+  }
+
+  private boolean isReplay(String oldId, String newId) throws IOException {
+    try (RevWalk walk = new RevWalk(reader)) {
+      return Replays.isReplay(
+          reader,
+          toRange(walk.parseCommit(ObjectId.fromString(oldId))),
+          toRange(walk.parseCommit(ObjectId.fromString(newId))));
+    } catch (MissingObjectException _) {
+      return false;
     }
   }
 

@@ -9,6 +9,8 @@ import dev.legate.testing.cluster.TestSite;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** An upload of a stack keeps what colleagues uploaded since it was fetched. */
 class StackUploadTest {
@@ -108,6 +110,53 @@ class StackUploadTest {
 
     assertThat(fixture.tryPush(replica, "HEAD:refs/for/main").stderr())
         .contains("would replace revision 2");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"moved.txt", "app.txt"})
+  void refusesStackThatWouldDropAChangeThatAColleagueMovedUp(String movedPath) {
+    String movedText = replaceLine(ReviewFixture.INITIAL_TEXT, 20, "moved");
+    String secondText =
+        replaceLine(
+            movedPath.equals("app.txt") ? movedText : ReviewFixture.INITIAL_TEXT, 5, "second");
+    git.run("switch", "--create", "work");
+    git.commitFile("a.txt", "a\n", "First\n\nChange-Id: Ia");
+    amendFile(movedPath, movedText);
+    git.commitFile("app.txt", secondText, "Second\n\nChange-Id: Ib");
+    fixture.push(replica, "HEAD:refs/for/main");
+    git.run("switch", "--create", "moved", "main");
+    git.commitFile("a.txt", "a\n", "First\n\nChange-Id: Ia");
+    git.commitFile(movedPath, movedText, "Second\n\nChange-Id: Ib");
+    amendFile("app.txt", secondText);
+    pushAsBen();
+    fixture.advanceMain("c.txt", "c\n");
+
+    git.run("switch", "--create", "reworded", "work");
+    git.run("commit", "--amend", "--message", "Reworded\n\nChange-Id: Ib");
+    assertThat(fixture.tryPush(replica, "HEAD:refs/for/main").stderr()).contains("would drop");
+    git.run("rebase", "main", "work");
+    assertThat(fixture.tryPush(replica, "HEAD:refs/for/main").stderr()).contains("would drop");
+
+    git.run("rebase", "main", "moved");
+    assertThat(fixture.push(replica, "HEAD:refs/for/main")).hasSize(2);
+  }
+
+  @Test
+  void acceptsRebaseOfAStackWhoseFirstCommitAColleagueEdited() {
+    int number = uploadTwoRevisionsAsBen();
+    git.run("cherry-pick", "work");
+    pushAsBen();
+
+    git.run("rebase", "main", "work");
+
+    assertThat(fixture.push(replica, "HEAD:refs/for/main")).hasSize(2);
+    assertThat(fixture.getReview(number, "").path("revision").asInt()).isEqualTo(2);
+  }
+
+  private void amendFile(String path, String content) {
+    git.commitFile(path, content, "Amend");
+    git.run("reset", "--soft", "HEAD^");
+    git.run("commit", "--amend", "--no-edit");
   }
 
   /** Leaves the branch "work" on revision 1 and "fix" at revision 2, both behind main. */
