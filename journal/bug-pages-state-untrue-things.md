@@ -8,9 +8,9 @@
   changes to an archived or deleted project. An owner could be listed as a reader, `HEAD` could be the default branch, a plain `git push`
   failed after the commands of an empty project, and every publication warned about a reply to a deleted thread.
 - **Cause:** Each page had omitted that case.
-- **Fix:** Each is corrected, stated or no longer offered. A rename by the target still clears a viewed mark, and the text of a reply to a
+- **Fix:** Each is corrected, stated or no longer offered. A viewed mark follows the target's rename of its file. The text of a reply to a
   deleted thread appears only as an excerpt in one warning.
 - **Test:** `PageStatementsTest`; `CodeNavigationTest.keepsRangeOfLinesThroughSignInBlameAndPermalink`;
-  `UnsentTextTest.asksOnlyOnceAboutReplyToDeletedThread`;
+  `UnsentTextTest.asksOnlyOnceAboutReplyToDeletedThread`; `ShownChangeTest.viewedMarkFollowsARenameByTheTarget`;
   `PrintedCommandTest.plainPushWorksAfterTheCommandsOfAnEmptyProjectOnAnotherBranch`;
   `ReviewStateMachineTest.voteOnEarlierRevisionLeavesItsVoterInTheAttentionSet`. The changes of wording have no test.

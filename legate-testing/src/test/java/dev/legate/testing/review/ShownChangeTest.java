@@ -40,6 +40,24 @@ class ShownChangeTest {
   }
 
   @Test
+  void viewedMarkFollowsARenameByTheTarget() {
+    int number =
+        fixture.openReview(replica, "work", "app.txt", replaceLine(INITIAL_TEXT, 5, "ours"));
+    submitForm(number, "/viewed", Map.of("path", "app.txt", "viewed", "true"));
+    git.run("switch", "main");
+    git.run("mv", "app.txt", "renamed.txt");
+    git.run("commit", "--message", "Rename app.txt");
+    git.run("push", "origin", "main");
+    git.run("rebase", "main", "bangalore/work");
+    fixture.push(replica, "HEAD");
+
+    assertThat(readPage(number, "/files")).containsPattern(VIEWED_MARK);
+
+    submitForm(number, "/viewed", Map.of("path", "renamed.txt", "viewed", "false"));
+    assertThat(readPage(number, "/files")).doesNotContainPattern(VIEWED_MARK);
+  }
+
+  @Test
   void viewedMarkOutlastsARebaseUnlessItRevertsTheTarget() {
     String ours = replaceLine(INITIAL_TEXT, 5, "ours");
     int number = fixture.openReview(replica, "work", "app.txt", ours);

@@ -11,6 +11,7 @@ import dev.legate.core.proto.LocalWrite;
 import dev.legate.core.proto.Revision;
 import dev.legate.federation.Federation;
 import dev.legate.server.diff.CommitRange;
+import dev.legate.server.diff.FileChange;
 import dev.legate.server.diff.FileDiff;
 import dev.legate.server.diff.TreeDiff;
 import dev.legate.server.review.TreeFiles;
@@ -18,10 +19,13 @@ import java.io.IOException;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
+import org.eclipse.jgit.diff.DiffEntry.ChangeType;
 import org.eclipse.jgit.lib.ObjectId;
+import org.eclipse.jgit.lib.ObjectReader;
 import org.eclipse.jgit.treewalk.TreeWalk;
 
 /**
@@ -38,6 +42,12 @@ public final class ViewedFiles {
   }
 
   Set<String> listViewedPaths(ReviewContext context, int revision) throws IOException {
+    return listMarks(context, revision).keySet();
+  }
+
+  /** Maps each viewed path to the paths of its marks, which differ after the target's rename. */
+  private SetMultimap<String, String> listMarks(ReviewContext context, int revision)
+      throws IOException {
     String prefix = formatKeyPrefix(context);
     SetMultimap<CommitRange, String> pathsByRange = HashMultimap.create();
     for (Map.Entry<String, ByteString> mark :
@@ -47,33 +57,70 @@ public final class ViewedFiles {
           .ifPresent(range -> pathsByRange.put(range, path));
     }
     CommitRange shownRange = diffs.getRange(context, revision);
-    Set<String> paths = new HashSet<>();
+    SetMultimap<String, String> marks = HashMultimap.create();
     for (CommitRange range : pathsByRange.keySet()) {
       TreeDiff since = diffs.diffs().diffRevisions(context.snapshot().reader(), range, shownRange);
       if (!since.truncated()) {
         Set<String> changedPaths =
             since.files().stream().map(FileDiff::path).collect(Collectors.toSet());
-        paths.addAll(Sets.difference(pathsByRange.get(range), changedPaths));
+        Set<String> unchangedPaths = Sets.difference(pathsByRange.get(range), changedPaths);
+        unchangedPaths.forEach(path -> marks.put(path, path));
+        for (FileChange rename : listRenames(context, range, shownRange, unchangedPaths)) {
+          if (!changedPaths.contains(rename.newPath())) {
+            marks.put(rename.newPath(), rename.oldPath());
+          }
+        }
       }
     }
-    return paths;
+    return marks;
+  }
+
+  /** Returns the target's renames of those {@code paths} that {@code shown} lacks. */
+  private List<FileChange> listRenames(
+      ReviewContext context, CommitRange viewed, CommitRange shown, Set<String> paths)
+      throws IOException {
+    ObjectReader reader = context.snapshot().reader();
+    ObjectId newBase = shown.base();
+    if (newBase == null || Objects.equals(newBase, viewed.base())) {
+      return List.of();
+    }
+    Set<String> missingPaths = new HashSet<>(paths);
+    diffs
+        .diffs()
+        .diffCommits(reader, shown)
+        .files()
+        .forEach(file -> missingPaths.remove(file.path()));
+    // The diff of the bases can be large.
+    return missingPaths.isEmpty()
+        ? List.of()
+        : diffs
+            .diffs()
+            .diffCommits(reader, new CommitRange(viewed.base(), newBase))
+            .files()
+            .stream()
+            .map(FileDiff::change)
+            .filter(change ->
+                change.type() == ChangeType.RENAME && missingPaths.contains(change.oldPath()))
+            .toList();
   }
 
   void setViewed(ReviewContext context, int revision, String path, boolean viewed)
       throws IOException {
     LocalMutation.Builder mutation =
         LocalMutation.newBuilder().setKey(formatKeyPrefix(context) + path);
+    LocalWrite.Builder write = LocalWrite.newBuilder();
     if (viewed) {
       String baseId = diffs.getRange(context, revision).formatBaseId();
       mutation.setValue(ByteString.copyFromUtf8(revision + ":" + baseId));
+    } else {
+      listMarks(context, revision).get(path).stream()
+          .filter(formerPath -> !formerPath.equals(path))
+          .forEach(formerPath ->
+              write.addMutationsBuilder().setKey(formatKeyPrefix(context) + formerPath));
     }
     RefusedException.requireAccepted(
         federation.execute(
-            context
-                .access()
-                .newCommand("")
-                .setLocalWrite(LocalWrite.newBuilder().addMutations(mutation))
-                .build()));
+            context.access().newCommand("").setLocalWrite(write.addMutations(mutation)).build()));
   }
 
   /** A mark is "REVISION:BASE_ID", or "MODE BLOB_ID" if format version 3 stored it. */
