@@ -8,4 +8,4 @@
   A review can still be missing if both committers' clocks were more than seven days ahead. Searching
   every review each time would exceed the timeout of 20 s in large projects (not measured).
 - **Cost:** A branch with an old base, or a history with one committer, searches more reviews.
-- **Test:** `CommitTimesTest`.
+- **Test:** `CommitTimesTest`. `toleratesTwoCommittersWithFastClocks` is expected to fail.

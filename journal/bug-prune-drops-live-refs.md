@@ -8,3 +8,5 @@
 - **Fix:** the planner uses `RefView.forEachRef`, whose visitor returns nothing.
 - **Cost:** none.
 - **Test:** `PruneTest.pruneKeepsRefsThatSortAfterASharedCommit`.
+- **Not undone:** nothing is pruned or purged while a ref is incomplete, and a lost revision's ref cannot be deleted.
+  `LostRevisionTest.prunesDespiteALostRevision` is expected to fail; no fix was tried.

@@ -26,6 +26,8 @@ import dev.legate.core.proto.ProtectionRule;
 import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.proto.ReviewEdit;
 import dev.legate.core.proto.Verdict;
+import dev.legate.core.proto.VoteTally;
+import dev.legate.testsupport.ExpectedFailure;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -126,6 +128,21 @@ class Format4CommandsTest extends TwoSiteFixture {
     assertThat(applyAsFormat4(rename).getChangesList())
         .map(Change::getRef)
         .allMatch(change -> change.getRenamedFrom().isEmpty() && change.getRenamedTo().isEmpty());
+  }
+
+  @Test
+  @ExpectedFailure(journal = "bug-target-name-is-reused.md", message = "blockers of the review")
+  void reviewCannotMergeIntoABranchThatTookItsTargetsNameInFormat4() {
+    applyAsFormat4(frankfurt.buildPush("next", 3));
+    applyAsFormat4(buildEdit(number, ReviewEdit.newBuilder().setTargetBranch("next")));
+    applyAsFormat4(frankfurt.buildPush("next", 0));
+    applyAsFormat4(frankfurt.buildPush("next", 4));
+
+    assertThat(
+            MergeRules.listBlockers(
+                getView(), getView().getReview(number), VoteTally.getDefaultInstance()))
+        .as("blockers of the review")
+        .anyMatch(blocker -> blocker.message().contains("another branch"));
   }
 
   private int openReview(String branch, int commit) {

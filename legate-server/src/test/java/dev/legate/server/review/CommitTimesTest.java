@@ -2,6 +2,7 @@ package dev.legate.server.review;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.legate.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
@@ -42,6 +43,16 @@ class CommitTimesTest {
     ObjectId head = insertCommit("asha", WRONG_TIME, insertCommit("asha", WRONG_TIME));
 
     assertThat(CommitTimes.findLowerBound(reader, head)).isEqualTo(Instant.EPOCH);
+  }
+
+  @Test
+  @ExpectedFailure(journal = "bug-commit-pulls-misses-review.md", message = "lower bound")
+  void toleratesTwoCommittersWithFastClocks() throws IOException {
+    ObjectId base = insertCommit("ben", WRONG_TIME, insertCommit("chen", TRUE_TIME));
+
+    assertThat(CommitTimes.findLowerBound(reader, insertCommit("asha", WRONG_TIME, base)))
+        .as("lower bound")
+        .isBeforeOrEqualTo(TRUE_TIME);
   }
 
   private ObjectId insertCommit(String login, Instant time, ObjectId... parentIds)

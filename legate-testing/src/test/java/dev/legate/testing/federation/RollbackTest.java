@@ -11,6 +11,7 @@ import dev.legate.testing.cluster.TestCluster;
 import dev.legate.testing.cluster.TestProject;
 import dev.legate.testing.cluster.TestSite;
 import dev.legate.testing.cluster.TestUser;
+import dev.legate.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.List;
@@ -80,25 +81,12 @@ class RollbackTest {
       TrackedBranch second = main.fork(siteName + "/second");
       assertThat(openReview(site, admin, second)).isEqualTo(reusedNumber);
       cluster.healLink();
-      waitUntil(
-          "the recovery that the handshake starts",
-          () ->
-              site.api(admin)
-                      .get("/api/legate/v1/sites")
-                      .findValuesAsText("incarnation")
-                      .contains("1")
-                  && site.node(0).isReady());
+      awaitRecovery(site, admin);
       TrackedBranch kept = site.equals(replica) ? first : second;
       TrackedBranch rescued = site.equals(replica) ? second : first;
       ObjectId rescuedId = replica.smartHttp(admin, project).listRefs().get(rescued.ref());
 
-      waitUntil(
-          "the stopped project",
-          () ->
-              site.api(admin)
-                  .get("/api/legate/v1/status")
-                  .findValuesAsText("project")
-                  .contains(project.fullName()));
+      awaitStoppedProject(site, admin, project);
       assertThat(main.fork(siteName + "/refused").tryPush(site, 1).rejections().toString())
           .contains("rolled back");
       assertThat(site.runCli(admin, "site", "verify").exitCode()).isEqualTo(1);
@@ -155,6 +143,68 @@ class RollbackTest {
   }
 
   @Test
+  @ExpectedFailure(
+      journal = "bug-resume-fails-on-purged-target.md",
+      message = "HTTP 500 from .*/outbox/resume")
+  void resumeRescuesARevisionWhoseTargetTipWasPurged() throws IOException {
+    try (TestCluster cluster = TestCluster.builder().nodesPerSite(1).start()) {
+      TestSite replica = cluster.replica();
+      TestUser admin = cluster.admin();
+      TestProject project = cluster.createProject(admin);
+      TrackedBranch main = new TrackedBranch(admin, project, "main");
+      main.push(cluster.primary());
+      TrackedBranch target = main.fork("bangalore/target");
+      cluster.awaitConvergence();
+      target.push(replica);
+      TrackedBranch work = main.fork("bangalore/work");
+      work.push(replica, "review.create", "review.target=bangalore/target");
+      String targetId =
+          replica
+              .api(admin)
+              .get(project.apiPath("/git/ref/heads/bangalore/target"))
+              .at("/object/sha")
+              .asText();
+      replica
+          .api(admin)
+          .send("DELETE", project.apiPath("/git/" + target.ref()), null)
+          .requireSuccess();
+      cluster.awaitConvergence();
+      String purgesPath = project.legateApiPath("/purges");
+      cluster.primary().api(admin).put(purgesPath + "/" + targetId, Map.of());
+      waitUntil(
+          "the purge",
+          () ->
+              cluster
+                  .primary()
+                  .api(admin)
+                  .get(purgesPath)
+                  .at("/0/sites/bangalore")
+                  .asText()
+                  .equals("removed"));
+      cluster.killSite(replica);
+      cluster.saveDisk(replica.node(0));
+      cluster.startSite(replica);
+      main.fork("bangalore/lost").push(replica);
+      cluster.awaitConvergence();
+      cluster.cutLink();
+      cluster.rollBackDisk(replica.node(0));
+      cluster.startSite(replica);
+      work.push(replica);
+      ObjectId headId = replica.smartHttp(admin, project).listRefs().get(work.ref());
+      cluster.healLink();
+      awaitRecovery(replica, admin);
+      awaitStoppedProject(replica, admin, project);
+
+      replica
+          .runCli(admin, "site", "resume", project.fullName(), "--use-primary-history")
+          .requireSuccess();
+
+      assertThat(cluster.primary().smartHttp(admin, project).listRefs("refs/rescue/"))
+          .containsValue(headId);
+    }
+  }
+
+  @Test
   void replicaRecoversWritesInAProjectThatIsNewerThanItsDisk() throws IOException {
     try (TestCluster cluster = TestCluster.builder().nodesPerSite(1).start()) {
       TestSite replica = cluster.replica();
@@ -174,6 +224,27 @@ class RollbackTest {
       assertThat(replica.smartHttp(admin, branch.project()).listRefs()).containsKey(branch.ref());
       branch.push(replica);
     }
+  }
+
+  private static void awaitRecovery(TestSite site, TestUser admin) {
+    waitUntil(
+        "the recovery that the handshake starts",
+        () ->
+            site.api(admin)
+                    .get("/api/legate/v1/sites")
+                    .findValuesAsText("incarnation")
+                    .contains("1")
+                && site.node(0).isReady());
+  }
+
+  private static void awaitStoppedProject(TestSite site, TestUser admin, TestProject project) {
+    waitUntil(
+        "the stopped project",
+        () ->
+            site.api(admin)
+                .get("/api/legate/v1/status")
+                .findValuesAsText("project")
+                .contains(project.fullName()));
   }
 
   /** Adds a comment that names the branch. */
