@@ -15,14 +15,16 @@ but are never ready, so even both new nodes were too few.
 
 **Test.** `WithdrawalPolicyTest.withdrawsWhileBothOtherNodesAreBeingReplaced`, written with the fix.
 
-## For five seconds after its isolation (open)
+## For five seconds after its isolation (shortened)
 
 **Symptom.** With one of three nodes isolated from its peers for 15 s, 10 of 87 local writes failed after 8 to 15 s.
 
 **Cause.** All ten went through the load balancer, and began no later than 4.4 s after the fault. The isolated node passes `/readyz` until its
 catalog is older than `cluster.maxCatalogStaleness`. No write that was sent directly to a healthy node failed for lack of a majority.
 
-**Open.** Not attempted. Failing `/readyz` sooner would only shorten the window, and a brief stall of the site's network would then mark all
-nodes as down at once.
+**Fix.** A node that reaches no peer fails `/readyz` once its catalog's refresh is a second overdue, which is within 1.5 s. Writes that reach it
+before then still fail. No timeout closes that window, because a node cannot tell isolation from a delay.
 
-**Test.** None.
+**Cost.** A stall of the whole site's network for 1.5 s, formerly 5 s, marks all nodes as down until it ends.
+
+**Test.** `UnreachableNodeTest.nodeThatReachesNoPeerIsNotReadyWhileItsCatalogIsValid`, seen to fail.

@@ -7,9 +7,9 @@
 **Cause:** `Dispatcher` marked each request other than a GET as writing before its handler ran.
 
 **Fix:** The request counts as writing from its first command or call to a site. Site administrators' routes keep the earlier mark,
-because some of them write by other paths. A merge that gets no memory is still unknown if it has borrowed its
-review or lost a compare-and-set (read). That is unchanged, for lack of a short, deterministic test.
+because some of them write by other paths. A merge removes the mark after it has lent, borrowed or returned its
+review, or lost a compare-and-set.
 
 **Cost:** None.
 
-**Test:** `MemoryRefusalTest`.
+**Test:** `MemoryRefusalTest`. Its merge was seen to fail. No test loses a compare-and-set, or covers a site administrator.

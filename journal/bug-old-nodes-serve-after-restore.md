@@ -33,3 +33,17 @@ the old nodes. If the old disk of the earlier restore then returns, it stops the
 **Cost:** A site whose disks are rolled back to before a recovery now waits for `legate site recover`. It used to serve without replicating.
 
 **Test:** `LineageTest.nodesThatRestoreOmittedFormNoMajority` and `ReplacedSiteTest`.
+`LineageTest.oldNodeThatReachesNobodyAcknowledgesNoWrite` is expected to fail.
+
+## Gaps in that fix
+
+Independent testers, which were models, found these. Each test was seen to fail.
+
+| Symptom | Cause | Fix | Test |
+|---|---|---|---|
+| Old nodes kept serving if new machines took their names. | Only the pings of non-members were checked. | A ready node checks every ping. One old disk never becomes ready, so a fast clock cannot make it stop the members. | `LineageTest.oldNodesStopAlthoughRestoreReusedTheirNames` |
+| A replaced site had a healthy status and no alert. | Only refusals and the log had the reason. | The status has `replacementReason`, and `legate_site_replaced` raises an alert. | `ReplacedSiteTest` |
+| `recover-admin` at a replaced site required `site recover`, which required a token. | The restore count was ignored outside a recovery. | It starts one at a replaced site. | `ReplacedSiteTest` |
+| `site recover` waited silently. | It ignored `recoveryWaitReason`. | It prints each reason once. | `SiteRecoverTest` |
+
+**Cost:** A member that returns with a disk from before a restore must be wiped even if that disk holds no shard.

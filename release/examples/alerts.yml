@@ -67,6 +67,11 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.site }} refuses reads and writes until it has recovered from its peers."
+      - alert: LegateSiteReplaced
+        expr: max by (site) (legate_site_replaced) == 1
+        labels: {severity: critical}
+        annotations:
+          summary: "Nodes of {{ $labels.site }} serve no users, because a peer knows a later restore of the site."
       - alert: LegateDiskLow
         expr: |
           legate_storage_disk_free_bytes < 20 * 2^30

@@ -1500,6 +1500,7 @@ components:
         role: {enum: [primary, replica]}
         recovering: {type: boolean}
         peers: {type: array, items: {$ref: "#/components/schemas/Peer"}}
+        replacementReason: {type: [string, "null"]}
         recoveryWaitReason: {type: [string, "null"]}
         stoppedStreams: {type: array, items: {$ref: "#/components/schemas/StoppedStream"}}
         stalledStreams: {type: array, items: {$ref: "#/components/schemas/StalledStream"}}

@@ -102,8 +102,7 @@ public final class ClusterNode implements SiteCluster, AutoCloseable {
     new TransferService(shards).register(rpcServer);
     context.store().setRepairSource(new PeerRepairSource(context, shards));
     tasks = new ClusterTasks(this, context, shards);
-    tasks.addTask(
-        "catalog-refresh", context.config().maxCatalogStaleness().dividedBy(10), catalog::sync);
+    tasks.addTask("catalog-refresh", catalog.getRefreshInterval(), catalog::sync);
     tasks.addTask("leadership-placement", Duration.ofMillis(250), this::advanceLeadership);
     tasks.addTask("rpc-port-probe", RpcPortProbe.INTERVAL, new RpcPortProbe(context)::probePeers);
     tasks.addTask("corruption-check", Duration.ofSeconds(1), this::drainIfCorrupt);

@@ -16,6 +16,9 @@ final class NodeReadiness {
   /** After this, a shard without a leader no longer keeps the node from serving the others. */
   private static final Duration STARTUP_TIMEOUT = Duration.ofSeconds(30);
 
+  /** A shorter stall of the site's network must not make all nodes fail their checks at once. */
+  private static final Duration ISOLATION_TIMEOUT = Duration.ofSeconds(1);
+
   private final NodeContext context;
   private final ShardRegistry shards;
   private final CatalogCopy catalog;
@@ -38,7 +41,16 @@ final class NodeReadiness {
   }
 
   boolean isReady() {
-    return canServe() && !context.consensus().health().getOwnHealth().getWithdrawn();
+    return canServe()
+        && !context.consensus().health().getOwnHealth().getWithdrawn()
+        && !isIsolated();
+  }
+
+  /** The only survivor of a forced recovery reaches no peer either, but refreshes its catalog. */
+  private boolean isIsolated() {
+    return context.topology().get().getNodesCount() > 1
+        && context.consensus().health().getOwnHealth().getLinkLatencyMicrosCount() == 0
+        && catalog.isRefreshOverdue(ISOLATION_TIMEOUT);
   }
 
   /** Like {@link #isReady}, whether or not the node is slower than its peers. */

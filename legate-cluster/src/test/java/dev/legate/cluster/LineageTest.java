@@ -179,7 +179,8 @@ class LineageTest {
       site.start("a", "b");
 
       assertReadIsRefused(site, "a");
-      assertReadIsRefused(site, "b");
+      assertThatThrownBy(() -> site.read("b", PROJECT_ID, "key"))
+          .hasMessageContainingAll("no working majority", "restored without node b");
 
       // The restore turns out to be a rehearsal.
       for (String node : List.of("a", "b")) {
@@ -190,6 +191,32 @@ class LineageTest {
       site.awaitReady("a", "b");
 
       assertThat(site.read("a", PROJECT_ID, "key")).isEqualTo("abandoned");
+    }
+  }
+
+  @Test
+  void oldNodesStopAlthoughRestoreReusedTheirNames() throws IOException {
+    try (TestSite site = TestSite.create(directory, CONFIG, 1, NODES)) {
+      writeBackup(site);
+      excludeNodeC(site);
+      site.close();
+      site.saveDisk("a");
+      site.saveDisk("b");
+      restoreBackup(site, NODES);
+
+      site.stop("a");
+      site.rollBackDisk("a");
+      site.start("a");
+
+      await()
+          .atMost(Duration.ofSeconds(30))
+          .until(() -> Files.exists(site.getDataDirectory("a").resolve("replaced-by-restore")));
+      site.write("c", PROJECT_ID, "key", "current");
+      site.stop("b");
+      site.rollBackDisk("b");
+      site.start("b");
+      assertReadIsRefused(site, "a");
+      assertReadIsRefused(site, "b");
     }
   }
 

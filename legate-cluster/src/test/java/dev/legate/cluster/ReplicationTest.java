@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
+import dev.legate.cluster.concurrent.Deadline;
 import dev.legate.core.ProjectView;
 import dev.legate.core.RefusedException;
 import dev.legate.core.proto.Command;
@@ -120,6 +121,7 @@ class ReplicationTest {
       site.write(leader, PROJECT_ID, "key", "value");
       assertThat(site.read(leader, PROJECT_ID, "key")).isEqualTo("value");
       site.stop(site.listOtherNodes(leader).toArray(String[]::new));
+      Deadline catalogExpiry = Deadline.after(config.maxCatalogStaleness());
 
       assertThatThrownBy(() -> site.read(leader, PROJECT_ID, "key"))
           .hasMessageContaining("no working majority");
@@ -130,6 +132,7 @@ class ReplicationTest {
                   .getCode())
           .isEqualTo(Refusal.Code.UNAVAILABLE);
       TestSite.waitUntil(() -> !site.getNode(leader).isReady());
+      TestSite.waitUntil(catalogExpiry::isExpired);
       assertThatThrownBy(() -> site.getNode(leader).catalog()).isInstanceOf(RefusedException.class);
     }
   }

@@ -1,6 +1,7 @@
 package dev.legate.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 
 import java.io.IOException;
 import java.nio.file.Path;
@@ -54,6 +55,32 @@ class UnreachableNodeTest {
       site.start("a");
       site.awaitReady("a");
       site.write("a", 1, "last", "value");
+    }
+  }
+
+  @Test
+  void nodeThatReachesNoPeerIsNotReadyWhileItsCatalogIsValid() throws IOException {
+    ClusterConfig defaults = ClusterConfig.defaults();
+    ClusterConfig config =
+        new ClusterConfig(
+            defaults.electionTimeout(),
+            defaults.requestTimeout(),
+            /* maxCatalogStaleness= */ Duration.ofSeconds(30),
+            defaults.maxQueuedBytes(),
+            defaults.raftLogRetentionBytes(),
+            defaults.payloadRetention(),
+            defaults.recordRetention(),
+            defaults.exclusionDelay(),
+            defaults.rebuildDelay());
+    try (TestSite site = TestSite.create(directory, config, 1, "a", "b", "c")) {
+      site.getNode("a").syncCatalog();
+      site.stop("b", "c");
+
+      TestSite.waitUntil(() -> !site.getNode("a").isReady());
+
+      assertThatNoException().isThrownBy(site.getNode("a")::catalog);
+      site.start("b", "c");
+      site.awaitReady("a");
     }
   }
 

@@ -10,11 +10,13 @@ import java.util.Optional;
  *
  * @param stoppedStreams projects that no longer replicate and need an operator
  * @param recovering the site was restored from a backup and does not write yet
+ * @param replacementReason why the site serves no users, if a restore on other nodes replaced it
  */
 public record SiteStatus(
     String site,
     boolean primary,
     boolean recovering,
+    Optional<String> replacementReason,
     List<Peer> peers,
     List<StoppedStream> stoppedStreams) {
 

@@ -78,7 +78,7 @@ final class Maintenance implements AutoCloseable {
     this.shards = shards;
     this.scrubMarker = scrubMarker;
 
-    this.repacker = new Repacker(resources, pacer);
+    this.repacker = new Repacker(resources, pacer::throttle);
     this.scrubber = new Scrubber(resources, pacer);
 
     if (!Files.exists(scrubMarker)) {

@@ -10,12 +10,15 @@ import dev.legate.storage.proto.ObjectManifest;
 import dev.legate.storage.proto.PackInfo;
 import io.micrometer.core.instrument.Timer;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
+import java.util.function.UnaryOperator;
 import org.eclipse.jgit.errors.CorruptObjectException;
+import org.eclipse.jgit.errors.MissingObjectException;
 import org.eclipse.jgit.lib.ObjectId;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -30,16 +33,16 @@ final class Repacker {
   private static final int DELETION_BATCH_SIZE = 128;
 
   private final NodeResources resources;
-  private final DiskPacer pacer;
+  private final UnaryOperator<OutputStream> throttle;
   private final RepackGuard guard = new RepackGuard();
   private final Set<ProjectObjects> runningProjects = ConcurrentHashMap.newKeySet();
 
   /** Leaves a thread for incremental repacks. */
   private final Semaphore longRepackPermit = new Semaphore(1);
 
-  Repacker(NodeResources resources, DiskPacer pacer) {
+  Repacker(NodeResources resources, UnaryOperator<OutputStream> throttle) {
     this.resources = resources;
-    this.pacer = pacer;
+    this.throttle = throttle;
   }
 
   /** Runs the repack that is due, if any. Calls for one project must not overlap. */
@@ -86,8 +89,11 @@ final class Repacker {
     try (TieredObjectReader reader = source.newReader()) {
       OutgoingPack pack = OutgoingPack.ofUnpruned(reader, inventory.listIds(inputs));
       if (pack.countObjects() > 0) {
-        outputs.add(pack.publish(PackInfo.Kind.INCREMENTAL, pacer::throttle));
+        outputs.add(pack.publish(PackInfo.Kind.INCREMENTAL, throttle));
       }
+    } catch (MissingObjectException e) {
+      discardOutputs(inventory, outputs, e);
+      return;
     }
     install(inventory, inputs, outputs, inventory.tombstones());
   }
@@ -96,7 +102,7 @@ final class Repacker {
     Timer.Sample sample = Timer.start();
     Inventory inventory = guard.takeVerifiedInventory(project);
     PackInfo bitmaps =
-        BitmapWriter.publish(project.getSource(), inventory.listStoredTips(), pacer::throttle);
+        BitmapWriter.publish(project.getSource(), inventory.listStoredTips(), throttle);
     project.getSource().verifyIndexes(inventory.manifest().getPacksList());
     List<PackInfo> earlier =
         inventory.manifest().getPacksList().stream()
@@ -118,6 +124,9 @@ final class Repacker {
         builder.add(id);
       }
       publishUnlessEmpty(builder, PackInfo.Kind.INCREMENTAL, outputs);
+    } catch (MissingObjectException e) {
+      discardOutputs(inventory, outputs, e);
+      return;
     }
     // Other packs may hold copies of pruned objects, so the tombstones stay.
     install(inventory, inputs, outputs, List.of());
@@ -146,9 +155,22 @@ final class Repacker {
         }
       }
       publishUnlessEmpty(builder, PackInfo.Kind.REMAINDER, outputs);
+    } catch (MissingObjectException e) {
+      discardOutputs(inventory, outputs, e);
+      return;
     }
     install(inventory, inventory.manifest().getPacksList(), outputs, inventory.tombstones());
     sample.stop(resources.meters().fullRepacks());
+  }
+
+  /** Rethrows {@code failure} unless a concurrent prune or snapshot explains it. */
+  private static void discardOutputs(
+      Inventory inventory, List<PackInfo> outputs, MissingObjectException failure)
+      throws IOException {
+    FileCleanup.deleteReplacedPacks(inventory.project(), outputs);
+    if (!inventory.isOutdated()) {
+      throw failure;
+    }
   }
 
   private void runUnlessBusy(Maintenance.Step repack) throws IOException {
@@ -170,7 +192,7 @@ final class Repacker {
   private void publishUnlessEmpty(PackBuilder builder, PackInfo.Kind kind, List<PackInfo> outputs)
       throws IOException {
     if (!builder.isEmpty()) {
-      outputs.add(builder.publish(kind, pacer::throttle));
+      outputs.add(builder.publish(kind, throttle));
     }
   }
 

@@ -2,6 +2,7 @@ package dev.legate.storage;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 import static org.eclipse.jgit.lib.Constants.OBJ_BLOB;
@@ -50,6 +51,27 @@ class PruneTest extends StoreFixture {
   @Test
   void retainedRecordsPinTheirObjects() throws IOException {
     assertThat(node.objects.planPrune()).isEmpty();
+  }
+
+  @Test
+  void pruneDuringRepackIsNoFailure() throws IOException {
+    node.trimLog();
+    node.store.getMaintenance().close();
+    // A reader looks for tombstones only if it started with some.
+    node.prune(PrunePlanner.plan(node.objects, 1).orElseThrow());
+    PruneObjects plan = node.objects.planPrune().orElseThrow();
+    Repacker repacker =
+        new Repacker(
+            node.shard.getResources(),
+            output -> {
+              assertThatNoException().isThrownBy(() -> node.prune(plan));
+              return output;
+            });
+
+    repacker.repackIncrementally(node.objects, node.getManifest().getPacksList());
+
+    assertThat(node.has(abandoned)).isFalse();
+    node.verifyClone(kept);
   }
 
   @Test

@@ -50,7 +50,7 @@ final class RecoverAdminCommand implements Callable<Integer> {
   @Option(
       names = "--restores-since-backup",
       paramLabel = "COUNT",
-      description = "At a restored site, first ends the recovery as `legate site recover` does.")
+      description = "At a restored or replaced site, first recovers as `legate site recover` does.")
   private @Nullable Integer restoreCount;
 
   @Option(

@@ -85,11 +85,10 @@ public final class SiteCommand {
         new Column(
             "RATE", peer -> DrainProgress.formatBytes(peer.path("bytesPerSecond").asLong()) + "/s"),
         new Column("REMAINING", DrainProgress::formatRemaining));
-    if (status.hasNonNull("recoveryWaitReason")) {
-      options
-          .getOut()
-          .println("The recovery is waiting: " + status.path("recoveryWaitReason").asText());
+    if (status.hasNonNull("replacementReason")) {
+      options.getOut().println("Site " + status.path("replacementReason").asText());
     }
+    describeRecoveryWait(status).ifPresent(options.getOut()::println);
     for (JsonNode stream : status.path("stoppedStreams")) {
       options.getOut().println(describeStoppedStream(stream));
     }
@@ -382,11 +381,20 @@ public final class SiteCommand {
       throws InterruptedException {
     RestClient client = options.createClient();
     JsonNode response = client.get(path);
+    Set<String> printedReasons = new HashSet<>();
     while (!condition.test(response)) {
+      describeRecoveryWait(response)
+          .filter(printedReasons::add)
+          .ifPresent(options.getErr()::println);
       Thread.sleep(POLL_INTERVAL);
       response = client.get(path);
     }
     return response;
+  }
+
+  private static Optional<String> describeRecoveryWait(JsonNode status) {
+    return Optional.ofNullable(status.path("recoveryWaitReason").textValue())
+        .map(reason -> "The recovery is waiting: " + reason);
   }
 
   private static String describeStalledStream(JsonNode stream) {

@@ -155,6 +155,11 @@ public final class ConsensusNode implements AutoCloseable {
     return health.getSilence(node).compareTo(config.rebuildDelay()) >= 0;
   }
 
+  /** Returns whether this node has stopped its shards because the site was restored without it. */
+  public boolean isReplaced() {
+    return replacementMarker.findReason().isPresent();
+  }
+
   public GroupDirectory getDirectory(int groupId) {
     return new GroupDirectory(settings.dataDirectory(), groupId);
   }
@@ -325,10 +330,13 @@ public final class ConsensusNode implements AutoCloseable {
 
   private CompletableFuture<byte[]> handleRequest(String callerNode, PeerRequest request)
       throws IOException {
-    if (!peers.isMember(callerNode) && !isStatusRequestOfAbandonedLineage(request)) {
-      if (isPingFromBeforeRestore(request)) {
-        return encodeReply(NodePingReply.newBuilder().setSenderReplaced(true).build());
-      }
+    boolean isMember = peers.isMember(callerNode);
+    // An old node can have a member's name. One old disk, which never becomes ready, must not stop
+    // the current members by a restore time from a fast clock.
+    if ((!isMember || health.getOwnHealth().getReady()) && isPingFromBeforeRestore(request)) {
+      return encodeReply(NodePingReply.newBuilder().setSenderReplaced(true).build());
+    }
+    if (!isMember && !isStatusRequestOfAbandonedLineage(request)) {
       throw new IOException(
           "node %s was removed from site %s or never added".formatted(callerNode, settings.site()));
     }

@@ -24,6 +24,16 @@ public final class CatalogCopy {
     return !validUntil.isExpired();
   }
 
+  public Duration getRefreshInterval() {
+    return context.config().maxCatalogStaleness().dividedBy(10);
+  }
+
+  /** Returns whether a refresh has been due for longer than {@code delay}. */
+  public boolean isRefreshOverdue(Duration delay) {
+    Duration age = context.config().maxCatalogStaleness().minus(validUntil.getRemaining());
+    return age.compareTo(getRefreshInterval().plus(delay)) > 0;
+  }
+
   public ProjectView getStale() {
     return view;
   }

@@ -53,8 +53,14 @@ public record NodeContext(
   RefusedException createOutageRefusal(int shardId) {
     return new RefusedException(
         Refusal.Code.UNAVAILABLE,
-        "shard %d of site %s has no working majority of its nodes; try again later"
-            .formatted(shardId, settings.site()));
+        "shard %d of site %s has no working majority of its nodes; %s"
+            .formatted(
+                shardId,
+                settings.site(),
+                consensus.isReplaced()
+                    ? "the site was restored without node %s, whose log has the details"
+                        .formatted(nodeName())
+                    : "try again later"));
   }
 
   public RpcChannel getChannel(String node, String purpose) {

@@ -83,6 +83,8 @@ public final class SiteMonitor {
     this.meters = meters;
     this.reporter = new NodeReporter(site, cluster, clock, links, streams, meters);
     this.queries = new ShardQueries<>(site, cluster, REPORT, SHARD_TIMEOUT, reporter::createReport);
+    Gauge.builder("legate.site.replaced", () -> site.describeReplacement().isPresent() ? 1 : 0)
+        .register(meters);
   }
 
   public void start() {
@@ -105,6 +107,7 @@ public final class SiteMonitor {
         site.name(),
         topology.isPrimary(),
         site.isRecovering(),
+        site.describeReplacement(),
         topology.listPeers().stream()
             .map(peer -> describePeer(peer, nodeReports, shardReports))
             .toList(),

@@ -78,6 +78,8 @@ public final class SiteRecovery {
               if (marker.getPhase() == RestoreMarker.Phase.ANNOUNCED) {
                 site.writeLocal(
                     CATALOG_ID, marker.planReplacement(createCountMarker(count.getValue())));
+              } else if (site.describeReplacement().isPresent()) {
+                announceRestore(Optional.of(count.getValue()));
               }
               return BoolValue.of(site.isRecovering());
             });

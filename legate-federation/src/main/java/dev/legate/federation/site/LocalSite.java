@@ -213,7 +213,7 @@ public final class LocalSite {
       return Optional.empty();
     }
     return Optional.of(
-        "%s was replaced by its incarnation %d, from a restore or recovery that these nodes lack, so they serve no users; stop them, or, if no nodes of that incarnation remain in use, run `legate site recover` here"
+        "%s was replaced by its incarnation %d, from a restore or recovery that these nodes lack, so they serve no users; stop them, or, if no nodes of that incarnation remain in use, run `legate site recover` here, or without a token `legate node recover-admin --restores-since-backup COUNT`"
             .formatted(name(), getSuccessor(cluster.catalog())));
   }
 

@@ -24,8 +24,11 @@ import dev.legate.federation.SiteMethod;
 import dev.legate.server.auth.Catalog;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.slf4j.event.Level;
 
 /**
  * Completes archiving and deletion. Each replica confirms the close request in its stream, behind
@@ -47,6 +50,7 @@ final class ProjectCloser {
   private final Catalog catalog;
   private final SiteCluster cluster;
   private final Federation federation;
+  private final Set<Long> delayedProjectIds = ConcurrentHashMap.newKeySet();
 
   ProjectCloser(Catalog catalog, SiteCluster cluster, Federation federation) {
     this.catalog = catalog;
@@ -137,11 +141,15 @@ final class ProjectCloser {
   @CanIgnoreReturnValue
   private boolean requestAdvance(Project project) {
     try {
-      return federation
-          .call(federation.primary(), project.getId(), ADVANCE_CLOSING, Empty.getDefaultInstance())
-          .getValue();
+      BoolValue finished =
+          federation.call(
+              federation.primary(), project.getId(), ADVANCE_CLOSING, Empty.getDefaultInstance());
+      delayedProjectIds.remove(project.getId());
+      return finished.getValue();
     } catch (RefusedException | OutcomeUnknownException e) {
-      logger.warn("Closing is delayed: projectId={}, cause={}", project.getId(), e.getMessage());
+      logger
+          .atLevel(delayedProjectIds.add(project.getId()) ? Level.WARN : Level.DEBUG)
+          .log("Closing is delayed: projectId={}, cause={}", project.getId(), e.getMessage());
       return false;
     }
   }

@@ -6,6 +6,7 @@ import dev.legate.core.RefusedException;
 import dev.legate.core.proto.Command;
 import dev.legate.core.proto.CommandResult;
 import dev.legate.core.proto.RefUpdate;
+import dev.legate.core.proto.Refusal;
 import dev.legate.core.proto.Refusal.Code;
 import dev.legate.federation.Federation;
 import dev.legate.server.auth.Permission;
@@ -120,7 +121,9 @@ public final class PushService {
     } catch (RefusedException e) {
       report.rejectAll(e.getRefusal().getMessage());
       // Refusing the copies takes a commit, which would add to an overload or wait a second time.
-      canCommit = e.getCode() != Code.OVERLOADED && e.getCode() != Code.UNAVAILABLE;
+      canCommit =
+          (e.getCode() != Code.OVERLOADED && e.getCode() != Code.UNAVAILABLE)
+              || e.getRefusal().getDetail() == Refusal.Detail.NO_SPACE_FOR_UPLOAD;
       if (!request.listTips().isEmpty()) {
         discardRest(input);
       }

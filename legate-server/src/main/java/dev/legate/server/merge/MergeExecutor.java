@@ -106,12 +106,18 @@ public final class MergeExecutor {
     return new Execution(callerSite, projectId, request).run();
   }
 
+  /** Lets a lack of memory after a loan or a lost compare-and-set remain a refusal. */
+  Runnable saveWriteState() {
+    return admission.getCurrentTask().saveWriteState();
+  }
+
   /** The state of one request across its attempts. */
   private final class Execution {
     private final String callerSite;
     private final long projectId;
     private final MergeRequest request;
     private final Deadline deadline = Deadline.after(TIMEOUT);
+    private final Runnable restoreInitialWriteState = saveWriteState();
     private final String scope;
 
     Execution(String callerSite, long projectId, MergeRequest request) {
@@ -126,7 +132,9 @@ public final class MergeExecutor {
         collector.receiveStatuses(projectId, request, callerSite);
         return store.read(projectId, this::checkAndAcquireLease).orElseGet(this::mergeUnderLock);
       } catch (RuntimeException e) {
+        Runnable restoreWriteState = saveWriteState();
         returnLease();
+        restoreWriteState.run();
         throw e;
       }
     }
@@ -175,6 +183,7 @@ public final class MergeExecutor {
       if (earlier.isPresent()) {
         return earlier;
       }
+      restoreInitialWriteState.run();
       Review review = snapshot.reviews().getReview(request.getNumber());
       try (WritableQuarantine quarantine = snapshot.objects().newQuarantine()) {
         List<LowerMerge> lowerMerges = buildLowerMerges(snapshot, quarantine);

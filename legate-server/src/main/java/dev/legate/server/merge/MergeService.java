@@ -332,7 +332,9 @@ public final class MergeService {
       return executor.executeMerge(federation.site(), projectId, plan.request());
     }
     if (plan.lendsReview()) {
+      Runnable restoreWriteState = executor.saveWriteState();
       startLoan(projectId, Scopes.ofReview(plan.request().getNumber()), plan.targetOwner());
+      restoreWriteState.run();
     }
     return requireAccepted(
         federation.callToWrite(

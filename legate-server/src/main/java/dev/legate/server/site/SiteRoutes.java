@@ -65,7 +65,8 @@ final class SiteRoutes {
         Json.object()
             .put("site", status.site())
             .put("role", status.primary() ? "primary" : "replica")
-            .put("recovering", status.recovering());
+            .put("recovering", status.recovering())
+            .put("replacementReason", status.replacementReason().orElse(null));
     json.putArray("peers").addAll(status.peers().stream().map(SiteRoutes::toJson).toList());
     // The names of private projects are not for every user.
     if (request.principal().isSiteAdmin()) {

@@ -62,8 +62,18 @@ record AdmittedTask(
   }
 
   @Override
+  public Runnable saveWriteState() {
+    boolean wasWriting = memory.isWriting();
+    boolean hadEffect = effect.get();
+    return () -> {
+      memory.setWriting(wasWriting);
+      effect.set(hadEffect);
+    };
+  }
+
+  @Override
   public void beginWrite() {
-    memory.beginWrite();
+    memory.setWriting(true);
   }
 
   @Override

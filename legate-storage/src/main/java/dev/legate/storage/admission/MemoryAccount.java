@@ -63,8 +63,12 @@ final class MemoryAccount implements AutoCloseable {
     writing |= writeExpected;
   }
 
-  void beginWrite() {
-    writing = true;
+  boolean isWriting() {
+    return writing;
+  }
+
+  void setWriting(boolean writing) {
+    this.writing = writing;
   }
 
   /**

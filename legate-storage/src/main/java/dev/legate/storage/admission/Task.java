@@ -64,6 +64,14 @@ public interface Task extends AutoCloseable {
   /** Records that a command of this task has been committed. */
   default void recordEffect() {}
 
+  /**
+   * Returns an action that undoes the later calls of {@link #beginWrite}, {@link #beginCommand} and
+   * {@link #recordEffect}. It may run only if those commands were refused, or only moved a lease.
+   */
+  default Runnable saveWriteState() {
+    return () -> {};
+  }
+
   default boolean hasEffect() {
     return false;
   }

@@ -10,6 +10,7 @@ import com.google.common.io.RecursiveDeleteOption;
 import com.google.common.util.concurrent.Striped;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.legate.core.RefusedException;
+import dev.legate.core.proto.Refusal;
 import dev.legate.core.proto.Refusal.Code;
 import dev.legate.storage.admission.Admission;
 import java.io.Closeable;
@@ -127,16 +128,19 @@ public final class Disk {
   }
 
   public void requireSpaceForUpload() {
-    requireFreeBytes(recentFreeBytes.get(), minimumFreeBytes);
+    requireFreeBytes(recentFreeBytes.get(), minimumFreeBytes, Refusal.Detail.NO_SPACE_FOR_UPLOAD);
   }
 
   public void requireReserve() {
-    requireFreeBytes(getFreeBytes(), minimumFreeBytes / 2);
+    requireFreeBytes(getFreeBytes(), minimumFreeBytes / 2, Refusal.Detail.NO_DETAIL);
   }
 
   /** Reads may use a part of the reserve, so that a nearly full node still serves fetches. */
   void requireSpaceForRead() {
-    requireFreeBytes(getFreeBytes(), Math.min(minimumFreeBytes / 4, MAX_BYTES_DENIED_TO_READS));
+    requireFreeBytes(
+        getFreeBytes(),
+        Math.min(minimumFreeBytes / 4, MAX_BYTES_DENIED_TO_READS),
+        Refusal.Detail.NO_DETAIL);
   }
 
   /** Returns whether the disk has free space, and takes a synced write in {@code directory}. */
@@ -210,12 +214,16 @@ public final class Disk {
     }
   }
 
-  private static void requireFreeBytes(long freeBytes, long requiredBytes) {
+  private static void requireFreeBytes(long freeBytes, long requiredBytes, Refusal.Detail detail) {
     if (freeBytes < requiredBytes) {
       throw new RefusedException(
-          Code.UNAVAILABLE,
-          "the server's disk is nearly full (%d MiB free, %d MiB required); contact an administrator"
-              .formatted(freeBytes >> 20, requiredBytes >> 20));
+          Refusal.newBuilder()
+              .setCode(Code.UNAVAILABLE)
+              .setDetail(detail)
+              .setMessage(
+                  "the server's disk is nearly full (%d MiB free, %d MiB required); contact an administrator"
+                      .formatted(freeBytes >> 20, requiredBytes >> 20))
+              .build());
     }
   }
 }

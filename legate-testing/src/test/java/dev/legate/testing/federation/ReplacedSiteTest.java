@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.dataformat.yaml.YAMLMapper;
+import dev.legate.cluster.NodeAddress;
+import dev.legate.server.config.NodeConfig;
 import dev.legate.testing.benchmark.federation.TrackedBranch;
 import dev.legate.testing.cluster.TestCluster;
 import dev.legate.testing.cluster.TestNode;
@@ -23,6 +25,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** A site's old node returns after a restore onto a node with another name and address. */
 class ReplacedSiteTest {
   private static final String REFUSAL = "was replaced by its incarnation 1";
+  private static final String REPLACED_METRIC = "\nlegate_site_replaced\\S* ";
 
   @ParameterizedTest
   @ValueSource(strings = {"frankfurt", "bangalore"})
@@ -48,6 +51,9 @@ class ReplacedSiteTest {
 
       assertRefusesUsers(oldNode, admin, branch);
       assertThat(newNode.isReady()).isTrue();
+      assertThat(oldNode.runCli(admin, "site", "status").stdout()).contains(REFUSAL);
+      assertThat(readMetrics(oldNode, admin)).containsPattern(REPLACED_METRIC + "1");
+      assertThat(readMetrics(newNode, admin)).containsPattern(REPLACED_METRIC + "0");
 
       cluster.cutLink();
       cluster.process(oldNode).kill();
@@ -62,6 +68,7 @@ class ReplacedSiteTest {
       cluster.awaitReady(oldNode);
 
       branch.verifyContent(oldNode);
+      assertThat(readMetrics(oldNode, admin)).containsPattern(REPLACED_METRIC + "0");
     }
   }
 
@@ -89,6 +96,59 @@ class ReplacedSiteTest {
     }
   }
 
+  @Test
+  void restoreReadmitsRemovedNodeAndNodeKeyRecoversReplacedSite(@TempDir Path backup)
+      throws IOException {
+    try (TestCluster cluster = TestCluster.builder().nodesPerSite(1).spareNodesPerSite(1).start()) {
+      TestNode founder = cluster.primary().node(0);
+      TestNode successor = cluster.primary().node(1);
+      TestUser admin = cluster.admin();
+      TrackedBranch branch = new TrackedBranch(admin, cluster.createProject(admin), "main");
+      Path configFile = cluster.local().getDirectory().configFile(successor.name());
+      NodeAddress address = NodeConfig.load(configFile).toNodeSettings().self();
+      cluster.startNode(successor);
+      waitUntil("the start", () -> successor.anonymousApi().isAvailable("/healthz"));
+      founder
+          .runCli(
+              admin,
+              "node",
+              "replace",
+              founder.name(),
+              successor.name(),
+              "--host=" + address.host(),
+              "--rpc-port=" + address.rpcPort(),
+              "--raft-port=" + address.raftPort())
+          .requireSuccess();
+      cluster.awaitReady(successor);
+      waitUntil("the removal", () -> successor.api(admin).get("/api/legate/v1/nodes").size() == 1);
+      cluster.wipeNode(founder);
+      successor.runCli(admin, "backup", "create", backup.toString()).requireSuccess();
+      cluster.process(successor).kill();
+
+      restoreAsOnlyNode(cluster, founder, backup);
+
+      cluster.wipeNode(founder);
+      cluster.startNode(successor);
+      assertRefusesUsers(successor, admin, branch);
+
+      successor
+          .runCli(
+              admin,
+              "node",
+              "recover-admin",
+              "--config=" + configFile,
+              "--restores-since-backup=1",
+              admin.login())
+          .requireSuccess();
+
+      branch.push(successor);
+    }
+  }
+
+  private static String readMetrics(TestNode node, TestUser admin) {
+    return node.api(admin).send("GET", "/metrics", null).body();
+  }
+
   private static void editConfig(TestCluster cluster, TestNode node, Consumer<ObjectNode> edit)
       throws IOException {
     File configFile = cluster.local().getDirectory().configFile(node.name()).toFile();
@@ -100,7 +160,13 @@ class ReplacedSiteTest {
 
   private static void restoreAsOnlyNode(TestCluster cluster, TestNode node, Path backup)
       throws IOException {
-    editConfig(cluster, node, config -> config.withArrayProperty("nodes").remove(0));
+    editConfig(
+        cluster,
+        node,
+        config ->
+            config
+                .withArrayProperty("nodes")
+                .removeIf(seed -> !seed.path("name").asText().equals(node.name())));
     node.runCli(
             cluster.admin(),
             "backup",

@@ -13,6 +13,26 @@ import org.junit.jupiter.api.io.TempDir;
 
 class LowSpaceNodeTest {
   @Test
+  void pushIsRefusedIfNoHolderHasSpace(@TempDir Path directory) {
+    try (TestCluster cluster =
+        TestCluster.builder()
+            .sites("frankfurt")
+            .nodesPerSite(1)
+            .config("storage.minimumFreeBytes", 1L << 60)
+            .start()) {
+      TestUser user = cluster.createUser("disk");
+      StockGit git =
+          StockGit.init(directory, cluster.primary().remoteUrl(user, cluster.createProject(user)));
+      git.commitFile("data", "text", "Add data");
+
+      assertThat(git.tryRun("push", "origin", "main").stderr())
+          .contains("disk is nearly full")
+          .doesNotContain("outcome unknown");
+      assertThat(git.listRemoteRefs("origin")).isEmpty();
+    }
+  }
+
+  @Test
   void nodeBelowMinimumFreeBytesPassesPushToAnotherHolder(@TempDir Path directory) {
     try (TestCluster cluster =
         TestCluster.builder()
