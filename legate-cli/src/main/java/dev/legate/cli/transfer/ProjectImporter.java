@@ -34,7 +34,7 @@ record ProjectImporter(RestClient api, GitProcess git, Options options) {
     Path lfsMarker = git.directory().resolve(fileName + ".lfs-skipped");
     if (plan.listPendingNames(target).isEmpty()
         && (options.skipLfs() || !Files.exists(lfsMarker))) {
-      skipReviewNumbers(project, plan);
+      skipReviewNumbers(project, plan, /* confirm= */ true);
       return new Result(plan, created);
     }
 
@@ -48,7 +48,7 @@ record ProjectImporter(RestClient api, GitProcess git, Options options) {
           "the project exists, and none of its refs is part of the source's history");
     }
     mirror.deleteRefs(plan.omittedNames());
-    skipReviewNumbers(project, plan);
+    skipReviewNumbers(project, plan, /* confirm= */ false);
     progress.accept("pushing");
     if (options.skipLfs()) {
       Files.writeString(lfsMarker, "");
@@ -65,6 +65,7 @@ record ProjectImporter(RestClient api, GitProcess git, Options options) {
               .formatted(differing.size(), differing.getFirst()));
     }
     mirror.delete();
+    skipReviewNumbers(project, plan, /* confirm= */ true);
     return new Result(plan, true);
   }
 
@@ -99,12 +100,13 @@ record ProjectImporter(RestClient api, GitProcess git, Options options) {
     return false;
   }
 
-  private void skipReviewNumbers(ProjectName project, ImportPlan plan) {
+  /** With {@code confirm}, fails unless every site has skipped the numbers. */
+  private void skipReviewNumbers(ProjectName project, ImportPlan plan, boolean confirm) {
     for (int number : plan.lastReviewNumbers()) {
       api.post(
           "/api/legate/v1/repos/%s/%s/review-numbers/skip"
               .formatted(RestClient.encode(project.owner()), RestClient.encode(project.name())),
-          Map.of("through", number));
+          Map.of("through", number, "confirm", confirm));
     }
   }
 }

@@ -198,7 +198,7 @@ public final class LegateNode implements AutoCloseable {
     git.registerRoutes(routes);
     LfsModule lfs = new LfsModule(store, cluster, federation, catalog, meters, clock);
     lfs.registerRoutes(routes);
-    new TransferRoutes(federation).register(routes);
+    new TransferRoutes(cluster, federation).register(routes);
 
     Disk proxyDisk =
         new Disk(

@@ -6,7 +6,6 @@ import dev.legate.testing.client.ProcessResult;
 import dev.legate.testing.client.StockGit;
 import dev.legate.testing.cluster.TestCluster;
 import dev.legate.testing.cluster.TestUser;
-import dev.legate.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -20,7 +19,6 @@ class ImportThroughCutTest {
   @TempDir Path directory;
 
   @Test
-  @ExpectedFailure(journal = "bug-import-in-cut-overlaps-numbers.md", message = "1 failed")
   void failsUntilEverySiteHasSkippedTheReviewNumbers() throws IOException {
     Files.createDirectory(directory.resolve("sources"));
     StockGit source = StockGit.init(directory.resolve("sources/numbers"), "unused");
