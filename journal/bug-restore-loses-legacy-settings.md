@@ -13,6 +13,7 @@ without which a restored primary waits for that replica.
 
 **Cost:** Each appears in the audit log, without an actor.
 
-**Limit:** Format 3 kept no record of a deletion, so a restore brings back a setting that it deleted after the backup.
+**Limit:** Format 3 kept no record of a deletion, so a restore brings back a setting that it deleted after the backup. A fix was
+drafted but not run or merged: a peer remembers that it has all of a site's settings, and the recovery then deletes the remaining local entries.
 
-**Test:** `LegacySettingsTest`.
+**Test:** `LegacySettingsTest`. Its `restoreOmitsHookThatFormat3Deleted` is expected to fail.

@@ -25,6 +25,9 @@ clock stays wrong.
 another site trimmed the record at once. A log entry now stores its time of arrival, and its retention starts at the later of the two times.
 Entries that earlier builds received have no such time.
 
+**Open:** After a restore, a hook from after the backup restarts by its activation time, so a wrong clock can skip events or add earlier ones
+(read, without a test). A fix was drafted but not run or merged: a project's hook stores the version vector of its activation.
+
 **Cost:** A new or restored site keeps the records that it receives for a whole retention. A node's downtime delays deletions by as long. After a clock was set far back, they can pause for one retention. So they do in
 the shards that a new, restored or upgraded node leads. Each node writes one small file a minute.
 

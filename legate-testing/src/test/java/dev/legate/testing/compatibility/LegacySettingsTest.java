@@ -26,6 +26,7 @@ import dev.legate.testing.cluster.TestCluster;
 import dev.legate.testing.cluster.TestNode;
 import dev.legate.testing.cluster.TestSite;
 import dev.legate.testing.cluster.TestUser;
+import dev.legate.testsupport.ExpectedFailure;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -93,6 +94,31 @@ class LegacySettingsTest {
       assertThat(api.get("/api/legate/v1/orgs/acme/lease-defaults").findValuesAsText("scope"))
           .containsExactly(SCOPE);
       assertThat(site.api(user).send("GET", "/api/v3/user", null).status()).isIn(401, 403);
+    }
+  }
+
+  @Test
+  @ExpectedFailure(journal = "bug-restore-loses-legacy-settings.md", message = "deleted hooks")
+  void restoreOmitsHookThatFormat3Deleted(@TempDir Path backup) throws IOException {
+    try (TestCluster cluster = TestCluster.builder().nodesPerSite(1).start()) {
+      TestSite site = cluster.primary();
+      RestClient api = site.api(cluster.admin());
+      long organizationId =
+          api.post("/api/v3/admin/organizations", Map.of("login", "acme")).path("id").asLong();
+      cluster.awaitConvergence();
+      site.runCli(cluster.admin(), "backup", "create", backup.toString()).requireSuccess();
+
+      cluster.restoreSite(site, backup);
+      // This entry stands for a hook in the backup that format 3 deleted afterwards.
+      Webhook hook =
+          Webhook.newBuilder().setId(1).setTargetId(organizationId).setUrl(HOOK_URL).build();
+      writeLocalEntries(
+          cluster,
+          site.node(0),
+          Map.of("webhook/" + organizationId + "/00000001", hook.toByteString()));
+      cluster.startSite(site);
+
+      assertThat(api.get("/api/v3/orgs/acme/hooks")).as("deleted hooks").isEmpty();
     }
   }
 

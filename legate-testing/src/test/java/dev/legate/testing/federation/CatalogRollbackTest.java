@@ -16,6 +16,7 @@ import dev.legate.testing.cluster.TestCluster;
 import dev.legate.testing.cluster.TestProject;
 import dev.legate.testing.cluster.TestSite;
 import dev.legate.testing.cluster.TestUser;
+import dev.legate.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -262,6 +263,29 @@ class CatalogRollbackTest {
               "the archiving of " + project.fullName(), () -> isArchived(site, admin, project));
         }
       }
+    }
+  }
+
+  @Test
+  @ExpectedFailure(journal = "bug-read-after-revocation.md", message = "statuses of site verify")
+  void revokedTokenCannotVerifyWhileTheCatalogIsStopped() {
+    try (TestCluster cluster = TestCluster.builder().nodesPerSite(1).start()) {
+      TestSite primary = cluster.primary();
+      TestUser admin = cluster.admin();
+      TestUser operator = createSiteAdmin(primary, admin, "operator");
+      saveDisk(cluster, primary);
+      primary.api(admin).post(USERS_PATH, Map.of("login", "lost"));
+      cluster.awaitConvergence();
+      rollBackDuringCut(cluster, primary);
+      revokeToken(primary, admin, operator);
+      healAndAwaitRecovery(cluster, primary);
+
+      var api = cluster.replica().api(operator);
+      String path = "/api/legate/v1/sites/" + primary.name();
+      assertThat(List.of("/verify", "/verify-content"))
+          .map(check -> api.send("POST", path + check, null).status())
+          .as("statuses of site verify")
+          .containsOnly(403);
     }
   }
 
