@@ -81,7 +81,9 @@ final class Dispatcher {
     // ProxyHttpStream discards the body of a proxied request itself.
     boolean discardsBody = !origin.proxied();
     try {
-      if (!route.isWrite() && GoImports.respondIfRequested(request)) {
+      if (!route.isWrite()
+          && (GoImports.respondIfRequested(request)
+              || GitReviewRedirects.redirectIfQuery(request))) {
         return;
       }
       accessControl.authorize(route, request);

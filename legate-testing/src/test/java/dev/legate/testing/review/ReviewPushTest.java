@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.legate.testing.client.PushReport;
 import dev.legate.testing.client.StockGit;
-import dev.legate.testsupport.ExpectedFailure;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -156,7 +155,6 @@ class ReviewPushTest {
   }
 
   @Test
-  @ExpectedFailure(journal = "bug-git-review-needs-gitreview.md", message = "JSONDecodeError")
   void gitReviewListsAndDownloadsWithoutItsConfigurationFile() {
     git.run("config", "gitreview.remote", "origin");
     git.run("config", "gitreview.branch", "main");
