@@ -24,8 +24,8 @@ writable for a moment, so `LifecycleRepair` closes and reopens projects before a
 commands for each project that is archived or was ever updated.
 
 **Open.** The first update of a project that was created with another default branch than `main`, such as its archiving, still repeats a
-pass, because the catalog does not say which field changed. From reading: a project that is created and deleted after its shard's copy has
-no rows to close, so it may accept a push if it is brought back after a restore without peers.
+pass, because the catalog does not say which field changed. A project that is created and deleted after its shard's copy has
+no rows to close, so it can accept a push if it is brought back after a restore. A tester, a model, saw that before and after `LifecycleRepair`.
 
 `site add` needs no repeat, because [the list of sites is applied again](bug-backup-splits-retirement.md) (read).
 

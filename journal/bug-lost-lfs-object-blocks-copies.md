@@ -20,6 +20,11 @@ A recovery now ends with `LfsRecovery`, which asks each peer for every listed ob
 that lacks the file. It costs one `stat` for each LFS object, and copies 2 MiB in each round trip.
 `MissingContentTest.restoredPrimaryGetsAnLfsObjectThatOnlyOneReplicaHas` was seen to fail.
 
+A new tester, a model, found two faults in that fix. The recovery waited for a stopped node of the peer, if the running ones lacked the
+object. It also gave up if the answering node's copy was altered. That node now verifies its copy, replaces it from another node, and
+ignores a node that is down. An object that only a stopped node has therefore stays missing until it is uploaded or the site recovers again.
+The test is `recoveryGetsEachLfsObjectThatARunningNodeOfItsPeerHas`.
+
 ## An undelivered record
 
 A record waited for its lost object, and so did all later pushes of the project. The sender, and the rescue of a history, now omit an

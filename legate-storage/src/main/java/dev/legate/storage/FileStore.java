@@ -77,6 +77,14 @@ public final class FileStore {
     return isAbsent(file) || source.caches().getDamagedFiles().contains(getPath(file));
   }
 
+  /** Hashes an LFS object, if it is present. An altered one counts as missing afterwards. */
+  public void verifyLfsObject(StoredFile file) throws IOException {
+    if (!isAbsent(file)) {
+      String actualHash = MoreFiles.asByteSource(getPath(file)).hash(Hashing.sha256()).toString();
+      setDamaged(file, !actualHash.equals(file.getSha256()));
+    }
+  }
+
   public boolean isAbsent(StoredFile file) {
     return Files.notExists(getPath(file));
   }

@@ -59,7 +59,7 @@ final class LfsRecovery {
       Supplier<List<String>> peers) {
     this.cluster = cluster;
     this.peers = peers;
-    downloader = new LfsDownloader(cluster, transport);
+    downloader = new LfsDownloader(cluster, scheduler, transport);
     jobs =
         Caffeine.newBuilder()
             .expireAfterAccess(Duration.ofMinutes(1))

@@ -23,6 +23,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -194,6 +195,51 @@ class MissingContentTest {
 
       assertThat(findObjectFile(site.node(0))).as("the primary's file").isPresent();
       assertThat(findObjectFile(site.node(0)).orElseThrow()).hasContent(CONTENT);
+    }
+  }
+
+  @Test
+  void recoveryGetsEachLfsObjectThatARunningNodeOfItsPeerHas() throws IOException {
+    try (TestCluster cluster = TestCluster.builder().start()) {
+      TestSite site = cluster.primary();
+      TestSite peer = cluster.replica();
+      String releasesPath = cluster.createProject(cluster.admin()).apiPath("/releases");
+      RestClient api = site.api(cluster.admin());
+      long releaseId =
+          api.post(releasesPath, Map.of("tag_name", "v1", "draft", true)).path("id").asLong();
+      List<String> fileNames = new ArrayList<>();
+      for (String content : List.of("first", "second", "lost")) {
+        String uploadPath = releasesPath + "/" + releaseId + "/assets?name=" + content;
+        api.send("POST", uploadPath, content, Map.of("Content-Type", "application/octet-stream"))
+            .requireSuccess();
+        // The client sends the content as a JSON string.
+        String name = Hashing.sha256().hashString("\"" + content + "\"", UTF_8) + ".lfs";
+        fileNames.add(name);
+        await("all copies")
+            .atMost(TestCluster.TIMEOUT)
+            .until(
+                () -> cluster.nodes().stream().allMatch(node -> findFile(node, name).isPresent()));
+        cluster.awaitConvergence();
+        for (TestNode node : content.equals("lost") ? cluster.nodes() : site.nodes()) {
+          Files.delete(findFile(node, name).orElseThrow());
+        }
+      }
+      for (int index = 0; index < 2; index++) {
+        Path file = findFile(peer.node(index), fileNames.get(index)).orElseThrow();
+        Files.writeString(file, "x", StandardOpenOption.WRITE);
+      }
+      Path backup = directory.resolve("backup");
+      assertThat(site.runCli(cluster.admin(), "backup", "create", backup.toString()).exitCode())
+          .isOne();
+      cluster.process(peer.node(2)).kill();
+
+      cluster.restoreSite(site, backup);
+      site.nodes().forEach(cluster::startNode);
+
+      await("recovery").atMost(TestCluster.TIMEOUT).until(site.node(0)::isReady);
+      for (String name : fileNames.subList(0, 2)) {
+        assertThat(site.nodes()).anyMatch(node -> findFile(node, name).isPresent());
+      }
     }
   }
 
