@@ -8,3 +8,5 @@
   base of the diff, and a merge that brings anything which that diff lacks is refused.
 - **Test:** `SquashedParentTest.refusesTheChildsRevertThatItsDiffOmits`, seen to fail, and `mergeKeepsTheTargetsRevertInAFileThatTheParentRenamed`.
 - **Cost:** A check of such a child merges its bases twice. A refused child needs `update-branch` or a rebase.
+- **Regression:** A tester showed that a child got the cached trial merge of another review with its head, so a hidden revert merged. The
+  cache's key now has the bases; see `cachedTrialOfAnotherReviewDoesNotHideTheChildsRevert`.

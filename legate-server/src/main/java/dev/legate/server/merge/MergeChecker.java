@@ -20,6 +20,7 @@ import dev.legate.federation.Federation;
 import dev.legate.server.diff.CommitRange;
 import dev.legate.server.diff.DiffService;
 import dev.legate.server.merge.MergeCheck.CountedVote;
+import dev.legate.server.review.CopiedParents;
 import dev.legate.server.review.ReviewSnapshot;
 import dev.legate.server.review.ReviewUsers;
 import dev.legate.server.review.RevisionRanges;
@@ -39,7 +40,11 @@ public final class MergeChecker {
   private static final int CACHE_WEIGHT = 50_000;
 
   private record TrialKey(
-      ObjectId targetId, CommitRange range, boolean singleCommit, boolean codeOwners) {}
+      ObjectId targetId,
+      CommitRange range,
+      CopiedParents.Ancestry ancestry,
+      boolean singleCommit,
+      boolean codeOwners) {}
 
   /** The outcome of merging in memory. It depends only on Git objects, so it never expires. */
   private record Trial(
@@ -106,8 +111,11 @@ public final class MergeChecker {
       ObjectId tipId)
       throws IOException {
     ProtectionRule rule = MergeRules.getEffectiveRule(snapshot.project(), review);
-    Trial trial =
-        runTrial(snapshot, quarantine, review, createTrialKey(snapshot, review, tipId, rule));
+    TrialKey key;
+    try (ObjectReader reader = quarantine.newReader()) {
+      key = createTrialKey(snapshot, reader, review, tipId, rule);
+    }
+    Trial trial = runTrial(snapshot, quarantine, review, key);
     return evaluateRules(snapshot, project, review, trial, Optional.empty());
   }
 
@@ -273,7 +281,7 @@ public final class MergeChecker {
   private Trial getTrial(
       ReviewSnapshot snapshot, Review review, ObjectId targetId, ProtectionRule rule)
       throws IOException {
-    TrialKey key = createTrialKey(snapshot, review, targetId, rule);
+    TrialKey key = createTrialKey(snapshot, snapshot.reader(), review, targetId, rule);
     Trial trial = trials.getIfPresent(key);
     if (trial == null) {
       try (WritableQuarantine scratch = snapshot.objects().newQuarantine()) {
@@ -285,11 +293,21 @@ public final class MergeChecker {
   }
 
   private TrialKey createTrialKey(
-      ReviewSnapshot snapshot, Review review, ObjectId targetId, ProtectionRule rule)
+      ReviewSnapshot snapshot,
+      ObjectReader reader,
+      Review review,
+      ObjectId targetId,
+      ProtectionRule rule)
       throws IOException {
     CommitRange range = ranges.getRange(snapshot, review, review.getCurrentRevision());
+    Revision revision =
+        review.getCurrentRevision().toBuilder().setTargetTipId(targetId.name()).build();
     return new TrialKey(
-        targetId, range, Reviews.isSingleCommit(review), rule.getRequireCodeOwners());
+        targetId,
+        range,
+        snapshot.getAncestry(reader, review, revision),
+        Reviews.isSingleCommit(review),
+        rule.getRequireCodeOwners());
   }
 
   private Trial runTrial(

@@ -229,6 +229,26 @@ class SquashedParentTest {
   }
 
   @Test
+  void cachedTrialOfAnotherReviewDoesNotHideTheChildsRevert() {
+    fixture.advanceMain("main.txt", "text\n");
+    mergeIntoChild("main");
+    git.commitFile("main.txt", "later\n", "Edit main.txt");
+    git.commitFile("app.txt", INITIAL_TEXT, "Revert the parent's edit");
+    fixture.push(replica, "HEAD");
+    mergeParent("squash");
+    fixture.approveReview(replica, fixture.ben, child);
+    int copy =
+        fixture.push(replica, "-o", "review.create", "HEAD:refs/heads/bangalore/copy").getFirst();
+    git.run("fetch", "origin", "main:main");
+    fixture.advanceMain("other.txt", "text\n");
+    fixture.cluster.awaitConvergence();
+
+    assertRefused(fixture.tryMerge(fixture.primary, copy, Map.of()), 405, "0 of 1");
+
+    assertRefused(fixture.tryMerge(fixture.primary, child, Map.of()), 405, "reviewed content");
+  }
+
+  @Test
   void updatedChildOmitsItsParentsCommits() {
     mergeParent("squash");
     String oldTipId = fixture.fetchAndRun("rev-parse", "origin/main").strip();
