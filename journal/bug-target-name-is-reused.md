@@ -12,7 +12,8 @@
   commits, because the fix had removed the ancestry check; it is back. And a review ignored the merge of its restored target, then merged
   into that obsolete branch. It now follows a review of the deleted tip or a reopened review, and any other merge blocks it.
 - **Replaced parent:** An approval also passed to `main` if the replaced tip had been a head of the target's review. Only the approved diff
-  could merge, but into a branch that the voter had not chosen. That head's change must now share a file with the merged one. An amendment
+  could merge, but into a branch that the voter had not chosen. That head's change must now share a file with the merged one,
+  or give it in a clean rebase, which can follow a rename. An amendment
   replaces all commits too, so commits cannot tell the two apart.
 - **Test:** `ReusedTargetNameTest`.
 - **Cost:** Three optional fields in the format. A review whose target is deleted and created at another commit needs a push or a retarget,

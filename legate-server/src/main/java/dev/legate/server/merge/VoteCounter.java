@@ -111,16 +111,18 @@ final class VoteCounter {
                             _ -> isEditOfHead(snapshot, merged, commitId)));
   }
 
-  /** A rebase or an amendment keeps a file of the change, whereas a replacement keeps none. */
+  /** An amendment keeps a path of the change, and a rebase may follow a rename. */
   private boolean isEditOfHead(ReviewSnapshot snapshot, Review merged, String headId)
       throws IOException {
     for (Revision revision : snapshot.reviews().listRevisions(merged.getNumber())) {
-      if (revision.getHeadId().equals(headId)) {
-        return snapshot.reader().has(ObjectId.fromString(headId))
-            && ChangedPaths.hasCommonPath(
-                snapshot.reader(),
+      if (revision.getHeadId().equals(headId)
+          && snapshot.reader().has(ObjectId.fromString(headId))) {
+        RangePair pair =
+            new RangePair(
                 ranges.getRange(snapshot, merged, revision),
                 ranges.getRange(snapshot, merged, merged.getCurrentRevision()));
+        return ChangedPaths.hasCommonPath(snapshot.reader(), pair.approved(), pair.current())
+            || isTrivialRebase(snapshot, pair);
       }
     }
     return false;

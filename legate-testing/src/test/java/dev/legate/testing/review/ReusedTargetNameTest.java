@@ -150,6 +150,26 @@ class ReusedTargetNameTest {
   }
 
   @Test
+  void approvalFollowsAParentThatWasRebasedOverARename() {
+    git.run("switch", "--create", "parent");
+    git.commitFile("app.txt", ReviewFixture.INITIAL_TEXT + "parent\n", "Edit app.txt");
+    fixture.push(replica, "HEAD:refs/heads/" + TARGET);
+    int parentNumber = openParentReview();
+    int number = openApprovedReview(TARGET);
+    git.run("switch", "main");
+    git.run("mv", "app.txt", "renamed.txt");
+    git.run("commit", "--message", "Rename app.txt");
+    git.run("push", "origin", "main");
+    git.run("rebase", "main", "bangalore/work");
+    fixture.push(replica, "--force", "HEAD^:refs/heads/" + TARGET, "HEAD");
+
+    mergeAndKeepBranch(parentNumber);
+
+    awaitTarget(number, "main");
+    assertThat(getField(number, "/votes/0/validity")).isEqualTo("carried_over");
+  }
+
+  @Test
   void reviewFollowsANewReviewOfItsRestoredTarget() {
     pushParentCommit();
     int number = openApprovedReview(TARGET);
