@@ -98,13 +98,7 @@ public final class VoteRoutes {
             .store()
             .read(request.access().projectId(), snapshot -> toBatch(request, snapshot, input));
     if (input.event() == null) {
-      boolean ambiguous =
-          input.revision() == null
-              && !nullToEmpty(input.commitId()).isEmpty()
-              && hasSharedHead(request, batch.getRevision());
-      services
-          .comments()
-          .saveDraft(request.access(), number, batch.build(), ambiguous, request.requestId());
+      services.comments().saveDraft(request.access(), number, batch.build(), request.requestId());
       respondWithPending(request, batch.getBody());
       return;
     }
@@ -117,22 +111,11 @@ public final class VoteRoutes {
             .getFirst());
   }
 
-  private boolean hasSharedHead(RequestContext request, int revision) {
-    return services
-        .store()
-        .read(
-            request.access().projectId(),
-            snapshot -> {
-              VotedRevisions revisions = createRevisions(request, snapshot);
-              return revisions.hasSharedHead(
-                  snapshot.reviews().getRevision(revisions.review(), revision));
-            });
-  }
-
   private PublishComments.Builder toBatch(
       RequestContext request, ReviewSnapshot snapshot, VoteInput input) throws IOException {
     Review review = snapshot.reviews().getReview(PullRequests.getNumber(request));
-    boolean mayApprove = input.event() != null && parseVerdict(input.event()) == Verdict.APPROVE;
+    // A pending review keeps its revision when it is submitted as an approval.
+    boolean mayApprove = input.event() == null || parseVerdict(input.event()) == Verdict.APPROVE;
     Revision revision = resolveRevision(request, snapshot, input, mayApprove);
     PublishComments.Builder batch =
         PublishComments.newBuilder()
@@ -148,21 +131,11 @@ public final class VoteRoutes {
   private Revision resolveRevision(
       RequestContext request, ReviewSnapshot snapshot, VoteInput input, boolean mayApprove)
       throws IOException {
-    return createRevisions(request, snapshot)
-        .resolveRevision(
-            input.revision(),
-            nullToEmpty(input.commitId()),
-            mayApprove && !isRepeat(request, snapshot));
-  }
-
-  private VotedRevisions createRevisions(RequestContext request, ReviewSnapshot snapshot) {
     RenderContext context = renderers.createContext(request, snapshot);
-    return new VotedRevisions(context, context.getReview(request), getCaller(request));
-  }
-
-  /** A retarget must not change the answer to the repeat of an accepted vote. */
-  private static boolean isRepeat(RequestContext request, ReviewSnapshot snapshot) {
-    return snapshot.project().log().findResult(request.requestId()).isPresent();
+    // A retarget must not change the answer to the repeat of an accepted vote.
+    boolean repeated = snapshot.project().log().findResult(request.requestId()).isPresent();
+    return new VotedRevisions(context, context.getReview(request), getCaller(request))
+        .resolveRevision(input.revision(), nullToEmpty(input.commitId()), mayApprove && !repeated);
   }
 
   private static ReviewUser getCaller(RequestContext request) {
@@ -208,12 +181,6 @@ public final class VoteRoutes {
                         resolveRevision(request, snapshot, input, approves).getNumber());
                   } else if (draft.getRevision() == 0) {
                     draft.setRevision(DraftService.getCommentedRevision(draft));
-                  } else if (draft.getAmbiguousRevision()
-                      && draft.getVerdict() == Verdict.APPROVE
-                      && !isRepeat(request, snapshot)) {
-                    createRevisions(request, snapshot)
-                        .requireUnambiguous(
-                            snapshot.reviews().getRevision(review, draft.getRevision()));
                   }
                   return draft.build();
                 });

@@ -38,15 +38,7 @@ record VotedRevisions(RenderContext context, Review review, ReviewUser voter) {
     return revision;
   }
 
-  /** Returns whether another revision has the head of {@code revision}. */
-  boolean hasSharedHead(Revision revision) {
-    return context.reviews().listRevisions(review.getNumber()).stream()
-        .anyMatch(other ->
-            other.getNumber() != revision.getNumber()
-                && other.getHeadId().equals(revision.getHeadId()));
-  }
-
-  void requireUnambiguous(Revision latest) throws IOException {
+  private void requireUnambiguous(Revision latest) throws IOException {
     for (Revision earlier : context.reviews().listRevisions(review.getNumber())) {
       if (earlier.getHeadId().equals(latest.getHeadId())
           && !traceTarget(earlier).isSameBranch(traceTarget(latest))

@@ -157,7 +157,10 @@ public final class CommentService {
       String targetTipId,
       boolean mayQueue,
       String requestId) {
-    ReviewDraft draft = readDraft(access, number);
+    ReviewDraft draft =
+        store.read(
+            access.projectId(),
+            snapshot -> DraftService.getDraft(snapshot.project(), number, access.principal().id()));
     boolean hasComments = draft.getCommentsCount() > 0;
     PublishComments batch =
         PublishComments.newBuilder()
@@ -183,29 +186,11 @@ public final class CommentService {
     return publishBatch(access, number, batch, mayQueue, requestId);
   }
 
-  /** Returns whether {@code batch} has the ambiguous revision of the user's draft. */
-  private boolean isAmbiguous(ProjectAccess access, int number, PublishComments batch) {
-    ReviewDraft draft = readDraft(access, number);
-    return batch.getVerdict() != Verdict.APPROVE
-        && draft.getAmbiguousRevision()
-        && draft.getRevision() == batch.getRevision();
-  }
-
-  private ReviewDraft readDraft(ProjectAccess access, int number) {
-    return store.read(
-        access.projectId(),
-        snapshot -> DraftService.getDraft(snapshot.project(), number, access.principal().id()));
-  }
-
   private OutcomeUnknownException keepUnconfirmed(
       ProjectAccess access, int number, PublishComments batch, OutcomeUnknownException failure) {
     try {
       drafts.saveBatch(
-          access,
-          number,
-          batch.toBuilder().setUnconfirmed(true).build(),
-          isAmbiguous(access, number, batch),
-          /* requestId= */ "");
+          access, number, batch.toBuilder().setUnconfirmed(true).build(), /* requestId= */ "");
     } catch (RefusedException e) {
       // A refusal would deny that the vote may have arrived.
       failure.addSuppressed(e);
@@ -218,17 +203,11 @@ public final class CommentService {
   }
 
   /** Adds the comments of {@code batch} to the user's draft, and makes its body the draft's. */
-  public void saveDraft(
-      ProjectAccess access,
-      int number,
-      PublishComments batch,
-      boolean ambiguousRevision,
-      String requestId) {
+  public void saveDraft(ProjectAccess access, int number, PublishComments batch, String requestId) {
     drafts.saveBatch(
         access,
         number,
         store.read(access.projectId(), snapshot -> prepareBatch(snapshot, access, number, batch)),
-        ambiguousRevision,
         requestId);
   }
 

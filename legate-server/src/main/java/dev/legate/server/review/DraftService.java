@@ -145,12 +145,7 @@ public final class DraftService {
   }
 
   /** Replaces the draft's summary and vote, and adds the comments that it does not have yet. */
-  void saveBatch(
-      ProjectAccess access,
-      int number,
-      PublishComments batch,
-      boolean ambiguousRevision,
-      String requestId) {
+  void saveBatch(ProjectAccess access, int number, PublishComments batch, String requestId) {
     batch.getCommentsList().forEach(comment -> checkBody(comment.getBody()));
     PublishComments identified = assignIds(batch, requestId);
     updateDraft(
@@ -169,7 +164,6 @@ public final class DraftService {
               .setBody(batch.getBody())
               .setVerdict(batch.getVerdict())
               .setRevision(batch.getRevision())
-              .setAmbiguousRevision(ambiguousRevision)
               .setDraftId(identified.getDraftId())
               .setUnconfirmed(draft.getUnconfirmed() || batch.getUnconfirmed())
               .addAllComments(
@@ -240,8 +234,7 @@ public final class DraftService {
     if (draft.getVerdict() == Verdict.NO_VERDICT && draft.getBody().isEmpty()) {
       List<NewComment> comments = List.copyOf(draft.getCommentsList());
       int revision = comments.isEmpty() ? 0 : draft.getRevision();
-      boolean ambiguous = revision != 0 && draft.getAmbiguousRevision();
-      draft.clear().addAllComments(comments).setRevision(revision).setAmbiguousRevision(ambiguous);
+      draft.clear().addAllComments(comments).setRevision(revision);
     }
   }
 

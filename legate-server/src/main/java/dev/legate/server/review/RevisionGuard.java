@@ -84,9 +84,7 @@ record RevisionGuard(ReviewView reviews, ObjectReader reader, DiffService diffs,
     boolean editedSince = false;
     for (int index = revisions.size() - 1; index > 0; index--) {
       Revision edit = revisions.get(index);
-      Revision previous = revisions.get(index - 1);
-      if (isSameChange(previous.getHeadId(), edit.getHeadId())
-          && (isOwn(edit) || !isSplit(previous, edit))) {
+      if (isSameChange(revisions.get(index - 1).getHeadId(), edit.getHeadId())) {
         continue;
       }
       if (!isOwn(edit)) {
@@ -139,13 +137,6 @@ record RevisionGuard(ReviewView reviews, ObjectReader reader, DiffService diffs,
       }
     }
     return false;
-  }
-
-  /** Returns whether {@code rebase} has left a part of the change to a new parent review. */
-  private boolean isSplit(Revision previous, Revision rebase) throws IOException {
-    return rebase.getParentReview() != 0
-        && rebase.getParentReview() != previous.getParentReview()
-        && !isSameChange(rebase.getHeadId(), previous.getHeadId());
   }
 
   private boolean isOwn(Revision revision) {

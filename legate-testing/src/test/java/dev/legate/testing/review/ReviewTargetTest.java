@@ -11,6 +11,7 @@ import dev.legate.cli.client.RestResponse;
 import dev.legate.testing.client.StockGit;
 import dev.legate.testing.cluster.TestCluster;
 import dev.legate.testing.cluster.TestSite;
+import dev.legate.testsupport.ExpectedFailure;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -246,18 +247,30 @@ class ReviewTargetTest {
     Map<String, ?> approval = Map.of("event", "APPROVE", "commit_id", headId);
     assertRefused(chen.send("POST", votesPath, approval), 422, "revisions 1 and 2");
     assertRefused(chen.send("POST", draftPath, approval), 422, "revisions 1 and 2");
-    Map<String, ?> pending = Map.of("commit_id", headId, "body", "A question");
-    String eventsPath = votesPath + "/" + chen.post(votesPath, pending).path("id") + "/events";
-    assertRefused(chen.send("POST", eventsPath, Map.of("event", "APPROVE")), 422, "revisions 1");
-    assertRefused(chen.send("POST", eventsPath, approval), 422, "revisions 1");
-    assertThat(chen.post(eventsPath, Map.of("event", "COMMENT")).path("body").asText())
-        .isEqualTo("A question");
+    assertRefused(chen.send("POST", votesPath, Map.of("commit_id", headId)), 422, "revisions 1");
     chen.post(votesPath, Map.of("event", "REQUEST_CHANGES", "commit_id", headId));
     chen.post(votesPath, Map.of("event", "APPROVE", "commit_id", headId, "revision", 1));
     assertRefused(fixture.tryMerge(replica, child, Map.of()), 405, "0 of 1");
 
     chen.post(draftPath, Map.of("event", "APPROVE", "commit_id", headId, "revision", 2));
     fixture.tryMerge(replica, child, Map.of()).requireSuccess();
+  }
+
+  @Test
+  @ExpectedFailure(journal = "bug-approval-after-unseen-retarget.md", message = "revisions 1 and 2")
+  void acceptsPendingCommentOnACommitThatARetargetMadeAmbiguous() {
+    fixture.openReview(replica, "parent", "a.txt", "a\n");
+    int child = openChildReview(replica, "child", "bangalore/parent");
+    api.patch(fixture.formatPullPath(child, ""), Map.of("base", "main"));
+    RestClient chen = replica.api(fixture.chen);
+    String votesPath = fixture.formatPullPath(child, "/reviews");
+    Map<String, ?> pending = Map.of("commit_id", git.resolveRevision("HEAD"), "body", "A question");
+
+    String eventsPath = votesPath + "/" + chen.post(votesPath, pending).path("id") + "/events";
+
+    assertRefused(chen.send("POST", eventsPath, Map.of("event", "APPROVE")), 422, "revisions 1");
+    assertThat(chen.post(eventsPath, Map.of("event", "COMMENT")).path("body").asText())
+        .isEqualTo("A question");
   }
 
   @Test

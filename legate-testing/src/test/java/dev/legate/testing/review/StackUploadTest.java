@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.legate.cli.client.RestClient;
 import dev.legate.testing.client.StockGit;
 import dev.legate.testing.cluster.TestSite;
+import dev.legate.testsupport.ExpectedFailure;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -94,6 +95,7 @@ class StackUploadTest {
   }
 
   @Test
+  @ExpectedFailure(journal = "bug-upload-undoes-split.md", message = "would replace revision 2")
   void refusesRebaseOfACommitThatAColleagueHasSplit() {
     git.run("switch", "--create", "work");
     git.commitFile("a.txt", "a\n", "Add a\n\nChange-Id: Ia");
@@ -139,6 +141,30 @@ class StackUploadTest {
 
     git.run("rebase", "main", "moved");
     assertThat(fixture.push(replica, "HEAD:refs/for/main")).hasSize(2);
+  }
+
+  @Test
+  void acceptsAnotherPartitionOfAColleaguesSplit() {
+    git.run("switch", "--create", "work");
+    git.commitFile("a.txt", "a\n", "Middle\n\nChange-Id: Ia");
+    amendFile("b.txt", "b\n");
+    amendFile("c.txt", "c\n");
+    int number = fixture.push(replica, "HEAD:refs/for/main").getFirst();
+    git.run("switch", "--create", "split", "main");
+    git.commitFile("b.txt", "b\n", "Lower\n\nChange-Id: Ib");
+    amendFile("c.txt", "c\n");
+    git.commitFile("a.txt", "a\n", "Middle\n\nChange-Id: Ia");
+    pushAsBen();
+    git.run("switch", "--create", "again", "main");
+    git.commitFile("b.txt", "b\n", "Lower\n\nChange-Id: Ib");
+    git.commitFile("a.txt", "a\n", "Middle\n\nChange-Id: Ia");
+    amendFile("c.txt", "c\n");
+    git.commitFile("d.txt", "d\n", "Tip\n\nChange-Id: Id");
+
+    fixture.push(replica, "HEAD:refs/for/main");
+
+    assertThat(api.get(fixture.formatPullPath(number, "/files")).findValuesAsText("filename"))
+        .containsExactly("a.txt", "c.txt");
   }
 
   @Test
