@@ -14,28 +14,39 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * Finds the pushes and comments that replicas accepted before they learned that the primary closed
- * a project.
+ * Finds the pushes and comments that any site accepted between the request to delete a project and
+ * its closing at that site.
  */
 final class LateWrites {
   private static final int MAX_NOTICES_PER_USER = 10;
 
   private final Table<Long, String, RescueNotice> noticesByUserAndRef = HashBasedTable.create();
 
+  private boolean closingFound;
+
   private LateWrites() {}
 
   /** Returns a notice for the latest such writes of each user, from the primary's {@code log}. */
-  static List<RescueNotice> listNotices(LogView log, String primary) {
+  static List<RescueNotice> listNotices(LogView log, String primary, long deletionMillis) {
     LateWrites writes = new LateWrites();
     log.scanBackward(
         Long.MAX_VALUE,
-        logged -> {
-          ProjectRecord record = logged.record();
-          record.getChangesList().forEach(change -> writes.addChange(record, change));
-          return !record.getOrigin().equals(primary)
-              || record.getChangesList().stream().noneMatch(change -> change.getSite().getClosed());
-        });
+        logged -> writes.visitRecord(logged.record(), primary, deletionMillis));
     return List.copyOf(writes.noticesByUserAndRef.values());
+  }
+
+  /** Returns whether earlier records can be late too. */
+  private boolean visitRecord(ProjectRecord record, String primary, long deletionMillis) {
+    boolean fromPrimary = record.getOrigin().equals(primary);
+    // The closing follows the catalog's change, by as long as the project's shard is unavailable.
+    if (closingFound && record.getTimeMillis() < deletionMillis) {
+      return !fromPrimary;
+    }
+    record.getChangesList().forEach(change -> addChange(record, change));
+    closingFound |=
+        fromPrimary
+            && record.getChangesList().stream().anyMatch(change -> change.getSite().getClosed());
+    return true;
   }
 
   private void addChange(ProjectRecord record, Change change) {

@@ -182,7 +182,7 @@ final class ProjectCloser {
       if (!handle.view().isClosedEverywhere()) {
         return false;
       }
-      notices = deleting ? LateWrites.listNotices(handle.view().log(), cluster.site()) : List.of();
+      notices = deleting ? LateWrites.listNotices(handle.view().log(), cluster.site(), project.getUpdatedAtMillis()) : List.of();
     }
     for (RescueNotice notice : notices) {
       catalog.execute(
