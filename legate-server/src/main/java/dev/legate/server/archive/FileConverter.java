@@ -34,6 +34,9 @@ public final class FileConverter {
           "UTF-16LE-BOM", "x-UTF-16LE-BOM",
           "UTF-16BE-BOM", "UTF-16",
           "UTF-32", "x-UTF-32LE-BOM",
+          "UCS-2", "UTF-16LE",
+          "UCS-2LE", "UTF-16LE",
+          "UCS-2BE", "UTF-16BE",
           "LATIN-1", "ISO-8859-1",
           "CP932", "windows-31j");
 

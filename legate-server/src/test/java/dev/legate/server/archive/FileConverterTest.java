@@ -37,6 +37,7 @@ class FileConverterTest {
       " ident| eol=crlf| eol=crlf| eol=lf| text| text=auto| -text| binary| -crlf| export-subst"
           + "| working-tree-encoding=UTF-16| working-tree-encoding=utf-16le"
           + "| working-tree-encoding=UTF-16LE-BOM| working-tree-encoding=UTF-32"
+          + "| working-tree-encoding=UCS-2| working-tree-encoding=UCS-2BE"
           + "| working-tree-encoding=ISO-8859-1| working-tree-encoding=unknown";
   private static final String CONTENT_PARTS =
       "|text|\n|\n|\n|\r\n|\r|\0|\1|\32|\t| |$ |$Id$|$Id: old $|$Id: a b $|$Id: |$Format:%h%n$"
