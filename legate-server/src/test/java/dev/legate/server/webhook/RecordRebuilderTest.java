@@ -1,5 +1,6 @@
 package dev.legate.server.webhook;
 
+import dev.legate.core.FormatVersion;
 import static dev.legate.core.ProjectView.CATALOG_ID;
 import static dev.legate.core.RefusedException.requireAccepted;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -82,7 +83,7 @@ class RecordRebuilderTest {
   }
 
   private void executeCommand(Command.Builder command) {
-    command.setProjectId(PROJECT_ID).setActor(Actor.newBuilder().setUserId(1).setLogin("asha"));
+    command.setFormatVersion(FormatVersion.CURRENT).setProjectId(PROJECT_ID).setActor(Actor.newBuilder().setUserId(1).setLogin("asha"));
     requireAccepted(machine.apply(store, command.build()).result());
   }
 }
