@@ -470,6 +470,7 @@ paths:
               required: [through]
               properties:
                 through: {type: integer}
+                confirm: {type: boolean, description: Succeed only once every site has applied it.}
       responses:
         "204":
           description: Done
