@@ -5,9 +5,9 @@
 - **Cause:** The replica authorized the request before the revocation arrived. Only [writes](bug-forward-after-revocation.md) were checked again.
 - **Fix:** After reading another site, a request catches up with the primary's catalog and checks its caller again. That covers the flagged
   list, lease defaults and suspensions, whose calls wait for the catalog's backlog. The list of purges and `site verify` must work while
-  the catalog is stopped. They first waited for it for 1.5 s, and then answered. Now the primary checks the list's caller (`PrimaryAuthorizer`).
+  the catalog is stopped. They first waited for it for 1.5 s, and then answered. Now the primary checks their caller (`PrimaryAuthorizer`).
   To a revoked caller, the other sites' purge states are `unreachable`.
-- **Open:** `site verify` does not use that check yet. `CatalogRollbackTest.revokedTokenCannotVerifyWhileTheCatalogIsStopped` is expected to fail.
 - **Test:** `ForwardAfterRevocationTest.refusesForwardedReadsOfRevokedToken`, and
-  `CatalogRollbackTest.replacementKeepsRevocationsAndReconcilesLifecycles`, which failed before the second fix.
-- **Cost:** One more round trip for these requests at a replica, and two for the list of purges.
+  `CatalogRollbackTest.replacementKeepsRevocationsAndReconcilesLifecycles` and `revokedTokenCannotVerifyWhileTheCatalogIsStopped`,
+  which failed before the second fix.
+- **Cost:** One more round trip for these requests at a replica, and two for the list of purges and each page of `site verify`.

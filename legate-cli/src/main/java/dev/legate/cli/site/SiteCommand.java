@@ -333,11 +333,15 @@ public final class SiteCommand {
                   "At a replica whose history differs, rescue its pushes and reviews at the primary.")
           boolean usePrimaryHistory) {
     String path = LeaseCommand.toProjectPath(project) + "/outbox/resume";
+    JsonNode outbox =
+        options.createClient().post(usePrimaryHistory ? path + "?history=primary" : path, null);
+    String outcome =
+        outbox.hasNonNull("streamFault") ? "Rescued this site's work" : "Nothing needs a rescue";
     options.printResult(
-        options.createClient().post(usePrimaryHistory ? path + "?history=primary" : path, null),
+        outbox,
         usePrimaryHistory
-            ? "Rescued this site's work in %s. After the last such project, run `legate site recover` here, with --use-primary-catalog if the catalog is stopped."
-                .formatted(project)
+            ? "%s in %s. After the last such project, run `legate site recover` here, with --use-primary-catalog if the catalog is stopped."
+                .formatted(outcome, project)
             : "Resumed %s. It stops again if the cause remains.".formatted(project));
   }
 

@@ -30,8 +30,7 @@ final class LateWrites {
   static List<RescueNotice> listNotices(LogView log, String primary, long deletionMillis) {
     LateWrites writes = new LateWrites();
     log.scanBackward(
-        Long.MAX_VALUE,
-        logged -> writes.visitRecord(logged.record(), primary, deletionMillis));
+        Long.MAX_VALUE, logged -> writes.visitRecord(logged.record(), primary, deletionMillis));
     return List.copyOf(writes.noticesByUserAndRef.values());
   }
 

@@ -182,7 +182,11 @@ final class ProjectCloser {
       if (!handle.view().isClosedEverywhere()) {
         return false;
       }
-      notices = deleting ? LateWrites.listNotices(handle.view().log(), cluster.site(), project.getUpdatedAtMillis()) : List.of();
+      notices =
+          deleting
+              ? LateWrites.listNotices(
+                  handle.view().log(), cluster.site(), project.getUpdatedAtMillis())
+              : List.of();
     }
     for (RescueNotice notice : notices) {
       catalog.execute(

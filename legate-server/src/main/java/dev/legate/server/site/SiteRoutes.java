@@ -9,7 +9,9 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.base.Strings;
 import com.google.common.primitives.Longs;
+import dev.legate.core.catalog.Authorizations;
 import dev.legate.core.catalog.CatalogNames;
+import dev.legate.core.proto.Actor;
 import dev.legate.core.proto.SiteState;
 import dev.legate.federation.FederationNode;
 import dev.legate.federation.SiteStatus;
@@ -165,7 +167,7 @@ final class SiteRoutes {
         federation
             .getContentVerifier()
             .verifyPage(request.pathParam("site"), parseAfterId(request));
-    catalog.requireUnrevoked(request.principal().toActor());
+    requireUnrevoked(request);
     ArrayNode json = Json.array();
     for (long projectId : page.projectIds()) {
       ObjectNode project =
@@ -202,8 +204,18 @@ final class SiteRoutes {
           .put("result", result.comparison().name().toLowerCase(Locale.ROOT))
           .put("reason", Strings.emptyToNull(result.reason()));
     }
-    catalog.requireUnrevoked(request.principal().toActor());
+    requireUnrevoked(request);
     request.respond(json);
+  }
+
+  /** The link can return long before the revocations that a cut or a stopped catalog delays. */
+  private void requireUnrevoked(RequestContext request) {
+    Actor actor = request.principal().toActor();
+    if (request.pathParam("site").equals(federation.site())) {
+      catalog.requireUnrevoked(actor);
+    } else if (federation.isRevokedAtPrimary(actor)) {
+      throw Authorizations.createRefusal(actor);
+    }
   }
 
   private void startRecovery(RequestContext request) {

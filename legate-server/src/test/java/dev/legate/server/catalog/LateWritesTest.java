@@ -22,14 +22,17 @@ class LateWritesTest {
 
   @Test
   void listsAPushBetweenTheDeletionAndTheClosing() {
-    executeCommand(1000, Command.newBuilder().setJoinSites(JoinSites.newBuilder().addSites(PRIMARY)));
+    executeCommand(
+        1000, Command.newBuilder().setJoinSites(JoinSites.newBuilder().addSites(PRIMARY)));
     executeCommand(2000, createPush("refs/heads/before"));
     executeCommand(4000, createPush("refs/heads/after"));
     executeCommand(5000, Command.newBuilder().setSetClosed(true));
 
     assertThat(
             LateWrites.listNotices(
-                new ProjectView(store, PRIMARY, PROJECT_ID).log(), PRIMARY, /* deletionMillis= */ 3000))
+                new ProjectView(store, PRIMARY, PROJECT_ID).log(),
+                PRIMARY,
+                /* deletionMillis= */ 3000))
         .map(RescueNotice::getRef)
         .containsExactly("refs/heads/after");
   }

@@ -1,10 +1,10 @@
 package dev.legate.server.webhook;
 
-import dev.legate.core.FormatVersion;
 import static dev.legate.core.ProjectView.CATALOG_ID;
 import static dev.legate.core.RefusedException.requireAccepted;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.legate.core.FormatVersion;
 import dev.legate.core.ProjectView;
 import dev.legate.core.ShardStateMachine;
 import dev.legate.core.catalog.CatalogView;
@@ -83,7 +83,10 @@ class RecordRebuilderTest {
   }
 
   private void executeCommand(Command.Builder command) {
-    command.setFormatVersion(FormatVersion.CURRENT).setProjectId(PROJECT_ID).setActor(Actor.newBuilder().setUserId(1).setLogin("asha"));
+    command
+        .setFormatVersion(FormatVersion.CURRENT)
+        .setProjectId(PROJECT_ID)
+        .setActor(Actor.newBuilder().setUserId(1).setLogin("asha"));
     requireAccepted(machine.apply(store, command.build()).result());
   }
 }

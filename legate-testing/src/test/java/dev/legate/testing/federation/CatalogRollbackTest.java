@@ -16,7 +16,6 @@ import dev.legate.testing.cluster.TestCluster;
 import dev.legate.testing.cluster.TestProject;
 import dev.legate.testing.cluster.TestSite;
 import dev.legate.testing.cluster.TestUser;
-import dev.legate.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -267,7 +266,6 @@ class CatalogRollbackTest {
   }
 
   @Test
-  @ExpectedFailure(journal = "bug-read-after-revocation.md", message = "statuses of site verify")
   void revokedTokenCannotVerifyWhileTheCatalogIsStopped() {
     try (TestCluster cluster = TestCluster.builder().nodesPerSite(1).start()) {
       TestSite primary = cluster.primary();
