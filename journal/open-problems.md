@@ -10,68 +10,60 @@ models. Each `bug-*.md` file here gives one bug's state.
 - [A site that is rolled back during a cut reuses numbers](bug-rollback-reuses-numbers.md), and so does
   [an exact restore count after an excessive one](bug-true-restore-count-reuses-ids.md)
 - [A restore loses an undelivered queued vote](bug-restore-loses-drafts.md)
-- [A lost pack that an undelivered push names cannot be repaired](bug-content-repair-fails.md); no fix was tried
-- [Archiving prolongs a backup](bug-deletions-prolong-backup.md), which holds moves; no fix was tried
-- [A restored replica serves a history that it had discarded](bug-restore-revives-discarded-history.md); a fix was undone
-- [A stacked branch that merged its target can show its squashed parent](bug-squashed-parent-with-two-bases.md), and lose approvals
-- [An upload undoes a colleague's split of a commit](bug-upload-undoes-split.md); no fix was tried
+- [A restored replica serves a history that it had discarded](bug-restore-revives-discarded-history.md); two attempts failed
+- [A restore brings back a setting that format 3 deleted](bug-restore-loses-legacy-settings.md)
+- [A retired site counts as a restored primary's peer](bug-recovery-from-retired-site.md) if no other site has the retirement
+- [Old nodes that reach nobody serve beside the restored site](bug-old-nodes-serve-after-restore.md)
+- [A survivor that knows no other survivor plans a forced recovery alone](bug-survivors-plan-alone.md)
+- [A stacked branch that edited a file from its target shows its squashed parent](bug-squashed-parent-with-two-bases.md), and loses approvals
+- [An upload undoes a colleague's split of a commit](bug-upload-undoes-split.md); a fix was undone
+- [After a retarget, a pending review that names only a commit is refused](bug-approval-after-unseen-retarget.md); a fix was undone
 - [Inexact upgrades](bug-inexact-upgrade.md)
+- Earlier damage that the upgrade does not undo: [a lost revision blocks prunes](bug-prune-drops-live-refs.md), and a review can
+  [merge into a branch that took its target's name](bug-target-name-is-reused.md); no fix was tried
 - [Two equal creations are both acknowledged, and a late copy of a push applies](bug-push-copies.md)
 - [An equal push that is run again can fail once](bug-reruns-never-succeed.md)
-- [A wrong clock can hide an audit flag](bug-fast-clock-drops-events.md)
-- [Archives convert no files](bug-archive-has-ignored-files.md)
+- [Wrong clocks at most nodes can hide an audit flag](bug-fast-clock-drops-events.md)
+- [`/commits/SHA/pulls` can miss a review](bug-commit-pulls-misses-review.md) if two committers' clocks were a week ahead; no fix was tried
+- [Archives leave some keywords unexpanded](bug-archive-has-ignored-files.md)
+- [Search omits the text after a review's first MiB](bug-search-omits-text.md); no fix was tried
 - [The boundary of a shallow fetch can differ from Git's](bug-shallow-boundary-differs.md)
 
 ### Without a test
 
 - Under repeated cuts, [a recovery can exceed three minutes](bug-recovery-exceeds-timeout.md).
   [A large push timed out](bug-large-push-times-out.md).
-- [Old nodes that reach neither a restored node nor another site serve beside the restored site](bug-old-nodes-serve-after-restore.md).
-  No fix exists. A site that they stop raises no alert, and `site recover` does not say what it waits for.
-- [Replacing a catalog](bug-catalog-stays-stopped.md) discards the changes that the primary lost, including revocations.
-  A project can then be reported as archived and be writable, or the reverse. `site resume --use-primary-history` at a healthy replica
-  that has not yet received a project's deletion rescues and freezes that project (read).
-- With three sites, [a restored primary can lack LFS objects that one replica lost](bug-lost-lfs-object-blocks-copies.md). This is a regression.
-- [An approval follows its target's review](bug-target-name-is-reused.md) even if a force push replaces all of that review's commits (read).
-  After a retarget, [a pending review that names only a commit is refused](bug-approval-after-unseen-retarget.md), even if it only comments.
-- [`force-recovery` needs no report from a node that it does not know](bug-survivors-plan-alone.md).
-  [Its check for stale reports](bug-stale-survivor-reports.md) compares the survivors' clocks (both read).
-- [A retired site counts as a restored primary's peer](bug-recovery-from-retired-site.md) if no other replica has the retirement.
-- [A restore brings back a setting that format 3 deleted](bug-restore-loses-legacy-settings.md) after the backup.
+- [Replacing a catalog](bug-catalog-stays-stopped.md) does not repeat lost purges, deletions of webhooks, or revocations in a project that
+  the primary has deleted (read).
+- [A project that is created and deleted during a backup](bug-deletions-prolong-backup.md) is writable if it is brought back after the
+  restore. The first update of a project with another default branch than `main` repeats a backup's pass.
+- With four nodes or more, a push that a healthy node passes to a leader with a damaged pack gets 500, and no second attempt.
+- `recover-admin` fails after the 21st restore.
+- [A stale survivor report in a new directory](bug-stale-survivor-reports.md) is detected only by clocks (read).
 - [A snapshot's pack of commits and trees can start again](bug-snapshot-restarts.md) after an election.
-  [An undelivered record waits for an LFS object that no node has](bug-lost-lfs-object-blocks-copies.md) (read).
-- A site whose clocks are all far behind [stamps records that another site trims early](bug-wrong-clock-deletes-history.md) (read).
-  After a restore, a hook from after the backup restarts by its activation time, so a wrong clock can skip events or add earlier ones (read).
-- A refused change of the default branch that pauses [can remove the rule of a concurrent repeat](bug-unchanged-write-applies-later.md) (read).
-- While a catalog lags over 1.5 s, [a revoked token reads purge states](bug-read-after-revocation.md), and
-  [a new reviewer's event is truncated](bug-review-webhook-omissions.md) (read).
-- With sites on different formats, [a queued approval counts after a later veto was dismissed](bug-dismissal-revives-queued-approval.md) (read).
-- Some [proxied writes](bug-proxied-write-fails.md) get no second attempt. A merge or a site administrator's write that gets no memory
+  [An undelivered record waits for an altered LFS object](bug-lost-lfs-object-blocks-copies.md), and a project with a lost one cannot move (read).
+- [A restored hook that format 4 activated restarts by its time](bug-restored-hook-skips-events.md) (read).
+- [Grants that an omitted groups claim kept](bug-omitted-claim-keeps-grants.md) stay if the catalog's log has trimmed the departure (read).
+- [Two changes of the default branch with different keys](bug-unchanged-write-applies-later.md) can remove each other's rule (read).
+- While the catalog has two histories, [a removed reviewer's event can be truncated](bug-review-webhook-omissions.md) (read).
+- Some [proxied writes](bug-proxied-write-fails.md) get no second attempt. A site administrator's write that gets no memory
   [is unknown](bug-memory-refusal-unknown.md).
-- [An isolated node passes `/readyz` for five seconds](bug-faulty-node-stays-ready.md), and the writes that reach it meanwhile fail.
-- A site that receives a project as a snapshot sends no email about its events.
-  [`/commits/SHA/pulls` can miss a review](bug-commit-pulls-misses-review.md) if two committers' clocks were a week ahead.
-- [Blame's alignment of equal lines](bug-blame-misses-rename.md), and [a viewed mark after a rename](bug-pages-state-untrue-things.md).
-  Text after a review's first MiB is not searched.
-- Earlier damage that the upgrade does not undo: a project with a revision that no clone has is never pruned or purged. A purge can
-  [empty a review that merged earlier](bug-pruning-changes-reviews.md). A review can
-  [merge into a branch that took its target's name](bug-target-name-is-reused.md).
+- [An isolated node passes `/readyz` for 1.5 s](bug-faulty-node-stays-ready.md), and the writes that reach it meanwhile fail.
+- [Blame differs from Git's](bug-blame-misses-rename.md) in very large files, and in 4 of 59,662 compared lines after merges (undiagnosed).
+- A purge can [empty a review that merged before the upgrade](bug-pruning-changes-reviews.md).
 
 ### Leads
 
+- Seen ten times in random stacks: `update-branch` ended an approval. Undiagnosed.
+- Seen: a hook that a removed user creates during a cut is flagged, but keeps receiving events.
+- Seen once: publishing a draft again after a 504 sent two `created` webhooks for one comment.
 - Seen once: a forwarded push that waited longer than `orphanGracePeriod` (40 s) lost its pack and got 500. At a round trip of 1.2 s,
   reconnecting took 22 s.
 - Seen once, with sites on different versions: an atomic push took 46 s to end as unknown, and revoking all of a user's tokens at the
   upgraded replica answered 422.
-- Seen once: import missed an LFS object when a branch was named `refs/notes/x`. A purge was still `pending` after 45 s under load.
+- Seen once: a purge was still `pending` after 45 s under load.
 - Seen once, and not in a second run: a primary that was restored from before a third site joined was not ready after 90 s.
-- Seen once: `force-recovery` exited with 0 without naming shards that have no surviving copy. With all disks full, pushes ended as unknown
-  instead of refused. A reused project ID logged an internal error. An approval ended when a branch that its review contains merged.
-- Seen twice: after a forced recovery, no copy was rebuilt before the lost nodes were removed.
-- Seen twice: a repack failed with `MissingObjectException`, probably beside a prune. No damage followed.
-- Seen: `git review -l` and `-d` crash without `.gitreview`, and `gh repo list` fails. A recovering site logs "Closing is delayed" four
-  times a second for each closing project.
-- Read: the blockers for a merged parent also apply to commands of format 4. `HistoryUploader` may fail on a purged target tip.
+- Seen once: a reused project ID logged an internal error. An approval ended when a branch that its review contains merged.
 - The handshake at a site's start took 6.4 s for 3,000 projects, and its pages are sequential. Requests get 503 after 20 s.
 - Not tested: a forced recovery of seven nodes, the faults of twelve alerts, project snapshots with large records, and a proxied write
   whose first attempt is forced to commit.
@@ -107,10 +99,8 @@ models. Each `bug-*.md` file here gives one bug's state.
 - Many tests of the fixes for restores, clients and merge rules were written with their fixes, and never seen to fail.
 - A test that a second reader found weaker: `SimulatedPush.isMistakenFor`
   accepts [a rerun that fails once](bug-reruns-never-succeed.md).
-- A second reader found that `SquashedParentTest` omits its predecessor's assertion on subjects, and that `CatalogRollbackTest` does not
-  require an undiverged project to resume.
-- Narrower than in format 4: a stacked branch whose parent was squashed does not merge as in Git, a site of one node deletes nothing for one
-  retention after an upgrade or restore, a restore's rehearsal can stop the live site, and a forced recovery needs every survivor's report.
+- Narrower than in format 4: a stacked branch whose parent was squashed does not merge as in Git, a node deletes nothing for one
+  retention after it is added, upgraded or restored, a restore's rehearsal can stop the live site, and a forced recovery needs every survivor's report.
 - The cluster test of a refused atomic push has no cut.
 - Other statements became narrower: the bound on a request excludes its wait for memory, a rollback is detected only through a peer that
   has a lost write, `status_missed` omits merges that arrive in a snapshot, a delegation precedes a pin during a cut, and
