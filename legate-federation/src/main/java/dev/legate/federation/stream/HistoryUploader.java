@@ -21,10 +21,13 @@ import dev.legate.storage.Closures;
 import dev.legate.storage.FileStore;
 import dev.legate.storage.pack.RawIds;
 import dev.legate.storage.scheduler.Scheduler;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import org.eclipse.jgit.lib.ObjectId;
+import org.eclipse.jgit.lib.ObjectReader;
 
 /** Sends the primary what only a replica's history of a project has. See {@link HistoryRescue}. */
 public final class HistoryUploader {
@@ -114,7 +117,8 @@ public final class HistoryUploader {
         case WHOLE_REVIEW -> {
           tips.add(ObjectId.fromString(Reviews.getHeadId(item.getReview())));
           String targetTipId = item.getReview().getCurrentRevision().getTargetTipId();
-          if (!targetTipId.isEmpty()) {
+          // A purge can remove a former tip of the target.
+          if (!targetTipId.isEmpty() && hasObject(project, ObjectId.fromString(targetTipId))) {
             tips.add(ObjectId.fromString(targetTipId));
           }
         }
@@ -127,6 +131,14 @@ public final class HistoryUploader {
     }
     List<ObjectId> primaryTips = missing.getBranchTipsList().stream().map(RawIds::decode).toList();
     return files.mergeFrom(Payloads.buildClosure(project.objects(), tips, primaryTips)).build();
+  }
+
+  private static boolean hasObject(ProjectHandle project, ObjectId id) {
+    try (ObjectReader reader = project.objects().newReader()) {
+      return reader.has(id);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   private MissingItems selectMissing(String sender, long projectId, RescueBatch batch) {

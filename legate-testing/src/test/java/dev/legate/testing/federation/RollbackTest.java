@@ -11,7 +11,6 @@ import dev.legate.testing.cluster.TestCluster;
 import dev.legate.testing.cluster.TestProject;
 import dev.legate.testing.cluster.TestSite;
 import dev.legate.testing.cluster.TestUser;
-import dev.legate.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.List;
@@ -143,9 +142,6 @@ class RollbackTest {
   }
 
   @Test
-  @ExpectedFailure(
-      journal = "bug-resume-fails-on-purged-target.md",
-      message = "HTTP 500 from .*/outbox/resume")
   void resumeRescuesARevisionWhoseTargetTipWasPurged() throws IOException {
     try (TestCluster cluster = TestCluster.builder().nodesPerSite(1).start()) {
       TestSite replica = cluster.replica();
