@@ -41,7 +41,8 @@ models. Each `bug-*.md` file here gives one bug's state.
 - `recover-admin` fails after the 21st restore.
 - [A stale survivor report in a new directory](bug-stale-survivor-reports.md) is detected only by clocks (read).
 - [A snapshot's pack of commits and trees can start again](bug-snapshot-restarts.md) after an election.
-  [An undelivered record waits for an altered LFS object](bug-lost-lfs-object-blocks-copies.md), and a project with a lost one cannot move (read).
+  [An undelivered record waits for an altered LFS object](bug-lost-lfs-object-blocks-copies.md), a project with a lost one cannot move,
+  and a recovery skips one that only a stopped node of its peer has (read).
 - [A restored hook that format 4 activated restarts by its time](bug-restored-hook-skips-events.md) (read).
 - [Grants that an omitted groups claim kept](bug-omitted-claim-keeps-grants.md) stay if the catalog's log has trimmed the departure (read).
 - [Two changes of the default branch with different keys](bug-unchanged-write-applies-later.md) can remove each other's rule (read).
@@ -101,6 +102,7 @@ models. Each `bug-*.md` file here gives one bug's state.
   accepts [a rerun that fails once](bug-reruns-never-succeed.md).
 - Narrower than in format 4: a stacked branch whose parent was squashed does not merge as in Git, a node deletes nothing for one
   retention after it is added, upgraded or restored, a restore's rehearsal can stop the live site, and a forced recovery needs every survivor's report.
+- A stream now continues without an LFS object that every node of its sender has lost, which narrows the promise that objects arrive first.
 - The cluster test of a refused atomic push has no cut.
 - Other statements became narrower: the bound on a request excludes its wait for memory, a rollback is detected only through a peer that
   has a lost write, `status_missed` omits merges that arrive in a snapshot, a delegation precedes a pin during a cut, and
