@@ -20,18 +20,28 @@ class ProjectSettingsAcrossSitesTest {
 
   @Test
   void branchThatOvertakesMainDoesNotBecomeTheDefault() {
-    TestProject project = cluster.createProject(user);
-    cluster.setBandwidth(4_000_000);
-    new TrackedBranch(user, project, "main")
-        .tryPush(cluster.primary(), 6 << 20)
-        .requireAcknowledged();
+    // The shared cluster can move a leader, which would send the pack over the slow link again.
+    try (TestCluster ownCluster = TestCluster.builder().nodesPerSite(1).start()) {
+      TestUser owner = ownCluster.createUser("asha");
+      TestProject project = ownCluster.createProject(owner);
+      ownCluster.setBandwidth(4_000_000);
+      new TrackedBranch(owner, project, "main")
+          .tryPush(ownCluster.primary(), 6 << 20)
+          .requireAcknowledged();
 
-    new TrackedBranch(user, project, "fix").push(cluster.replica());
+      new TrackedBranch(owner, project, "fix").push(ownCluster.replica());
 
-    cluster.awaitConvergence();
-    assertThat(api.get(project.apiPath("")).path("default_branch").asText())
-        .as("default branch")
-        .isEqualTo("main");
+      ownCluster.awaitConvergence();
+      assertThat(
+              ownCluster
+                  .primary()
+                  .api(owner)
+                  .get(project.apiPath(""))
+                  .path("default_branch")
+                  .asText())
+          .as("default branch")
+          .isEqualTo("main");
+    }
   }
 
   @Test
