@@ -1,15 +1,13 @@
-# A peer refused a restored node whose name was once removed
+# Open: a peer refuses a restored node whose name was once removed
 
 **Found by** an independent tester, a model.
 
-**Symptom.** The primary was restored on one node that it had replaced earlier. Its recovery waited until the replica was restarted.
+**Symptom.** The primary is restored on one node that it had replaced earlier. Its recovery waits until the replica is restarted.
 
-**Cause.** A restore readmits the names that the operator lists, but `PeerLink` only added to its set of removed nodes.
+**Cause.** A restore readmits the names that the operator lists, but `PeerLink` only adds to its set of removed nodes.
 
-**Fix.** A name leaves the set when a ready node lists it as a member, unless a node of a later incarnation, or a ready one of the same,
-reports its removal. A removed node that runs on its old disk is never ready.
+**Undone fix.** In `1d150004`, a name left the set when a ready node listed it as a member and no other reply contradicted that.
+A new tester, a model, ran `force-recovery` on a removed node's old disk and paused the live nodes for 8 s. The replica readmitted the
+removed node, which then stopped the live primary. That was worse. Another attempt needs proof that a restore followed the removal.
 
-**Cost.** While no other node of its site is ready, the peer trusts a node at a configured address about its own membership, as it
-already did after a restart.
-
-**Test.** `ReplacedSiteTest.restoreReadmitsRemovedNodeAndNodeKeyRecoversReplacedSite`, seen to fail.
+**Test.** `ReplacedSiteTest.restoreReadmitsRemovedNode`, which is expected to fail.

@@ -23,12 +23,12 @@ import java.time.Clock;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Comparator;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalDouble;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -66,6 +66,7 @@ public final class PeerLink {
   private final Cache<Long, String> holdersByProject =
       CacheBuilder.newBuilder().maximumSize(MAX_CACHED_ROUTE_COUNT).build();
 
+  private final Set<String> removedNodes = ConcurrentHashMap.newKeySet();
   private final CountDownLatch firstContact = new CountDownLatch(1);
   private final Deadline firstContactDeadline;
   private Instant lastContactTime;
@@ -78,7 +79,6 @@ public final class PeerLink {
   /** Empty until a ready node of the peer has answered. */
   private volatile Set<String> memberNodes = Set.of();
 
-  private volatile Set<String> removedNodes = Set.of();
   private volatile Heartbeat heartbeatTemplate = Heartbeat.getDefaultInstance();
   private volatile boolean relayed;
   private volatile boolean closed;
@@ -298,7 +298,7 @@ public final class PeerLink {
 
   private synchronized void recordContact() {
     lastContactTime = clock.instant();
-    updateRemovedNodes();
+    streamContacts().forEach(last -> removedNodes.addAll(last.reply().getRemovedNodesList()));
     Set<String> reportedMembers =
         streamContacts()
             .map(Contact::reply)
@@ -322,26 +322,6 @@ public final class PeerLink {
     if (secondsPerByte.isPresent() && roundTripTime.isPresent()) {
       flowControl.applyCredit((long) (1 / secondsPerByte.getAsDouble()), roundTripTime.get());
     }
-  }
-
-  /** A restore can readmit a name, which the nodes that it replaced still report as removed. */
-  private void updateRemovedNodes() {
-    List<HeartbeatReply> replies = streamContacts().map(Contact::reply).toList();
-    Set<String> names = new HashSet<>(removedNodes);
-    replies.forEach(reply -> names.addAll(reply.getRemovedNodesList()));
-    names.removeIf(name ->
-        replies.stream()
-            .filter(reply ->
-                reply.getRemovedNodesList().contains(name)
-                    || (reply.getReady() && reply.getMemberNodesList().contains(name)))
-            .max(
-                Comparator.comparingInt(
-                        (HeartbeatReply reply) -> reply.getIncarnations().getSender())
-                    .thenComparing(HeartbeatReply::getReady)
-                    .thenComparing(reply -> reply.getRemovedNodesList().contains(name)))
-            .filter(reply -> !reply.getRemovedNodesList().contains(name))
-            .isPresent());
-    removedNodes = names;
   }
 
   private synchronized void updateState() {

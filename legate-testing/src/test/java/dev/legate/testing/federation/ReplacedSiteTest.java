@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.dataformat.yaml.YAMLMapper;
+import dev.legate.cli.local.Polling;
 import dev.legate.cluster.NodeAddress;
 import dev.legate.server.config.NodeConfig;
 import dev.legate.testing.benchmark.federation.TrackedBranch;
@@ -12,9 +13,11 @@ import dev.legate.testing.cluster.TestCluster;
 import dev.legate.testing.cluster.TestNode;
 import dev.legate.testing.cluster.TestSite;
 import dev.legate.testing.cluster.TestUser;
+import dev.legate.testsupport.ExpectedFailure;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Map;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
@@ -97,36 +100,34 @@ class ReplacedSiteTest {
   }
 
   @Test
-  void restoreReadmitsRemovedNodeAndNodeKeyRecoversReplacedSite(@TempDir Path backup)
-      throws IOException {
+  @ExpectedFailure(
+      journal = "bug-peer-refuses-restored-node.md",
+      message = "readiness of the restored node")
+  void restoreReadmitsRemovedNode(@TempDir Path backup) throws IOException {
+    try (TestCluster cluster = TestCluster.builder().nodesPerSite(1).spareNodesPerSite(1).start()) {
+      TestNode founder = cluster.primary().node(0);
+      replaceFounderAndBackUp(cluster, backup);
+
+      startRestoreAsOnlyNode(cluster, founder, backup);
+
+      assertThat(Polling.waitUntil(Duration.ofSeconds(30), founder::isReady))
+          .as("readiness of the restored node")
+          .isTrue();
+    }
+  }
+
+  @Test
+  void nodeKeyRecoversReplacedSite(@TempDir Path backup) throws IOException {
     try (TestCluster cluster = TestCluster.builder().nodesPerSite(1).spareNodesPerSite(1).start()) {
       TestNode founder = cluster.primary().node(0);
       TestNode successor = cluster.primary().node(1);
       TestUser admin = cluster.admin();
       TrackedBranch branch = new TrackedBranch(admin, cluster.createProject(admin), "main");
-      Path configFile = cluster.local().getDirectory().configFile(successor.name());
-      NodeAddress address = NodeConfig.load(configFile).toNodeSettings().self();
-      cluster.startNode(successor);
-      waitUntil("the start", () -> successor.anonymousApi().isAvailable("/healthz"));
-      founder
-          .runCli(
-              admin,
-              "node",
-              "replace",
-              founder.name(),
-              successor.name(),
-              "--host=" + address.host(),
-              "--rpc-port=" + address.rpcPort(),
-              "--raft-port=" + address.raftPort())
-          .requireSuccess();
-      cluster.awaitReady(successor);
-      waitUntil("the removal", () -> successor.api(admin).get("/api/legate/v1/nodes").size() == 1);
-      cluster.wipeNode(founder);
-      successor.runCli(admin, "backup", "create", backup.toString()).requireSuccess();
-      cluster.process(successor).kill();
-
+      replaceFounderAndBackUp(cluster, backup);
+      // A running replica refuses the removed name.
+      cluster.process(cluster.replica().node(0)).kill();
+      cluster.startNode(cluster.replica().node(0));
       restoreAsOnlyNode(cluster, founder, backup);
-
       cluster.wipeNode(founder);
       cluster.startNode(successor);
       assertRefusesUsers(successor, admin, branch);
@@ -136,13 +137,39 @@ class ReplacedSiteTest {
               admin,
               "node",
               "recover-admin",
-              "--config=" + configFile,
+              "--config=" + cluster.local().getDirectory().configFile(successor.name()),
               "--restores-since-backup=1",
               admin.login())
           .requireSuccess();
 
       branch.push(successor);
     }
+  }
+
+  private static void replaceFounderAndBackUp(TestCluster cluster, Path backup) throws IOException {
+    TestNode founder = cluster.primary().node(0);
+    TestNode successor = cluster.primary().node(1);
+    TestUser admin = cluster.admin();
+    Path configFile = cluster.local().getDirectory().configFile(successor.name());
+    NodeAddress address = NodeConfig.load(configFile).toNodeSettings().self();
+    cluster.startNode(successor);
+    waitUntil("the start", () -> successor.anonymousApi().isAvailable("/healthz"));
+    founder
+        .runCli(
+            admin,
+            "node",
+            "replace",
+            founder.name(),
+            successor.name(),
+            "--host=" + address.host(),
+            "--rpc-port=" + address.rpcPort(),
+            "--raft-port=" + address.raftPort())
+        .requireSuccess();
+    cluster.awaitReady(successor);
+    waitUntil("the removal", () -> successor.api(admin).get("/api/legate/v1/nodes").size() == 1);
+    cluster.wipeNode(founder);
+    successor.runCli(admin, "backup", "create", backup.toString()).requireSuccess();
+    cluster.process(successor).kill();
   }
 
   private static String readMetrics(TestNode node, TestUser admin) {
@@ -160,6 +187,12 @@ class ReplacedSiteTest {
 
   private static void restoreAsOnlyNode(TestCluster cluster, TestNode node, Path backup)
       throws IOException {
+    startRestoreAsOnlyNode(cluster, node, backup);
+    cluster.awaitReady(node);
+  }
+
+  private static void startRestoreAsOnlyNode(TestCluster cluster, TestNode node, Path backup)
+      throws IOException {
     editConfig(
         cluster,
         node,
@@ -176,7 +209,6 @@ class ReplacedSiteTest {
             backup.toString())
         .requireSuccess();
     cluster.startNode(node);
-    cluster.awaitReady(node);
   }
 
   private static void assertRefusesUsers(TestNode node, TestUser admin, TrackedBranch branch) {
