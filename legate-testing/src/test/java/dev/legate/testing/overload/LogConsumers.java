@@ -44,6 +44,8 @@ record LogConsumers(
             .importPackages("dev.legate.server", "dev.legate.federation")
             .stream()
             .filter(LogConsumers::readsRecords)
+            // It reads only the catalog's log, which no push enlarges.
+            .filter(type -> !type.getSimpleName().equals("RetainedGrants"))
             .map(type -> type.getPackageName().replace("dev.legate.", ""))
             .collect(Collectors.toSet());
   }
@@ -62,6 +64,7 @@ record LogConsumers(
         entry("server.merge", this::checkMergeWhenReady),
         entry("server.email", this::checkEmail),
         entry("server.search", this::checkSearch),
+        entry("server.transfer", this::checkConfirmedSkip),
         entry("server.webhook", this::checkWebhooks));
   }
 
@@ -86,6 +89,13 @@ record LogConsumers(
             RefCommand.create("refs/tags/" + UUID.randomUUID(), large.history.base),
             new PackBuilder().build())
         .requireAcknowledged();
+  }
+
+  private void checkConfirmedSkip() {
+    String path = large.project.legateApiPath("/review-numbers/skip");
+    waitUntilAsserted(() ->
+        assertThat(getApi().send("POST", path, Map.of("through", 5000, "confirm", true)).status())
+            .isEqualTo(204));
   }
 
   private void checkLeasePlacement() {
