@@ -10,4 +10,4 @@
 - **Test:** `ForwardAfterRevocationTest.refusesForwardedReadsOfRevokedToken`, and
   `CatalogRollbackTest.replacementKeepsRevocationsAndReconcilesLifecycles` and `revokedTokenCannotVerifyWhileTheCatalogIsStopped`,
   which failed before the second fix.
-- **Cost:** One more round trip for these requests at a replica, and two for the list of purges and each page of `site verify`.
+- **Cost:** A token that a rolled-back primary lost is refused too, as a new tester, a model, showed. One more round trip for these requests at a replica, and two for the list of purges and each page of `site verify`.

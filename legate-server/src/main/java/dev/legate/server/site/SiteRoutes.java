@@ -9,9 +9,10 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.base.Strings;
 import com.google.common.primitives.Longs;
-import dev.legate.core.catalog.Authorizations;
+import dev.legate.core.RefusedException;
 import dev.legate.core.catalog.CatalogNames;
 import dev.legate.core.proto.Actor;
+import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.proto.SiteState;
 import dev.legate.federation.FederationNode;
 import dev.legate.federation.SiteStatus;
@@ -214,7 +215,10 @@ final class SiteRoutes {
     if (request.pathParam("site").equals(federation.site())) {
       catalog.requireUnrevoked(actor);
     } else if (federation.isRevokedAtPrimary(actor)) {
-      throw Authorizations.createRefusal(actor);
+      throw new RefusedException(
+          Code.FORBIDDEN,
+          "the primary has revoked the credential or a permission of %s, or lost it in a rollback; use a token that is valid there"
+              .formatted(actor.getLogin()));
     }
   }
 
