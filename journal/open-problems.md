@@ -14,10 +14,12 @@ models. Each `bug-*.md` file here gives one bug's state.
 - [A restore brings back a setting that format 3 deleted](bug-restore-loses-legacy-settings.md)
 - [A retired site counts as a restored primary's peer](bug-recovery-from-retired-site.md) if no other site has the retirement
 - [Old nodes that reach nobody serve beside the restored site](bug-old-nodes-serve-after-restore.md)
+- [A peer refuses a restored node whose name was once removed](bug-peer-refuses-restored-node.md) until it restarts; a fix was undone
 - [A survivor that knows no other survivor plans a forced recovery alone](bug-survivors-plan-alone.md)
 - [A stacked branch that edited a file from its target shows its squashed parent](bug-squashed-parent-with-two-bases.md), and loses approvals
 - [An upload undoes a colleague's split of a commit](bug-upload-undoes-split.md); a fix was undone
 - [After a retarget, a pending review that names only a commit is refused](bug-approval-after-unseen-retarget.md); a fix was undone
+- [An amended tip of an old stack drops a change that moved up](bug-upload-drops-moved-change.md); no fix was tried
 - [Inexact upgrades](bug-inexact-upgrade.md)
 - Earlier damage that the upgrade does not undo: [a lost revision blocks prunes](bug-prune-drops-live-refs.md), and a review can
   [merge into a branch that took its target's name](bug-target-name-is-reused.md); no fix was tried

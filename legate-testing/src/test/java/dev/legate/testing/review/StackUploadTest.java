@@ -168,6 +168,26 @@ class StackUploadTest {
   }
 
   @Test
+  @ExpectedFailure(journal = "bug-upload-drops-moved-change.md", message = "would drop")
+  void refusesAmendedTipThatWouldDropAMovedChange() {
+    git.run("switch", "--create", "work");
+    git.commitFile("a.txt", "a\n", "First\n\nChange-Id: Ia");
+    amendFile("moved.txt", "moved\n");
+    git.commitFile("b.txt", "b\n", "Second\n\nChange-Id: Ib");
+    fixture.push(replica, "HEAD:refs/for/main");
+    git.run("switch", "--create", "moved", "main");
+    git.commitFile("a.txt", "a\n", "First\n\nChange-Id: Ia");
+    git.commitFile("b.txt", "b\n", "Second\n\nChange-Id: Ib");
+    amendFile("moved.txt", "moved\n");
+    pushAsBen();
+
+    git.run("switch", "work");
+    amendFile("b.txt", "amended\n");
+
+    assertThat(fixture.tryPush(replica, "HEAD:refs/for/main").stderr()).contains("would drop");
+  }
+
+  @Test
   void acceptsRebaseOfAStackWhoseFirstCommitAColleagueEdited() {
     int number = uploadTwoRevisionsAsBen();
     git.run("cherry-pick", "work");
