@@ -49,3 +49,6 @@ reviews, and in webhooks that a rolled-back replica created (read).
 A lost revocation also removes equal access that the primary granted after its rollback.
 
 **Test.** `CatalogRollbackTest`, whose cases for these three faults failed before their fixes, and `RevocationReplayerTest`.
+
+**Open, without tests.** A new tester, a model, saw each once. `RevocationReplayer` repeats a removal with `keep_grants`, so the member keeps a
+project created after the rollback. It also repeats the second half of a lost transfer there and back, which reverts a later transfer.

@@ -32,3 +32,6 @@ object that no node has. `MissingContentTest.deliversRecordsWhoseFilesAreLost` w
 
 **Not covered.** A record still waits for an object that is altered but present, until it is uploaded again or deleted from the disk.
 A project with a lost object cannot move to another shard (read).
+
+**Open, without a test.** A new tester, a model, paused one of the peer's nodes. The recovery then waited 5 s for each object that both sites
+had lost, one after another.

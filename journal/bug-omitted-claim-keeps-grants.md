@@ -11,3 +11,7 @@
   role, which writes no record. A user with a later grant keeps an old one on a project that is deleted at the sign-in.
 - **Cost:** A former member who has grants in the organization causes a scan of the catalog's log at each sign-in.
 - **Test:** `SingleSignOnTest.endsGrantsThatAnOmittedClaimKeptButNotLaterGrants`.
+
+**Open, without tests.** A new tester, a model, saw each once. `TeamMirror.reportGroups` overwrites a pending complete report.
+`RetainedGrants` skips deleted projects if the user has a newer grant. Its marker survives a return to the organization, so a later
+grant is deleted once the log is trimmed.

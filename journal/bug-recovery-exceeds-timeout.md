@@ -25,3 +25,6 @@ A restore without faults, with 62,000 records to recover, took 27 s. Its thread 
 A resumed transfer takes one more round trip.
 
 **Limit.** The checker's three minutes include the time in which the link is cut or throttled, or the other site is down.
+
+**Open.** Four of the seven recoveries in a one-hour run on `3f8ef8a9` took 229 to 374 s. No run of that length has followed the last fix.
+Each attempt also waits for the projects that were created since the recovery began (read).

@@ -33,6 +33,16 @@ models. Each `bug-*.md` file here gives one bug's state.
 
 ### Without a test
 
+- [Replacing a catalog](bug-catalog-stays-stopped.md), each seen once: a member whose removal the primary lost keeps the grants from after the
+  rollback. A lost transfer there and back reverts a later, acknowledged transfer, which is probably a regression.
+- [Omitted groups claims](bug-omitted-claim-keeps-grants.md), each seen once: in a cut, an omitted claim replaces a pending complete one,
+  so grants stay. A deleted project that is brought back can revive a retained grant. A sign-in can delete a grant that was repeated, or
+  that followed a second departure; those two are probably regressions.
+- [A paused node of a peer prolongs a recovery](bug-lost-lfs-object-blocks-copies.md) by 5 s for each LFS object that both sites lost.
+  This is a regression.
+- [An edit of a project during its deletion can drop the notices of late pushes](bug-push-before-closing-gets-no-notice.md).
+- After a replica's restore, the audit log listed a flagged resolution only as `site.restore` (seen once).
+- A forwarded push is unknown if its result waits for 20 s behind a pack. In a test, a leader's move preceded that, and probably repeated chunks.
 - Under repeated cuts, [a recovery can exceed three minutes](bug-recovery-exceeds-timeout.md).
   [A large push timed out](bug-large-push-times-out.md).
 - [Replacing a catalog](bug-catalog-stays-stopped.md) does not repeat lost purges, deletions of webhooks, or revocations in a project that
@@ -57,6 +67,7 @@ models. Each `bug-*.md` file here gives one bug's state.
 
 ### Leads
 
+- Read: at a replaced site, `recover-admin --restores-since-backup` starts the recovery before it checks the login.
 - Seen ten times in random stacks: `update-branch` ended an approval. Undiagnosed.
 - Seen: a hook that a removed user creates during a cut is flagged, but keeps receiving events.
 - Seen once: publishing a draft again after a 504 sent two `created` webhooks for one comment.
@@ -81,7 +92,8 @@ models. Each `bug-*.md` file here gives one bug's state.
 - The cost of all fixes together, from `scripts/benchmark latency --cores 3 --servers legate --warm-up 1000 --pushes 150 --link-pushes 10`
   in three alternating runs: a push's median was 59.7, 50.1 and 51.4 ms on `9007554f`, against 52.5, 48.8 and 49.1 ms on `9f4fdfa5`.
   With the link, of ten pushes each, it was 137, 81 and 100 ms against 113, 83 and 91.
-- **No run of the history checker longer than 14 minutes has passed.** Each violation concerned availability or the time of a recovery;
+- **No run of the history checker longer than 25 minutes has passed.** Apart from two missing notices, each violation concerned
+  availability or the time of a recovery;
   aborted runs had no final comparison. The runs shared the machine, at load averages of up to 450.
 
   | Commit | Cluster | Minutes | Operations | Faults | Violations |
@@ -95,16 +107,24 @@ models. Each `bug-*.md` file here gives one bug's state.
   | `c70ce253` | Five nodes | 20, aborted | 96,370 | 171 | 27: a recovery that had not ended, and [25 requests that waited for it](bug-call-waits-for-recovery.md) |
   | `f4312fca` | Default | 22 of 60 | 103,927 | 308 | 2: a recovery of 223 s, and a node that got SIGTERM |
   | With `22327831`'s fix | Short retention | 17, stopped unchecked | | | A recovery had not ended after 166 s |
+  | `3f8ef8a9` | Default | 60 | 297,456 | 640 | 14: four recoveries of up to 374 s, five writes that failed while two nodes were separated, a move that did not end, and [two pushes without a notice](bug-push-before-closing-gets-no-notice.md) at each site |
+  | `3f8ef8a9` with more logging | Default | 25 | 114,215 | 302 | 0 |
+  | `ea3c80e2` with more logging | Short retention | 20 | 60,864 | 190 | 2: a recovery of 310 s, and a large push that was unknown while a node was delayed |
+  | `6331c947` | Three sites | 20 | 76,427 | 306 | 0 |
+  | `69216333` | Five nodes | 10, stopped unchecked | | | |
 
 - Testers' own checkers found no violation in 69,121 pushes under 103 faults inside a site, or in 15,774 ref updates under 58 faults
   and cuts with pruning confirmed on every node. Both ran on `827079dc`. On `fcd0a4cf`, another found none in 27,154 pushes under 56
-  faults, with pruning, emulated power losses and up to seven nodes a site. All 96 final clones passed `git fsck`.
+  faults, with pruning, emulated power losses and up to seven nodes a site. All 96 final clones passed `git fsck`. On `3f8ef8a9`, so did
+  117 clones after 12,322 pushes under 37 faults with short retention.
 - Many tests of the fixes for restores, clients and merge rules were written with their fixes, and never seen to fail.
 - A test that a second reader found weaker: `SimulatedPush.isMistakenFor`
   accepts [a rerun that fails once](bug-reruns-never-succeed.md).
 - Narrower than in format 4: a stacked branch whose parent was squashed does not merge as in Git, a node deletes nothing for one
   retention after it is added, upgraded or restored, a restore's rehearsal can stop the live site, and a forced recovery needs every survivor's report.
 - A stream now continues without an LFS object that every node of its sender has lost, which narrows the promise that objects arrive first.
+- `OverloadTest` has no check of `RetainedGrants`, which reads only the catalog's log. The test of a branch that overtakes `main` now has
+  one node a site. No second reader has checked either change.
 - The cluster test of a refused atomic push has no cut.
 - Other statements became narrower: the bound on a request excludes its wait for memory, a rollback is detected only through a peer that
   has a lost write, `status_missed` omits merges that arrive in a snapshot, a delegation precedes a pin during a cut, and
