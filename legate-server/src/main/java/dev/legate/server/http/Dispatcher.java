@@ -93,6 +93,13 @@ final class Dispatcher {
       }
     } catch (IOException | RuntimeException e) {
       HttpError error = HttpError.findExpected(e).orElseGet(() -> toHttpError(route, e));
+      if (origin.attempt() == ProxyAttempt.FIRST_ATTEMPT
+          && error.status() == 500
+          && Throwables.getCausalChain(e).stream().anyMatch(IOException.class::isInstance)) {
+        // Another holder may have intact files, and the proxy asks one if the response is aborted.
+        http.status(500).res().sendError(-1);
+        return;
+      }
       // The commands of a push do not have the ID under which a refusal is stored.
       if (origin.attempt() == ProxyAttempt.SECOND_ATTEMPT
           && error.status() != 504

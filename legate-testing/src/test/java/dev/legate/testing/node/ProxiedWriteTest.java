@@ -1,41 +1,58 @@
 package dev.legate.testing.node;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.toSet;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import com.google.common.base.Splitter;
+import com.google.common.collect.Sets;
+import com.google.common.collect.Streams;
 import com.google.common.hash.Hashing;
 import com.google.common.io.Closer;
+import com.google.common.io.Files;
 import com.google.common.primitives.Bytes;
 import dev.legate.cli.client.RestClient;
 import dev.legate.cluster.concurrent.Parallel;
 import dev.legate.testing.client.OpenSsh;
 import dev.legate.testing.client.StockGit;
+import dev.legate.testing.cluster.ClusterClient;
 import dev.legate.testing.cluster.TestCluster;
 import dev.legate.testing.cluster.TestNode;
 import dev.legate.testing.cluster.TestProject;
 import dev.legate.testing.cluster.TestUser;
 import java.io.BufferedReader;
+import java.io.File;
 import java.io.IOException;
 import java.io.InputStreamReader;
 import java.io.OutputStream;
 import java.net.Socket;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import org.eclipse.jgit.lib.ObjectId;
 import org.eclipse.jgit.transport.PacketLineIn;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** Writes through a node without the project, whose serving node freezes after it took them. */
+/** Writes through a node without the project, whose serving node fails after it took them. */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
 class ProxiedWriteTest {
+  private static final int BASE_BYTES = 1 << 20;
   private static final byte[] CONTENT = "0123456789".repeat(10_000).getBytes(UTF_8);
   private static final byte[] EMPTY_PACK =
       HexFormat.of().parseHex("5041434b0000000200000000029d08823bd8a8eab510ad6ac75c823cfd3ed31e");
@@ -83,9 +100,7 @@ class ProxiedWriteTest {
     writes.put("stale push", beginRequest("POST", pushPath, formatPush(commitId, "main")));
     writes.put("comment", beginRequest("POST", commentsPath, "{\"body\":\"A\"}".getBytes(UTF_8)));
     writes.put("empty comment", beginRequest("POST", commentsPath, "{}".getBytes(UTF_8)));
-    String leader = listHolders(List.of(proxy)).getFirst();
-    TestNode serving =
-        cluster.nodes().stream().filter(node -> node.name().equals(leader)).findAny().orElseThrow();
+    TestNode serving = findLeader();
     cluster.process(serving).pause();
     try {
       Parallel.runAll(
@@ -122,6 +137,44 @@ class ProxiedWriteTest {
     assertThat(responses.get("stale push"))
         .contains("ng refs/heads/main")
         .doesNotContain("outcome unknown");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {10, 200_000})
+  void pushOfADeltaSucceedsAlthoughTheLeaderLostItsBase(int addedBytes, @TempDir Path directory)
+      throws IOException {
+    StockGit git = StockGit.init(directory, proxy.remoteUrl(user, project));
+    String refName = "refs/heads/delta-" + addedBytes;
+    byte[] content = new byte[BASE_BYTES + addedBytes];
+    new Random(addedBytes).nextBytes(content);
+    git.commitFile("data", Arrays.copyOf(content, BASE_BYTES), "Add data");
+    Set<Path> earlierPacks = listPacks(cluster.nodes());
+    git.run("push", "origin", "HEAD:" + refName);
+    String commitId = git.commitFile("data", content, "Append data");
+    for (Path pack :
+        await()
+            .atMost(ClusterClient.TIMEOUT)
+            .until(
+                () -> Sets.difference(listPacks(List.of(findLeader())), earlierPacks),
+                packs -> !packs.isEmpty())) {
+      try (FileChannel channel = FileChannel.open(pack, StandardOpenOption.WRITE)) {
+        channel.write(ByteBuffer.allocate(4096), BASE_BYTES / 2);
+      }
+    }
+
+    git.run("push", "origin", "HEAD:" + refName);
+
+    assertThat(proxy.smartHttp(user, project).listRefsForPush())
+        .containsEntry(refName, ObjectId.fromString(commitId));
+  }
+
+  private static Set<Path> listPacks(List<TestNode> nodes) {
+    return nodes.stream()
+        .map(node -> node.dataDirectory().resolve("store").resolve("shards").toFile())
+        .flatMap(root -> Streams.stream(Files.fileTraverser().breadthFirst(root)))
+        .filter(file -> file.getName().endsWith(".pack"))
+        .map(File::toPath)
+        .collect(toSet());
   }
 
   private static String completeWrite(PendingWrite write) {
@@ -191,6 +244,14 @@ class ProxiedWriteTest {
         "%s %s refs/heads/%s\0report-status".formatted("0".repeat(40), commitId, branch);
     return Bytes.concat(
         "%04x%s0000".formatted(command.length() + 4, command).getBytes(UTF_8), EMPTY_PACK);
+  }
+
+  private TestNode findLeader() {
+    String leader = listHolders(List.of(proxy)).getFirst();
+    return cluster.nodes().stream()
+        .filter(node -> node.name().equals(leader))
+        .findAny()
+        .orElseThrow();
   }
 
   private TestNode findProxy() {
