@@ -16,3 +16,6 @@ already applied the entries of a second leader keeps failing with `Cannot put an
 **Cost:** One more row for each shard, in format 5.
 
 **Test:** `SnapshotMembershipTest`.
+
+**Rerun.** The tester's script needs the returning node to get a former shard while it still has that copy, and on the fixed build it
+ended without reaching that state. Another tester, a model, wrote a variant that reaches it. It showed the bug on `9f4fdfa5`, and passed on `e34bc77f`.
