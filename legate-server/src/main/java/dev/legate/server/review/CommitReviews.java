@@ -11,6 +11,7 @@ import dev.legate.core.review.Reviews;
 import dev.legate.storage.pack.ReaderMemory;
 import java.io.IOException;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -72,13 +73,17 @@ public final class CommitReviews {
   /** Returns the reviews that have changed since the commit was made. */
   private List<Integer> listCandidateNumbers() throws IOException {
     ReviewView reviews = snapshot.reviews();
-    long minUpdateMillis = CommitTimes.findLowerBound(snapshot.reader(), commit).toEpochMilli();
+    CommitTimes times =
+        new CommitTimes(snapshot.reader(), commit, id -> !reviews.listByHead(id).isEmpty());
     List<Integer> numbers = new ArrayList<>();
     reviews.scanByUpdateTime(
         ScanOrder.DESCENDING,
-        review ->
-            reviews.getActivity(review.getNumber()).getUpdatedAtMillis() >= minUpdateMillis
-                && numbers.add(review.getNumber()));
+        review -> {
+          times.recordMerge(review);
+          long updateMillis = reviews.getActivity(review.getNumber()).getUpdatedAtMillis();
+          return !Instant.ofEpochMilli(updateMillis).isBefore(times.getLowerBound())
+              && numbers.add(review.getNumber());
+        });
     return numbers;
   }
 
