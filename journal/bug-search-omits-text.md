@@ -1,11 +1,10 @@
-# Search omitted text after a review's first MiB, and called the result complete
+# Search omitted text after a review's first MiB
 
 - **Found by:** An independent tester, which was a model.
 - **Symptom:** After 17 comments of 65,000 characters, a word of the next comment was not found, with `incomplete_results: false`.
-- **Cause:** A review is one document, whose size is limited to bound the memory of indexing.
-- **Fix:** The document records that text was omitted. A result is marked incomplete if that text could change it, in a review that the user
-  can read. The text is still not searched.
-- **Test:** `ReviewSearchTest.marksResultThatTextBeyondTheLimitCouldChange`, and `findsTextAfterTheFirstMebibyte`, which is expected to fail.
-- **Open:** Two fixes were considered, and neither was built. Streaming all text into the document leaves its postings in the heap, and
-  reads every comment again after each new one. Further documents for each MiB need a join for each term, and a record of which part changed.
-- **Cost:** A query with words takes a second lookup. Each node rebuilds its index after the upgrade.
+- **Cause:** A review was one document, whose size is limited to bound the memory of indexing.
+- **Fix:** Each later comment has a document of its own, keyed by a hash of its header, so only new and edited ones are indexed. A word of
+  a query first collects the reviews in which such a comment has it.
+- **Cost:** One more lookup for each word. Indexing a review of over a MiB flushes a segment, and a rebuild reads all of its comments.
+  Each node rebuilds its index after the upgrade.
+- **Test:** `ReviewSearchTest.findsTextAfterTheFirstMebibyte`, which failed before, and `followsEditsAndDeletionsAfterTheFirstMebibyte`.

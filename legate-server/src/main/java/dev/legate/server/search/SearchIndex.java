@@ -5,19 +5,23 @@ import dev.legate.cluster.ShardHandle;
 import dev.legate.cluster.concurrent.Deadline;
 import dev.legate.cluster.concurrent.FailureIsolator;
 import dev.legate.core.RefusedException;
+import dev.legate.core.proto.Comment;
 import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.proto.Review;
 import dev.legate.core.proto.ReviewFeedEntry;
 import dev.legate.core.review.ReviewFeed;
 import dev.legate.core.review.ReviewView;
+import dev.legate.server.search.ReviewDocuments.ReviewDocument;
 import dev.legate.storage.admission.Admission;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
@@ -33,6 +37,7 @@ import org.apache.lucene.search.SearcherManager;
 import org.apache.lucene.store.Directory;
 import org.apache.lucene.store.FSDirectory;
 import org.apache.lucene.store.NRTCachingDirectory;
+import org.apache.lucene.util.IOFunction;
 import org.apache.lucene.util.IOUtils;
 
 /**
@@ -104,11 +109,29 @@ final class SearchIndex implements AutoCloseable {
   }
 
   /** Searches everything that was indexed before the call. */
-  void search(Query query, MatchCollector collector) throws IOException {
+  void search(SearchQuery query, Term scope, MatchCollector collector) throws IOException {
+    collectMatches(searcher -> ReviewDocuments.createQuery(query, scope, searcher), collector);
+  }
+
+  /** Collects the reviews whose indexing failed. */
+  void searchUndecided(Term scope, MatchCollector collector) throws IOException {
+    collectMatches(_ -> ReviewDocuments.createUndecidedQuery(scope), collector);
+  }
+
+  private void collectMatches(
+      IOFunction<IndexSearcher, Query> createQuery, MatchCollector collector) throws IOException {
+    var _ =
+        readIndex(searcher ->
+            searcher.search(
+                createQuery.apply(searcher),
+                (CollectorManager<MatchCollector, MatchCollector>) collector));
+  }
+
+  private <T> T readIndex(IOFunction<IndexSearcher, T> read) throws IOException {
     searchers.maybeRefreshBlocking();
     IndexSearcher searcher = searchers.acquire();
     try {
-      searcher.search(query, (CollectorManager<MatchCollector, MatchCollector>) collector);
+      return read.apply(searcher);
     } finally {
       searchers.release(searcher);
     }
@@ -187,11 +210,31 @@ final class SearchIndex implements AutoCloseable {
   }
 
   private void indexReview(Term key, int shardId, ReviewView view, int number) throws IOException {
-    try (var _ = job.startTask()) {
+    try (var task = job.startTask()) {
       Optional<Review> review = view.findReview(number);
-      if (review.isPresent()) {
-        writer.updateDocument(key, ReviewDocuments.createDocument(shardId, view, review.get()));
+      if (review.isEmpty()) {
+        return;
       }
+      ReviewDocument indexed = ReviewDocuments.createDocument(shardId, view, review.get());
+      // Reading the index would flush a segment for each review.
+      if (indexed.overflowHeaders().isEmpty()) {
+        writer.updateDocument(key, indexed.document());
+        writer.deleteDocuments(ReviewDocuments.createCommentsTerm(key));
+        return;
+      }
+      Set<Term> staleKeys =
+          new HashSet<>(readIndex(searcher -> ReviewDocuments.listCommentKeys(key, searcher)));
+      for (Comment header : indexed.overflowHeaders()) {
+        if (!staleKeys.remove(ReviewDocuments.createCommentKeyTerm(key, header))) {
+          writer.addDocument(
+              task.getWorkingSet()
+                  .runTransientStep(
+                      () -> ReviewDocuments.createCommentDocument(shardId, view, header)));
+        }
+      }
+      // In this order, a concurrent search finds a comment that moves between documents.
+      writer.updateDocument(key, indexed.document());
+      writer.deleteDocuments(staleKeys.toArray(Term[]::new));
     }
   }
 }

@@ -57,9 +57,9 @@ final class ShardSearcher {
                       .isPresent();
           MatchCollector collector =
               new MatchCollector(query.order(), request.getLimit(), projectFilter);
-          index.search(ReviewDocuments.createQuery(query, scope), collector);
+          index.search(query, scope, collector);
           MatchCollector undecided = new MatchCollector(query.order(), 1, projectFilter);
-          index.search(ReviewDocuments.createUndecidedQuery(query, scope), undecided);
+          index.searchUndecided(scope, undecided);
           response.addMatches(
               collector.getMatches().toBuilder()
                   .setIncomplete(undecided.getMatches().getTotalCount() > 0));

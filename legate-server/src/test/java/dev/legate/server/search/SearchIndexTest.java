@@ -29,13 +29,13 @@ import org.apache.lucene.index.CorruptIndexException;
 import org.apache.lucene.index.IndexWriter;
 import org.apache.lucene.index.IndexWriterConfig;
 import org.apache.lucene.index.Term;
-import org.apache.lucene.search.Query;
 import org.apache.lucene.store.FSDirectory;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class SearchIndexTest {
   private static final int REVIEW_TABLE_ID = 0x20;
+  private static final Term SCOPE = ReviewDocuments.createShardTerm(1);
 
   @TempDir Path directory;
 
@@ -75,21 +75,24 @@ class SearchIndexTest {
         tables.put(reviews, Key.of(1), review.toBuilder().setTopic(topic).build());
         index.indexEntry(1, view, 1);
 
-        SearchQuery query = SearchQuery.parse("label:urgent", "asha");
-        Term scope = ReviewDocuments.createShardTerm(1);
-        Query undecided = ReviewDocuments.createUndecidedQuery(query, scope);
-        assertThat(countMatches(index, undecided)).as("undecided").isEqualTo(indexable ? 0 : 1);
-        assertThat(countMatches(index, ReviewDocuments.createQuery(query, scope)))
-            .isEqualTo(indexable ? 1 : 0);
-        SearchQuery negation = SearchQuery.parse("-label:urgent", "asha");
-        assertThat(countMatches(index, ReviewDocuments.createQuery(negation, scope))).isZero();
+        MatchCollector undecided = createCollector();
+        index.searchUndecided(SCOPE, undecided);
+        assertThat(undecided.getMatches().getTotalCount())
+            .as("undecided")
+            .isEqualTo(indexable ? 0 : 1);
+        assertThat(countMatches(index, "label:urgent")).isEqualTo(indexable ? 1 : 0);
+        assertThat(countMatches(index, "-label:urgent")).isZero();
       }
     }
   }
 
-  private static int countMatches(SearchIndex index, Query query) throws IOException {
-    MatchCollector collector = new MatchCollector(SearchQuery.Order.UPDATED_DESC, 1, _ -> true);
-    index.search(query, collector);
+  private static MatchCollector createCollector() {
+    return new MatchCollector(SearchQuery.Order.UPDATED_DESC, 1, _ -> true);
+  }
+
+  private static int countMatches(SearchIndex index, String query) throws IOException {
+    MatchCollector collector = createCollector();
+    index.search(SearchQuery.parse(query, "asha"), SCOPE, collector);
     return collector.getMatches().getTotalCount();
   }
 

@@ -7,11 +7,14 @@ import dev.legate.core.RefusedException;
 import dev.legate.core.proto.Project;
 import dev.legate.server.Fuzzer;
 import dev.legate.server.search.SearchQuery.Condition;
+import java.io.IOException;
 import net.jqwik.api.Arbitraries;
 import net.jqwik.api.Arbitrary;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.Provide;
+import org.apache.lucene.index.MultiReader;
+import org.apache.lucene.search.IndexSearcher;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -66,10 +69,12 @@ class SearchQueryTest {
   }
 
   @Property
-  void noTextEscapesItsScope(@ForAll("provideQueries") String text) {
+  void noTextEscapesItsScope(@ForAll("provideQueries") String text) throws IOException {
     assertThat(
             ReviewDocuments.createQuery(
-                    SearchQuery.parse(text, "asha"), ReviewDocuments.createProjectTerm(1, 7))
+                    SearchQuery.parse(text, "asha"),
+                    ReviewDocuments.createProjectTerm(1, 7),
+                    new IndexSearcher(new MultiReader()))
                 .toString())
         .startsWith("#projectId:1/7");
   }

@@ -6,17 +6,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.legate.cli.client.RestClient;
 import dev.legate.testing.cluster.ClusterClient;
 import dev.legate.testing.cluster.TestNode;
 import dev.legate.testing.cluster.TestProject;
-import dev.legate.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -104,39 +105,65 @@ class ReviewSearchTest {
   }
 
   @Test
-  void marksResultThatTextBeyondTheLimitCouldChange() {
-    RestClient asha = openReviewWithLongComments();
+  void findsTextAfterTheFirstMebibyte() {
+    fixture.openReview(fixture.replica, "billing", "b.txt", "b\n");
+    int number = fixture.openReview(fixture.replica, "login", "a.txt", "a\n");
+    postLongComments(number);
+    postComment(number, "A deadlock in SessionStore");
+    postComment(number, "Timeouts");
 
-    assertThat(List.of("deadlock", "-deadlock"))
-        .allMatch(query ->
-            asha.get("/api/v3/search/issues?q=" + query).path("incomplete_results").asBoolean());
-    assertThat(searchTitles(asha, "login")).containsExactly("Change login");
-    assertThat(searchTitles(asha, "deadlock is:closed")).isEmpty();
+    for (TestNode node : fixture.replica.nodes()) {
+      RestClient api = node.api(fixture.asha);
+      for (String query :
+          List.of("login", "deadlock", "login deadlock timeout", "\"a deadlock\"", "session")) {
+        assertThat(searchTitles(api, query)).as(query).containsExactly("Change login");
+      }
+      assertThat(searchTitles(api, "-deadlock")).containsExactly("Change billing");
+      assertThat(searchTitles(api, "")).containsExactly("Change login", "Change billing");
+      assertThat(searchTitles(api, "billing deadlock")).isEmpty();
+      assertThat(searchTitles(api, "deadlock is:closed")).isEmpty();
+    }
     assertThat(searchTitles(fixture.replica.api(fixture.cluster.createUser("eve")), "deadlock"))
         .isEmpty();
   }
 
   @Test
-  @ExpectedFailure(journal = "bug-search-omits-text.md", message = "late comment")
-  void findsTextAfterTheFirstMebibyte() {
-    RestClient asha = openReviewWithLongComments();
+  void followsEditsAndDeletionsAfterTheFirstMebibyte() {
+    int number = fixture.openReview(fixture.replica, "login", "a.txt", "a\n");
+    RestClient api = fixture.replica.node(0).api(fixture.asha);
+    List<String> longPaths = postLongComments(number);
+    String editedPath = postComment(number, "deadlock");
+    String deletedPath = postComment(number, "timeout");
+    assertThat(searchTitles(api, "deadlock timeout")).containsExactly("Change login");
 
-    assertThat(
-            asha.get("/api/v3/search/issues?q=deadlock+org:" + fixture.asha.login()).path("items"))
-        .as("matches of the late comment")
-        .hasSize(1);
+    api.patch(editedPath, Map.of("body", "livelock"));
+    api.delete(deletedPath);
+    assertThat(searchTitles(api, "livelock -deadlock -timeout")).containsExactly("Change login");
+
+    // The edited comment moves into the first MiB.
+    api.delete(longPaths.getFirst());
+    assertThat(searchTitles(api, "livelock")).containsExactly("Change login");
+    api.delete(editedPath);
+    assertThat(searchTitles(api, "livelock")).isEmpty();
   }
 
-  /** Returns the author's client. */
-  private RestClient openReviewWithLongComments() {
-    int number = fixture.openReview(fixture.replica, "login", "a.txt", "a\n");
-    RestClient asha = fixture.replica.api(fixture.asha);
-    String path = fixture.formatIssuePath(number, "/comments");
-    for (int index = 0; index < 17; index++) {
-      asha.post(path, Map.of("body", "log ".repeat(16_000)));
-    }
-    asha.post(path, Map.of("body", "A deadlock"));
-    return asha;
+  /** Posts just over a MiB, and returns the comments' paths. */
+  @CanIgnoreReturnValue
+  private List<String> postLongComments(int number) {
+    return IntStream.range(0, 17)
+        .mapToObj(_ -> postComment(number, "log ".repeat(16_000)))
+        .toList();
+  }
+
+  /** Returns the comment's path. */
+  @CanIgnoreReturnValue
+  private String postComment(int number, String body) {
+    JsonNode comment =
+        fixture
+            .replica
+            .api(fixture.asha)
+            .post(fixture.formatIssuePath(number, "/comments"), Map.of("body", body));
+    return fixture.project.apiPath("/issues/comments/" + comment.path("id"));
   }
 
   /** Searches only Asha's projects, because other tests create projects that everyone can read. */
