@@ -21,6 +21,6 @@
   A restored target looks like an unrelated branch from the same commit, so its reviews follow only the merge of a
   review from before the deletion or of the deleted tip.
   Counting an approval after a retarget reads the old target's updates since the approved revision.
-- **Limit:** While a name that was reused before this fix exists, its reviews can still merge into it. Format 4 did not mark a
-  recreated ref, so each merge would have to read its target's history.
-  `Format4CommandsTest.reviewCannotMergeIntoABranchThatTookItsTargetsNameInFormat4` is expected to fail.
+- **Format 4:** It did not mark a recreated ref, so its reviews could still merge into the later branch. For a revision of that format,
+  each check now reads the target's updates since the revision. Such a review does not move to its former target's successor by itself:
+  it is blocked until a push or a retarget. `Format4CommandsTest.reviewCannotMergeIntoABranchThatTookItsTargetsNameInFormat4` was seen to fail.

@@ -41,7 +41,11 @@ public final class BranchLifetime {
   private final RefView refs;
   private final List<Span> spans = new ArrayList<>();
 
-  private BranchLifetime(ReviewView view) {
+  /** Whether {@link RefState#getRecreationVersion} may omit a recreation of the review's target. */
+  private final boolean hasUnmarkedRecreation;
+
+  private BranchLifetime(ReviewView view, boolean hasUnmarkedRecreation) {
+    this.hasUnmarkedRecreation = hasUnmarkedRecreation;
     this.view = view;
     this.refs = view.project().refs();
   }
@@ -49,20 +53,17 @@ public final class BranchLifetime {
   /** Returns the branch against which {@code revision} of {@code review} was made. */
   public static BranchLifetime ofTarget(ReviewView view, Review review, Revision revision) {
     String ref = RefNames.BRANCH_PREFIX + revision.getTargetBranch();
+    BranchLifetime lifetime =
+        new BranchLifetime(view, hasUnmarkedRecreation(view, review, revision));
     long version = revision.getTargetVersion();
-    return traceBranch(
-        view,
-        review,
-        ref,
-        version > 0
-            ? version
-            : inferVersion(view, review, ref, revision.getTargetTipId(), revision.getCreated()));
+    return lifetime.traceBranch(
+        review, ref, version > 0 ? version : lifetime.inferVersion(review, ref, revision));
   }
 
   static BranchLifetime ofTarget(ReviewView view, Review review) {
     RefState target = view.project().refs().getState(Reviews.getTargetRef(review));
-    return isTargetSince(review, target, 1)
-        ? traceBranch(view, review, target.getName(), target.getVersion())
+    return !target.getObjectId().isEmpty() && !isTargetRecreated(view, review)
+        ? new BranchLifetime(view, /* hasUnmarkedRecreation= */ false).traceBranch(review, target.getName(), target.getVersion())
         : ofTarget(view, review, review.getCurrentRevision());
   }
 
@@ -71,17 +72,32 @@ public final class BranchLifetime {
     String ref = Reviews.getTargetRef(merged);
     long version =
         searchHistory(view.project().refs(), ref, merged.getMergeCommitId(), merged.getClosed());
-    return traceBranch(view, merged, ref, version);
+    return new BranchLifetime(view, /* hasUnmarkedRecreation= */ false).traceBranch(merged, ref, version);
   }
 
   /** Returns whether the name of {@code review}'s target now belongs to another branch. */
   static boolean isTargetReplaced(ReviewView view, Review review) {
-    return view.project()
-            .refs()
-            .find(Reviews.getTargetRef(review))
-            .filter(target -> target.getRecreationVersion() > 0)
-            .isPresent()
+    return view.project().refs().find(Reviews.getTargetRef(review)).isPresent()
+        && isTargetRecreated(view, review)
         && !ofTarget(view, review).findName().equals(Optional.of(review.getTargetBranch()));
+  }
+
+  /** Returns false if the name of {@code review}'s target cannot have passed to another branch. */
+  static boolean isTargetRecreated(ReviewView view, Review review) {
+    return view.project().refs().getState(Reviews.getTargetRef(review)).getRecreationVersion() > 0
+        || hasUnmarkedRecreation(view, review, review.getCurrentRevision());
+  }
+
+  /** Format 4 did not mark a recreated ref, so its revisions need the target's later updates. */
+  private static boolean hasUnmarkedRecreation(ReviewView view, Review review, Revision revision) {
+    return revision.getTargetVersion() == 0
+        && view.project()
+            .refs()
+            .streamHistoryBackward(Reviews.getTargetRef(review))
+            .takeWhile(update ->
+                !update.getNewId().equals(revision.getTargetTipId())
+                    || !precedesStamp(update, revision.getCreated()))
+            .anyMatch(BranchLifetime::isRecreation);
   }
 
   /** Returns the branch's current name, or empty if it is deleted. */
@@ -180,7 +196,7 @@ public final class BranchLifetime {
     Optional<RefHistoryEntry> recreation =
         refs.streamHistoryBackward(span.ref())
             .dropWhile(update -> update.getVersion() > span.firstVersion())
-            .filter(update -> update.getOldId().isEmpty() && update.getVersion() > 1)
+            .filter(BranchLifetime::isRecreation)
             .findFirst();
     boolean isLatest = span.last().getVersion() == refs.getState(span.ref()).getVersion();
     return view.streamEvents(review.getNumber())
@@ -191,15 +207,13 @@ public final class BranchLifetime {
                 && (isLatest || !precedesStamp(span.last(), stamp)));
   }
 
-  private static BranchLifetime traceBranch(
-      ReviewView view, Review review, String ref, long version) {
-    BranchLifetime lifetime = new BranchLifetime(view);
+  private BranchLifetime traceBranch(Review review, String ref, long version) {
     // A review that was rescued from a retired site can name an update that never arrived.
-    long firstVersion = Math.min(version, lifetime.refs.getState(ref).getVersion());
+    long firstVersion = Math.min(version, refs.getState(ref).getVersion());
     if (firstVersion > 0) {
-      lifetime.addSpans(review, new RefVersion(ref, firstVersion));
+      addSpans(review, new RefVersion(ref, firstVersion));
     }
-    return lifetime;
+    return this;
   }
 
   private void addSpans(Review review, RefVersion first) {
@@ -292,20 +306,19 @@ public final class BranchLifetime {
   }
 
   /** Saves reading the history of a target that has existed since {@code version}. */
-  private static boolean isTargetSince(Review review, RefState state, long version) {
-    return state.getName().equals(Reviews.getTargetRef(review))
+  private boolean isTargetSince(Review review, RefState state, long version) {
+    return !hasUnmarkedRecreation
+        && state.getName().equals(Reviews.getTargetRef(review))
         && !state.getObjectId().isEmpty()
         && state.getRecreationVersion() <= version;
   }
 
   /** Returns the target's version for a revision that did not record it. */
-  private static long inferVersion(
-      ReviewView view, Review review, String ref, String tipId, WriteStamp stamp) {
-    RefView refs = view.project().refs();
+  private long inferVersion(Review review, String ref, Revision revision) {
     RefState state = refs.getState(ref);
     return isTargetSince(review, state, 1)
         ? state.getVersion()
-        : searchHistory(refs, ref, tipId, stamp);
+        : searchHistory(refs, ref, revision.getTargetTipId(), revision.getCreated());
   }
 
   /** Returns the version of {@code ref} that best matches {@code tipId} at {@code stamp}, or 0. */
@@ -332,6 +345,10 @@ public final class BranchLifetime {
 
   private static boolean isDeletion(RefHistoryEntry update) {
     return update.getNewId().isEmpty();
+  }
+
+  private static boolean isRecreation(RefHistoryEntry update) {
+    return update.getOldId().isEmpty() && update.getVersion() > 1;
   }
 
   private static String getTipId(RefHistoryEntry update) {

@@ -110,7 +110,7 @@ final class BranchReviews {
   /** Returns false if {@code review} targets an earlier branch with its target's name. */
   private static boolean targetsLatestBranch(ReviewView view, Review review) {
     RefState target = view.project().refs().getState(Reviews.getTargetRef(review));
-    return target.getRecreationVersion() == 0
+    return !BranchLifetime.isTargetRecreated(view, review)
         || BranchLifetime.ofTarget(view, review)
             .findLastUpdate(target.getName())
             .filter(update -> update.getVersion() == target.getVersion())

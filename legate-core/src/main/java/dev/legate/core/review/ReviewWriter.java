@@ -266,7 +266,8 @@ final class ReviewWriter {
 
   private boolean isOtherTarget(String branch) {
     return !branch.equals(review.getTargetBranch())
-        || (Reviews.isOpen(review)
+        || (context.command().getFormatVersion() >= 5
+            && Reviews.isOpen(review)
             && BranchLifetime.isTargetReplaced(new ReviewView(context.view()), review.build()));
   }
 

@@ -53,12 +53,17 @@ public record TargetSuccessors(ReviewView view) {
 
   /** Returns the open reviews of the target {@code branch} for which it has a successor. */
   public List<Review> listOutdatedReviews(String branch) {
-    RefState state = getRefs().getState(RefNames.BRANCH_PREFIX + branch);
-    return exists(branch) && state.getRecreationVersion() == 0 && listMergesOfTip(branch).isEmpty()
-        ? List.of()
-        : view.listOpenByTarget(branch).stream()
+    return mayHaveSuccessor(branch)
+        ? view.listOpenByTarget(branch).stream()
             .filter(review -> findSuccessor(review).isPresent())
-            .toList();
+            .toList()
+        : List.of();
+  }
+
+  /** Ignores a recreation in format 4, which only the history of {@code branch} shows. */
+  private boolean mayHaveSuccessor(String branch) {
+    RefState state = getRefs().getState(RefNames.BRANCH_PREFIX + branch);
+    return !exists(branch) || state.getRecreationVersion() > 0 || !listMergesOfTip(branch).isEmpty();
   }
 
   /** Returns empty if the target is current, or if {@code review} cannot target its successor. */
@@ -98,6 +103,7 @@ public record TargetSuccessors(ReviewView view) {
     if (BranchLifetime.isTargetReplaced(view, review)) {
       String remedy =
           findSuccessor(review)
+              .filter(_ -> mayHaveSuccessor(target))
               .map(successor -> "the review is about to move to " + successor.branch())
               .orElse("push a revision or set the target again");
       return Optional.of(
@@ -129,7 +135,7 @@ public record TargetSuccessors(ReviewView view) {
 
   /** Returns the merge of a restored target that could also be that of an unrelated branch. */
   private Optional<Review> findAmbiguousMerge(Review review) {
-    if (getRefs().getState(Reviews.getTargetRef(review)).getRecreationVersion() == 0) {
+    if (!BranchLifetime.isTargetRecreated(view, review)) {
       return Optional.empty();
     }
     return listMergesOfTip(review.getTargetBranch()).stream()

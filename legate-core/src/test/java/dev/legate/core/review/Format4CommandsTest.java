@@ -24,10 +24,12 @@ import dev.legate.core.proto.Command;
 import dev.legate.core.proto.ProjectRecord;
 import dev.legate.core.proto.ProtectionRule;
 import dev.legate.core.proto.Refusal.Code;
+import dev.legate.core.proto.Review;
 import dev.legate.core.proto.ReviewEdit;
+import dev.legate.core.proto.Revision;
 import dev.legate.core.proto.Verdict;
 import dev.legate.core.proto.VoteTally;
-import dev.legate.testsupport.ExpectedFailure;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -117,13 +119,7 @@ class Format4CommandsTest extends TwoSiteFixture {
 
   @Test
   void renameStoresNoNamesInItsRefChanges() {
-    Command.Builder rename = frankfurt.buildPush("renamed", 2);
-    rename
-        .getPushBuilder()
-        .setAtomic(true)
-        .addUpdates(
-            frankfurt.buildPush("topic", 0).getPush().getUpdates(0).toBuilder()
-                .setRenamedTo("refs/heads/renamed"));
+    Command.Builder rename = buildRename("topic", "renamed", 2);
 
     assertThat(applyAsFormat4(rename).getChangesList())
         .map(Change::getRef)
@@ -131,18 +127,88 @@ class Format4CommandsTest extends TwoSiteFixture {
   }
 
   @Test
-  @ExpectedFailure(journal = "bug-target-name-is-reused.md", message = "blockers of the review")
   void reviewCannotMergeIntoABranchThatTookItsTargetsNameInFormat4() {
+    recreateTargetAsFormat4(4);
+
+    assertThat(listBlockerMessages())
+        .as("blockers of the review")
+        .anyMatch(message -> message.contains("another branch"));
+  }
+
+  @Test
+  void retargetSelectsABranchThatTookTheTargetsNameInFormat4() {
+    recreateTargetAsFormat4(4);
+    Revision earlier = getView().getReview(number).getCurrentRevision();
+    Command.Builder edit = buildEdit(number, ReviewEdit.newBuilder().setTargetBranch("next"));
+    applyAsFormat4(edit.clone());
+    assertThat(getView().getReview(number).getCurrentRevision()).isEqualTo(earlier);
+
+    frankfurt.accept(edit);
+
+    assertThat(listBlockerMessages()).isEmpty();
+    Review review = getView().getReview(number);
+    assertThat(
+            BranchLifetime.ofTarget(getView(), review, earlier)
+                .isSameBranch(BranchLifetime.ofTarget(getView(), review)))
+        .isFalse();
+  }
+
+  @Test
+  void reviewIgnoresTheRenameOfABranchThatTookItsTargetsNameInFormat4() {
+    recreateTargetAsFormat4(4);
+
+    frankfurt.accept(buildRename("next", "renamed", 4));
+
+    assertThat(getView().getReview(number).getTargetBranch()).isEqualTo("next");
+  }
+
+  @Test
+  void reviewCanMergeIntoATargetThatFormat4Restored() {
+    recreateTargetAsFormat4(3);
+    applyAsFormat4(frankfurt.buildPush("next", 5));
+
+    assertThat(listBlockerMessages()).isEmpty();
+  }
+
+  @Test
+  void reviewCanMergeIntoATargetThatFormat4RenamedToAnEarlierName() {
+    recreateTargetAsFormat4(4);
+    applyAsFormat4(frankfurt.buildPush("topic", 5));
+    assertThat(listBlockerMessages()).isEmpty();
+    applyAsFormat4(frankfurt.buildPush("renamed", 6));
+    applyAsFormat4(frankfurt.buildPush("renamed", 0));
+
+    applyAsFormat4(buildRename("next", "renamed", 4));
+
+    assertThat(getView().getReview(number).getTargetBranch()).isEqualTo("renamed");
+    assertThat(listBlockerMessages()).isEmpty();
+  }
+
+  /** Targets "next" at commit 3, deletes that branch, and creates it at {@code commit}. */
+  private void recreateTargetAsFormat4(int commit) {
     applyAsFormat4(frankfurt.buildPush("next", 3));
     applyAsFormat4(buildEdit(number, ReviewEdit.newBuilder().setTargetBranch("next")));
     applyAsFormat4(frankfurt.buildPush("next", 0));
-    applyAsFormat4(frankfurt.buildPush("next", 4));
+    applyAsFormat4(frankfurt.buildPush("next", commit));
+  }
 
-    assertThat(
-            MergeRules.listBlockers(
-                getView(), getView().getReview(number), VoteTally.getDefaultInstance()))
-        .as("blockers of the review")
-        .anyMatch(blocker -> blocker.message().contains("another branch"));
+  private List<String> listBlockerMessages() {
+    return MergeRules.listBlockers(
+            getView(), getView().getReview(number), VoteTally.getDefaultInstance())
+        .stream()
+        .map(MergeBlocker::message)
+        .toList();
+  }
+
+  private Command.Builder buildRename(String oldName, String newName, int commit) {
+    Command.Builder rename = frankfurt.buildPush(newName, commit);
+    rename
+        .getPushBuilder()
+        .setAtomic(true)
+        .addUpdates(
+            frankfurt.buildPush(oldName, 0).getPush().getUpdates(0).toBuilder()
+                .setRenamedTo("refs/heads/" + newName));
+    return rename;
   }
 
   private int openReview(String branch, int commit) {
@@ -175,6 +241,6 @@ class Format4CommandsTest extends TwoSiteFixture {
     Outcome outcome = new ShardStateMachine(frankfurt.name, 1).apply(buffer, command.build());
     RefusedException.requireAccepted(outcome.result());
     buffer.writeTo(frankfurt.store);
-    return outcome.records().getFirst().record();
+    return outcome.records().isEmpty() ? ProjectRecord.getDefaultInstance() : outcome.records().getFirst().record();
   }
 }
