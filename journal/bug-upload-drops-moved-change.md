@@ -1,11 +1,14 @@
 # A stale upload dropped a change that a colleague had moved up the stack
 
-- **Found by:** An independent tester, which was a model.
-- **Symptom:** A colleague moved a change from a stack's first commit to its second. The author uploaded the rebased old stack. Neither
-  review had the change then, and both merged with their approvals.
-- **Cause:** `RevisionGuard` took the second commit for a rebase, because its parent had the change, and discarded that parent as outdated.
-- **Fix:** Above an outdated commit, a rebase of the current revision is refused unless replaying it gives that revision again.
-- **Test:** `StackUploadTest.refusesStackThatWouldDropAChangeThatAColleagueMovedUp`, seen to fail.
-- **Open:** A tip whose content was amended is no rebase, so it still drops the change, and needs a new approval. Two new testers, which were
-  models, showed that. `StackUploadTest.refusesAmendedTipThatWouldDropAMovedChange` is expected to fail.
-- **Cost:** Up to two merges in memory for each such commit. It is also refused if the target has gained a part of it.
+- **Found by:** An independent tester, which was a model. Two more showed the case of an amended tip.
+- **Symptom:** A colleague moved a change from a stack's first commit to its second. The author uploaded the old stack, rebased or with
+  an amended tip. Neither review had the change then.
+- **Cause:** `RevisionGuard` accepted the second commit, because its parent had the change, and discarded that parent as outdated.
+- **Fix:** Above an outdated commit, a rebase of the current revision is refused unless replaying it gives that revision again. Any commit
+  is refused if it lacks an edit of the current revision that the outdated commit has and its review lacks (`OmittedEdits`). An earlier
+  revision of a merged review is outdated too.
+- **Test:** `StackUploadTest.refusesStackThatWouldDropAChangeThatAColleagueMovedUp` and `refusesAmendedTipThatWouldDropAMovedChange`, both
+  seen to fail, and `refusesAmendedTipThatWouldDropAMovedLine`.
+- **Cost:** Up to two merges in memory for each such commit, and the diffs of the outdated commits. It is also refused if the target has
+  gained a part of it, or if the pusher and the colleague each removed an equal line from their change of one file.
+- **Limit:** If the colleague also rewrote every moved line or renamed its file, an amended tip replaces that edit, as it does any other.

@@ -63,7 +63,8 @@ public final class BranchLifetime {
   static BranchLifetime ofTarget(ReviewView view, Review review) {
     RefState target = view.project().refs().getState(Reviews.getTargetRef(review));
     return !target.getObjectId().isEmpty() && !isTargetRecreated(view, review)
-        ? new BranchLifetime(view, /* hasUnmarkedRecreation= */ false).traceBranch(review, target.getName(), target.getVersion())
+        ? new BranchLifetime(view, /* hasUnmarkedRecreation= */ false)
+            .traceBranch(review, target.getName(), target.getVersion())
         : ofTarget(view, review, review.getCurrentRevision());
   }
 
@@ -72,7 +73,8 @@ public final class BranchLifetime {
     String ref = Reviews.getTargetRef(merged);
     long version =
         searchHistory(view.project().refs(), ref, merged.getMergeCommitId(), merged.getClosed());
-    return new BranchLifetime(view, /* hasUnmarkedRecreation= */ false).traceBranch(merged, ref, version);
+    return new BranchLifetime(view, /* hasUnmarkedRecreation= */ false)
+        .traceBranch(merged, ref, version);
   }
 
   /** Returns whether the name of {@code review}'s target now belongs to another branch. */

@@ -63,7 +63,9 @@ public record TargetSuccessors(ReviewView view) {
   /** Ignores a recreation in format 4, which only the history of {@code branch} shows. */
   private boolean mayHaveSuccessor(String branch) {
     RefState state = getRefs().getState(RefNames.BRANCH_PREFIX + branch);
-    return !exists(branch) || state.getRecreationVersion() > 0 || !listMergesOfTip(branch).isEmpty();
+    return !exists(branch)
+        || state.getRecreationVersion() > 0
+        || !listMergesOfTip(branch).isEmpty();
   }
 
   /** Returns empty if the target is current, or if {@code review} cannot target its successor. */

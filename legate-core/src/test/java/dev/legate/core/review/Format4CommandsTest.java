@@ -241,6 +241,8 @@ class Format4CommandsTest extends TwoSiteFixture {
     Outcome outcome = new ShardStateMachine(frankfurt.name, 1).apply(buffer, command.build());
     RefusedException.requireAccepted(outcome.result());
     buffer.writeTo(frankfurt.store);
-    return outcome.records().isEmpty() ? ProjectRecord.getDefaultInstance() : outcome.records().getFirst().record();
+    return outcome.records().isEmpty()
+        ? ProjectRecord.getDefaultInstance()
+        : outcome.records().getFirst().record();
   }
 }

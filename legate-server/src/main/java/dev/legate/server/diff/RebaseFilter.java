@@ -4,7 +4,6 @@ import dev.legate.server.diff.FileDiff.Content;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -29,8 +28,8 @@ final class RebaseFilter {
   private final Set<String> touchedPaths = new HashSet<>();
 
   RebaseFilter(TreeDiff oldRevision, TreeDiff newRevision) {
-    oldRevisionFiles = indexByPath(oldRevision);
-    newRevisionFiles = indexByPath(newRevision);
+    oldRevisionFiles = oldRevision.indexByPath();
+    newRevisionFiles = newRevision.indexByPath();
     for (TreeDiff revision : List.of(oldRevision, newRevision)) {
       for (FileDiff file : revision.files()) {
         touchedPaths.addAll(listPaths(file));
@@ -47,7 +46,7 @@ final class RebaseFilter {
    * Marks the edits of {@code headDiff} that {@code baseDiff} explains; omits files with no other.
    */
   List<FileDiff> apply(TreeDiff headDiff, TreeDiff baseDiff) {
-    Map<String, FileDiff> baseFiles = indexByPath(baseDiff);
+    Map<String, FileDiff> baseFiles = baseDiff.indexByPath();
     List<FileDiff> shownFiles = new ArrayList<>();
     Set<FileChange> keptChanges = new HashSet<>();
     for (FileDiff file : headDiff.files()) {
@@ -183,12 +182,6 @@ final class RebaseFilter {
 
   private static boolean isText(@Nullable FileDiff file) {
     return file == null || file.content() == Content.TEXT;
-  }
-
-  private static Map<String, FileDiff> indexByPath(TreeDiff diff) {
-    Map<String, FileDiff> files = new HashMap<>();
-    diff.files().forEach(file -> files.put(file.path(), file));
-    return files;
   }
 
   /** Maps ascending line ranges of a revision's base to its head. */

@@ -1,6 +1,8 @@
 package dev.legate.server.diff;
 
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
 
@@ -39,6 +41,13 @@ public record TreeDiff(List<FileDiff> files, int omittedFileCount) {
 
   public Optional<FileDiff> findSupplement(String path) {
     return files.stream().filter(file -> file.isSupplement() && file.path().equals(path)).findAny();
+  }
+
+  /** Returns a new, mutable map of the files by path. */
+  Map<String, FileDiff> indexByPath() {
+    Map<String, FileDiff> filesByPath = new HashMap<>();
+    files.forEach(file -> filesByPath.put(file.path(), file));
+    return filesByPath;
   }
 
   private Stream<FileDiff> streamWithoutSupplements() {

@@ -10,9 +10,14 @@ import dev.legate.core.review.ReviewView;
 import dev.legate.core.review.Reviews;
 import dev.legate.server.diff.CommitRange;
 import dev.legate.server.diff.DiffService;
+import dev.legate.server.diff.OmittedEdits;
+import dev.legate.server.diff.TreeDiff;
 import dev.legate.server.merge.Replays;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.eclipse.jgit.errors.MissingObjectException;
 import org.eclipse.jgit.lib.ObjectId;
 import org.eclipse.jgit.lib.ObjectReader;
@@ -24,21 +29,33 @@ import org.eclipse.jgit.revwalk.RevWalk;
  * new ID, so only its content shows that it is outdated.
  */
 record RevisionGuard(ReviewView reviews, ObjectReader reader, DiffService diffs, long pusherId) {
+  /** An uploaded commit in whose place its review merges, or has merged, {@code headId}. */
+  private record OutdatedCommit(String id, String headId) {}
+
   /** Checks the commits of {@code upload}, and adds the heads with which it compared them. */
   void checkUpload(ReviewUpload.Builder upload) throws IOException {
-    boolean hasOutdatedCommit = false;
+    List<OutdatedCommit> outdatedCommits = new ArrayList<>();
+    Set<Integer> uploadedNumbers = new HashSet<>();
     for (int index = 0; index < upload.getCommitsCount(); index++) {
       UploadedCommit.Builder commit = upload.getCommitsBuilder(index);
-      boolean hasOutdatedAncestor = hasOutdatedCommit;
+      List<OutdatedCommit> outdatedAncestors = List.copyOf(outdatedCommits);
       for (Review review : reviews.listByChangeId(commit.getChangeId())) {
-        if (Reviews.isOpen(review) && review.getTargetBranch().equals(upload.getTargetBranch())) {
-          checkCommit(review, commit, index == upload.getCommitsCount() - 1);
-          upload.addCheckedHeadIds(Reviews.getHeadId(review));
-          if (commit.getOutdated() || reviews.listByHead(commit.getId()).contains(review)) {
-            hasOutdatedCommit |= !commit.getId().equals(Reviews.getHeadId(review));
-          } else if (hasOutdatedAncestor) {
-            requireWholeChange(review, commit.getId());
-          }
+        if (review.getState() == Review.State.CLOSED
+            || !review.getTargetBranch().equals(upload.getTargetBranch())) {
+          continue;
+        }
+        String headId = Reviews.getHeadId(review);
+        if (Reviews.isOpen(review)) {
+          checkCommit(review, commit, index == upload.getCommitsCount() - 1, uploadedNumbers);
+          upload.addCheckedHeadIds(headId);
+        }
+        if (commit.getId().equals(headId)) {
+          uploadedNumbers.add(review.getNumber());
+        } else if (commit.getOutdated() || reviews.listByHead(commit.getId()).contains(review)) {
+          outdatedCommits.add(new OutdatedCommit(commit.getId(), headId));
+        } else if (Reviews.isOpen(review)) {
+          requireWholeChange(review, commit.getId(), outdatedAncestors);
+          uploadedNumbers.add(review.getNumber());
         }
       }
     }
@@ -46,11 +63,15 @@ record RevisionGuard(ReviewView reviews, ObjectReader reader, DiffService diffs,
 
   /**
    * An outdated ancestor does not merge. Refuses {@code commitId} if it has a part of the current
-   * revision only through that ancestor, because no review would keep that part.
+   * revision only through such an ancestor, because no review would keep that part.
    */
-  private void requireWholeChange(Review review, String commitId) throws IOException {
+  private void requireWholeChange(
+      Review review, String commitId, List<OutdatedCommit> outdatedAncestors) throws IOException {
     String headId = Reviews.getHeadId(review);
-    if (isReplay(headId, commitId) && !isReplay(commitId, headId)) {
+    // A replay follows renames, and the comparison of edits also covers an amended commit.
+    if (!outdatedAncestors.isEmpty()
+        && ((isReplay(headId, commitId) && !isReplay(commitId, headId))
+            || omitsMovedEdit(headId, commitId, outdatedAncestors))) {
       throw new RefusedException(
           Code.CONFLICT,
           "commit %.10s would drop a part of revision %d of review #%d, because a commit below it is outdated; continue from %s"
@@ -59,6 +80,30 @@ record RevisionGuard(ReviewView reviews, ObjectReader reader, DiffService diffs,
                   review.getCurrentRevision().getNumber(),
                   review.getNumber(),
                   Reviews.formatHeadRef(review.getNumber())));
+    }
+  }
+
+  /** Returns whether {@code commitId} lacks an edit that has moved from an ancestor to the head. */
+  private boolean omitsMovedEdit(
+      String headId, String commitId, List<OutdatedCommit> outdatedAncestors) throws IOException {
+    OmittedEdits omitted = compareEdits(headId, commitId);
+    for (OutdatedCommit ancestor : outdatedAncestors) {
+      if (omitted.hasCommonEdit(compareEdits(ancestor.id(), ancestor.headId()))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private OmittedEdits compareEdits(String originalId, String replacementId) throws IOException {
+    return new OmittedEdits(reader, diffCommit(originalId), diffCommit(replacementId));
+  }
+
+  private TreeDiff diffCommit(String commitId) throws IOException {
+    try (RevWalk walk = new RevWalk(reader)) {
+      return diffs.diffCommits(reader, toRange(walk.parseCommit(ObjectId.fromString(commitId))));
+    } catch (MissingObjectException _) {
+      return new TreeDiff(List.of(), 0);
     }
   }
 
@@ -73,7 +118,13 @@ record RevisionGuard(ReviewView reviews, ObjectReader reader, DiffService diffs,
     }
   }
 
-  private void checkCommit(Review review, UploadedCommit.Builder commit, boolean tip)
+  /**
+   * Marks {@code commit} as outdated, or refuses it, if it would undo a colleague's revision.
+   *
+   * @param uploadedNumbers the reviews whose heads will be the ancestors of {@code commit}
+   */
+  private void checkCommit(
+      Review review, UploadedCommit.Builder commit, boolean tip, Set<Integer> uploadedNumbers)
       throws IOException {
     List<Revision> revisions = reviews.listRevisions(review.getNumber());
     if (revisions.stream().skip(1).allMatch(this::isOwn)
@@ -85,6 +136,11 @@ record RevisionGuard(ReviewView reviews, ObjectReader reader, DiffService diffs,
     for (int index = revisions.size() - 1; index > 0; index--) {
       Revision edit = revisions.get(index);
       if (isSameChange(revisions.get(index - 1).getHeadId(), edit.getHeadId())) {
+        if (!isOwn(edit)
+            && !uploadedNumbers.contains(edit.getParentReview())
+            && undoesSplit(commit.build(), revisions.get(index - 1), edit)) {
+          throw refuseReplacement(review, commit.getId(), edit, /* needsNewMessage= */ true);
+        }
         continue;
       }
       if (!isOwn(edit)) {
@@ -115,17 +171,33 @@ record RevisionGuard(ReviewView reviews, ObjectReader reader, DiffService diffs,
     if (outdated && !tip) {
       commit.setOutdated(true);
     } else if (outdated || (!tip && !editedSince)) {
-      throw new RefusedException(
-          Code.CONFLICT,
-          "commit %.10s would replace revision %d of review #%d by %s; rebase onto %s, or push that commit as the tip%s"
-              .formatted(
-                  commit.getId(),
-                  lastEdit.getNumber(),
-                  review.getNumber(),
-                  lastEdit.getUploader().getLogin(),
-                  Reviews.formatHeadRef(review.getNumber()),
-                  tip ? " with another message" : ""));
+      throw refuseReplacement(review, commit.getId(), lastEdit, /* needsNewMessage= */ tip);
     }
+  }
+
+  /**
+   * Returns whether {@code commit} restores what {@code rebase} has moved to an open parent review.
+   * Such a commit is never marked as outdated, because it can be a deliberate new partition.
+   */
+  private boolean undoesSplit(UploadedCommit commit, Revision previous, Revision rebase)
+      throws IOException {
+    return reviews.findReview(rebase.getParentReview()).filter(Reviews::isOpen).isPresent()
+        && isRebaseOfAny(commit, List.of(previous))
+        && !isSameChange(rebase.getHeadId(), commit.getId());
+  }
+
+  private static RefusedException refuseReplacement(
+      Review review, String commitId, Revision revision, boolean needsNewMessage) {
+    return new RefusedException(
+        Code.CONFLICT,
+        "commit %.10s would replace revision %d of review #%d by %s; rebase onto %s, or push that commit as the tip%s"
+            .formatted(
+                commitId,
+                revision.getNumber(),
+                review.getNumber(),
+                revision.getUploader().getLogin(),
+                Reviews.formatHeadRef(review.getNumber()),
+                needsNewMessage ? " with another message" : ""));
   }
 
   private boolean isRebaseOfAny(UploadedCommit commit, List<Revision> revisions)

@@ -3,11 +3,14 @@ package dev.legate.testing.review;
 import static dev.legate.testing.review.ReviewFixture.replaceLine;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.legate.cli.client.RestClient;
+import dev.legate.testing.client.PushReport;
 import dev.legate.testing.client.StockGit;
 import dev.legate.testing.cluster.TestSite;
-import dev.legate.testsupport.ExpectedFailure;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -95,7 +98,6 @@ class StackUploadTest {
   }
 
   @Test
-  @ExpectedFailure(journal = "bug-upload-undoes-split.md", message = "would replace revision 2")
   void refusesRebaseOfACommitThatAColleagueHasSplit() {
     git.run("switch", "--create", "work");
     git.commitFile("a.txt", "a\n", "Add a\n\nChange-Id: Ia");
@@ -112,6 +114,30 @@ class StackUploadTest {
 
     assertThat(fixture.tryPush(replica, "HEAD:refs/for/main").stderr())
         .contains("would replace revision 2");
+    git.commitFile("d.txt", "d\n", "Add d\n\nChange-Id: Id");
+    assertThat(fixture.tryPush(replica, "HEAD:refs/for/main").stderr())
+        .contains("would replace revision 2");
+
+    git.run("switch", "--create", "reworded", "HEAD^");
+    git.run("commit", "--amend", "--message", "Add a and b\n\nChange-Id: Ia");
+    assertThat(fixture.push(replica, "HEAD:refs/for/main")).hasSize(1);
+  }
+
+  @Test
+  void acceptsRebaseThatOmitsAParentWhichAColleagueInserted() {
+    git.run("switch", "--create", "work");
+    git.commitFile("a.txt", "a\n", "Add a\n\nChange-Id: Ia");
+    int number = fixture.push(replica, "HEAD:refs/for/main").getFirst();
+    git.run("switch", "--create", "stacked", "main");
+    git.commitFile("b.txt", "b\n", "Add b\n\nChange-Id: Ib");
+    git.run("cherry-pick", "work");
+    pushAsBen();
+    fixture.advanceMain("c.txt", "c\n");
+    git.run("rebase", "main", "work");
+
+    fixture.push(replica, "HEAD:refs/for/main");
+
+    assertThat(fixture.getReview(number, "").path("revision").asInt()).isEqualTo(3);
   }
 
   @ParameterizedTest
@@ -168,7 +194,6 @@ class StackUploadTest {
   }
 
   @Test
-  @ExpectedFailure(journal = "bug-upload-drops-moved-change.md", message = "would drop")
   void refusesAmendedTipThatWouldDropAMovedChange() {
     git.run("switch", "--create", "work");
     git.commitFile("a.txt", "a\n", "First\n\nChange-Id: Ia");
@@ -187,6 +212,42 @@ class StackUploadTest {
     assertThat(fixture.tryPush(replica, "HEAD:refs/for/main").stderr()).contains("would drop");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void refusesAmendedTipThatWouldDropAMovedLine(boolean parentMerged) {
+    String firstText = replaceLine(ReviewFixture.INITIAL_TEXT, 5, "first");
+    String movedText = replaceLine(firstText, 20, "moved");
+    String secondText = replaceLine(movedText, 21, "second");
+    int parent = uploadStack("work", movedText, secondText);
+    uploadStack("moved", firstText, secondText);
+    if (parentMerged) {
+      fixture.approveReview(replica, fixture.chen, parent);
+      fixture.tryMerge(replica, parent, Map.of()).requireSuccess();
+    }
+
+    git.run("switch", "work");
+    amendFile("app.txt", replaceLine(movedText, 21, "amended"));
+    assertThat(fixture.tryPush(replica, "HEAD:refs/for/main").stderr()).contains("would drop");
+
+    git.run("switch", "moved");
+    amendFile("app.txt", replaceLine(movedText, 21, "amended"));
+    assertThat(fixture.push(replica, "HEAD:refs/for/main")).isNotEmpty();
+  }
+
+  @Test
+  void acceptsAmendedTipAboveAColleaguesEditOfTheSameFile() {
+    String firstText = replaceLine(ReviewFixture.INITIAL_TEXT, 5, "bug\n}");
+    String fixedText = replaceLine(ReviewFixture.INITIAL_TEXT, 5, "fixed");
+    int parent = uploadStack("work", firstText, replaceLine(firstText, 20, "second\n}"));
+    uploadStack("fix", fixedText, replaceLine(fixedText, 20, "second\n}"));
+
+    git.run("switch", "work");
+    amendFile("app.txt", replaceLine(firstText, 20, "amended"));
+
+    assertThat(fixture.push(replica, "HEAD:refs/for/main")).hasSize(2);
+    assertThat(fixture.getReview(parent, "").path("revision").asInt()).isEqualTo(2);
+  }
+
   @Test
   void acceptsRebaseOfAStackWhoseFirstCommitAColleagueEdited() {
     int number = uploadTwoRevisionsAsBen();
@@ -197,6 +258,14 @@ class StackUploadTest {
 
     assertThat(fixture.push(replica, "HEAD:refs/for/main")).hasSize(2);
     assertThat(fixture.getReview(number, "").path("revision").asInt()).isEqualTo(2);
+  }
+
+  /** Uploads two versions of app.txt as Ben, and returns the number of the first one's review. */
+  private int uploadStack(String branch, String firstText, String secondText) {
+    git.run("switch", "--create", branch, "main");
+    git.commitFile("app.txt", firstText, "First\n\nChange-Id: Ia");
+    git.commitFile("app.txt", secondText, "Second\n\nChange-Id: Ib");
+    return pushAsBen().getFirst();
   }
 
   private void amendFile(String path, String content) {
@@ -218,7 +287,10 @@ class StackUploadTest {
     return api.get(fixture.project.apiPath("/pulls")).at("/0/number").asInt();
   }
 
-  private void pushAsBen() {
-    git.run("push", replica.remoteUrl(fixture.ben, fixture.project), "HEAD:refs/for/main");
+  @CanIgnoreReturnValue
+  private List<Integer> pushAsBen() {
+    return PushReport.parseReviewNumbers(
+        git.run("push", replica.remoteUrl(fixture.ben, fixture.project), "HEAD:refs/for/main")
+            .stderr());
   }
 }
