@@ -6,10 +6,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.errorprone.annotations.FormatMethod;
+import com.google.protobuf.ByteString;
 import com.google.protobuf.TextFormat;
 import dev.legate.core.FormatVersion;
+import dev.legate.core.LocalEntries;
 import dev.legate.core.ProjectView;
 import dev.legate.core.ShardStateMachine;
+import dev.legate.core.SiteSettings;
 import dev.legate.core.catalog.Authorizations;
 import dev.legate.core.catalog.CatalogView;
 import dev.legate.core.kv.MemoryStore;
@@ -19,6 +22,8 @@ import dev.legate.core.proto.CatalogResult;
 import dev.legate.core.proto.Command;
 import dev.legate.core.proto.Grant.Role;
 import dev.legate.core.proto.JoinSites;
+import dev.legate.core.proto.Project;
+import dev.legate.testsupport.ExpectedFailure;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -143,6 +148,136 @@ class RevocationReplayerTest {
         .containsExactly("ledger", "ledger-1");
   }
 
+  @Test
+  @ExpectedFailure(journal = "bug-catalog-stays-stopped.md", message = "later transfer")
+  void keepsTransferThatFollowedALostRoundTrip() {
+    transferProject(lost, userId);
+    transferProject(lost, organizationId);
+    transferProject(kept, userId);
+
+    replayRevocations();
+
+    assertThat(getKeptOwnerId()).as("owner after the later transfer").isEqualTo(userId);
+  }
+
+  @Test
+  @ExpectedFailure(journal = "bug-catalog-stays-stopped.md", message = "later transfer")
+  void keepsRoundTripThatFollowedALostTransfer() {
+    transferProject(lost, userId);
+    transferProject(kept, adminId);
+    transferProject(kept, organizationId);
+
+    replayRevocations();
+
+    assertThat(getKeptOwnerId()).as("owner after the later transfer").isEqualTo(organizationId);
+  }
+
+  @Test
+  void repeatsTransferThatOnlyASecondReplicaHas() {
+    transferProject(lost, userId);
+    replayRevocations();
+    transferProject(lost, adminId);
+
+    replayRevocations();
+
+    assertThat(getKeptOwnerId()).isEqualTo(adminId);
+  }
+
+  @Test
+  @ExpectedFailure(journal = "bug-catalog-stays-stopped.md", message = "removed member")
+  void removesGrantsThatARemovedMemberReceivedAfterTheRollback() {
+    String membership = "{user_id: %d organization_id: %d}".formatted(userId, organizationId);
+    common.executeText("put_membership %s", membership);
+    putGrant(common, userId, Role.WRITE);
+    lost.executeText("delete_membership %s", membership);
+    putGrant(lost, userId, Role.READ);
+    long reusedId = lost.executeText("create_project {owner_id: %d name: 'lost'}", organizationId);
+    lost.executeText("put_grant {project_id: %d grantee_id: %d role: READ}", reusedId, userId);
+    assertThat(kept.executeText("create_project {owner_id: %d name: 'new'}", organizationId))
+        .isEqualTo(reusedId);
+    long foreignId = kept.executeText("create_project {owner_id: %d name: 'other'}", adminId);
+    for (long id : List.of(reusedId, foreignId)) {
+      kept.executeText("put_grant {project_id: %d grantee_id: %d role: ADMIN}", id, userId);
+    }
+
+    replayRevocations();
+
+    assertThat(List.of(projectId, reusedId, foreignId))
+        .map(id -> kept.catalog.getGrantedRole(id, userId))
+        .as("roles of the removed member")
+        .containsExactly(Role.READ, Role.NONE, Role.ADMIN);
+  }
+
+  @Test
+  @ExpectedFailure(journal = "bug-catalog-stays-stopped.md", message = "deleted project")
+  void revokesAccessToProjectThatThePrimaryHasDeleted() {
+    common.executeText("update_project {id: %d visibility: INTERNAL}", projectId);
+    putGrant(common, userId, Role.ADMIN);
+    putGrant(lost, userId, Role.READ);
+    lost.executeText("update_project {id: %d visibility: PRIVATE}", projectId);
+    transferProject(lost, adminId);
+    for (String lifecycle : List.of("DELETING", "DELETED")) {
+      kept.executeText("update_project {id: %d lifecycle: %s}", projectId, lifecycle);
+    }
+    long successorId =
+        kept.executeText("create_project {owner_id: %d name: 'ledger'}", organizationId);
+    kept.executeText("put_grant {project_id: %d grantee_id: %d role: WRITE}", successorId, userId);
+
+    replayRevocations();
+
+    assertThat(getKeptRole(userId)).as("role in the deleted project").isEqualTo(Role.READ);
+    assertThat(kept.catalog.requireProject(projectId).getVisibility())
+        .isEqualTo(Project.Visibility.PRIVATE);
+    assertThat(getKeptOwnerId()).isEqualTo(adminId);
+    assertThat(kept.catalog.streamGrantedProjects(userId))
+        .map(Project::getId)
+        .containsExactly(successorId);
+  }
+
+  @Test
+  @ExpectedFailure(journal = "bug-catalog-stays-stopped.md", message = "settings")
+  void repeatsPurgesThatWereNotWithdrawn() {
+    long reusedId = lost.executeText("create_project {owner_id: %d name: 'lost'}", organizationId);
+    lost.writeSetting("purge/" + reusedId + "/a", "other project");
+    lost.writeSetting("purge/" + projectId + "/a", "requested");
+    lost.writeSetting("purge/" + projectId + "/b", "withdrawn");
+    lost.writeSetting("purge/" + projectId + "/b", "");
+    assertThat(kept.executeText("create_project {owner_id: %d name: 'new'}", organizationId))
+        .isEqualTo(reusedId);
+
+    replayRevocations();
+
+    assertThat(listKeptSettings("purge/")).as("settings").containsExactly("requested");
+  }
+
+  @Test
+  @ExpectedFailure(journal = "bug-catalog-stays-stopped.md", message = "settings")
+  void repeatsDeletionOfWebhookUnlessItsIdWasReused() {
+    String prefix = "webhook/" + projectId + "/";
+    common.writeSetting(prefix + 1, "deleted");
+    common.writeSetting(prefix + 2, "unchanged");
+    lost.writeSetting(prefix + 3, "lost");
+    lost.writeSetting(prefix + 1, "");
+    lost.writeSetting(prefix + 3, "");
+    kept.writeSetting(prefix + 3, "reused");
+
+    replayRevocations();
+
+    assertThat(listKeptSettings(prefix)).as("settings").containsExactly("unchanged", "reused");
+  }
+
+  private List<String> listKeptSettings(String prefix) {
+    return new SiteSettings(kept.view).list(prefix).stream().map(ByteString::toStringUtf8).toList();
+  }
+
+  private void transferProject(History history, long ownerId) {
+    history.executeText("update_project {id: %d owner_id: %d}", projectId, ownerId);
+  }
+
+  private long getKeptOwnerId() {
+    return kept.catalog.requireProject(projectId).getOwnerId();
+  }
+
   private void putGrant(History history, long granteeId, Role role) {
     history.executeText(
         "put_grant {project_id: %d grantee_id: %d role: %s}", projectId, granteeId, role);
@@ -188,6 +323,12 @@ class RevocationReplayerTest {
       } catch (TextFormat.ParseException e) {
         throw new IllegalArgumentException(e);
       }
+    }
+
+    void writeSetting(String key, String value) {
+      executeCommand(
+          Command.newBuilder()
+              .setWriteSetting(LocalEntries.putValue(key, ByteString.copyFromUtf8(value))));
     }
 
     @CanIgnoreReturnValue

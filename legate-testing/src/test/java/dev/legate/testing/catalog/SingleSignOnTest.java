@@ -11,6 +11,7 @@ import dev.legate.testing.client.WebSession;
 import dev.legate.testing.cluster.TestCluster;
 import dev.legate.testing.cluster.TestSite;
 import dev.legate.testing.cluster.TestUser;
+import dev.legate.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.net.CookieManager;
 import java.net.URI;
@@ -226,6 +227,64 @@ class SingleSignOnTest {
   }
 
   @Test
+  @ExpectedFailure(journal = "bug-omitted-claim-keeps-grants.md", message = "repeated grant")
+  void keepsGrantThatWasRepeatedAfterAnOmittedClaim() throws Exception {
+    joinMirroredTeam("repeated");
+    createProjectWithGrant("repeated", "ledger");
+    signInWithoutGroups(cluster.replica(), "repeated");
+    admin.put(getCollaboratorPath("repeated", "ledger"), Map.of("permission", "write"));
+
+    signInWithGroups(cluster.replica(), "repeated", List.of("other"));
+
+    assertThat(getPermission("repeated", "ledger")).as("repeated grant").isEqualTo("write");
+  }
+
+  @Test
+  @ExpectedFailure(journal = "bug-omitted-claim-keeps-grants.md", message = "retained grant")
+  void endsRetainedGrantInDeletedProject() throws Exception {
+    joinMirroredTeam("revived");
+    long projectId = createProjectWithGrant("revived", "ledger");
+    signInWithoutGroups(cluster.replica(), "revived");
+    createProjectWithGrant("revived", "later");
+    admin.delete("/api/v3/repos/org-revived/ledger");
+
+    signInWithGroups(cluster.replica(), "revived", List.of("other"));
+    admin.post("/api/legate/v1/deleted-repos/" + projectId + "/restore", null);
+
+    assertThat(getPermission("revived", "ledger")).as("retained grant").isEqualTo("none");
+    assertThat(getPermission("revived", "later")).isEqualTo("write");
+  }
+
+  @Test
+  @ExpectedFailure(journal = "bug-omitted-claim-keeps-grants.md", message = "grants after the cut")
+  void endsGrantsAfterACutDespiteALaterOmittedClaim() throws Exception {
+    for (String login : List.of("confirmed", "same-site", "other-site")) {
+      joinMirroredTeam(login);
+      createProjectWithGrant(login, "ledger");
+    }
+    cluster.cutLinkAndAwaitDetection();
+    try {
+      signInWithGroups(cluster.replica(), "confirmed", List.of("other"));
+      signInWithGroups(cluster.primary(), "confirmed", List.of("confirmed"));
+      signInWithoutGroups(cluster.primary(), "confirmed");
+      signInWithGroups(cluster.replica(), "same-site", List.of("other"));
+      signInWithoutGroups(cluster.replica(), "same-site");
+      signInWithGroups(cluster.replica(), "other-site", List.of("other"));
+      signInWithoutGroups(cluster.primary(), "other-site");
+    } finally {
+      cluster.recoverFromFaults();
+    }
+
+    await()
+        .atMost(Duration.ofSeconds(40))
+        .untilAsserted(() ->
+            assertThat(List.of("same-site", "other-site", "confirmed"))
+                .map(login -> getPermission(login, "ledger"))
+                .as("grants after the cut")
+                .containsExactly("none", "none", "write"));
+  }
+
+  @Test
   void readsStringWithSpaceAsOneGroup() throws Exception {
     joinMirroredTeam("spaced");
 
@@ -408,6 +467,31 @@ class SingleSignOnTest {
     cluster.awaitConvergence();
     signInWithGroups(cluster.replica(), login, List.of(login));
     assertThat(listTeamMembers(login)).containsExactly(login);
+  }
+
+  /** Returns the ID of a new project in the organization of {@code login}, who can write to it. */
+  private static long createProjectWithGrant(String login, String name) {
+    long projectId =
+        admin.post("/api/v3/orgs/org-" + login + "/repos", Map.of("name", name)).path("id").asLong();
+    admin.put(getCollaboratorPath(login, name), Map.of("permission", "write"));
+    return projectId;
+  }
+
+  private static String getCollaboratorPath(String login, String projectName) {
+    return "/api/v3/repos/org-%s/%s/collaborators/%s".formatted(login, projectName, login);
+  }
+
+  private static String getPermission(String login, String projectName) {
+    return admin
+        .get(getCollaboratorPath(login, projectName) + "/permission")
+        .path("permission")
+        .asText();
+  }
+
+  private static void signInWithoutGroups(TestSite site, String login)
+      throws IOException, InterruptedException {
+    assertThat(signIn(site, Map.of("sub", login, "preferred_username", login)).uri())
+        .hasPath("/projects");
   }
 
   private static List<String> listTeamMembers(String login) {
