@@ -38,17 +38,16 @@ record AuditEntries(CatalogView catalog, ProjectView project) {
             .put("request_id", record.getRequestId())
             .put("final", project.isFinal(record.getOrigin(), record.getSequence()));
     ArrayNode events = entry.putArray("events");
-    changes.stream().flatMap(new AuditEvents(catalog)::describeChange).forEach(events::add);
     List<String> flags = listFlags(record, missed);
     flags.forEach(entry.putArray("flags")::add);
-    // The audit log omits an entry without events, but must list every flagged write.
-    if (events.isEmpty() && !flags.isEmpty()) {
-      changes.stream()
-          // An early record has an entry of its own.
-          .filter(change -> !change.hasEarlyRecord())
-          .map(AuditEntries::describeKind)
-          .distinct()
-          .forEach(events::add);
+    AuditEvents describer = new AuditEvents(catalog);
+    for (Change change : changes) {
+      List<ObjectNode> described = describer.describeChange(change).toList();
+      events.addAll(described);
+      // A flagged write is listed completely. An early record has an entry of its own.
+      if (described.isEmpty() && !flags.isEmpty() && !change.hasEarlyRecord()) {
+        events.add(describeKind(change));
+      }
     }
     return entry;
   }

@@ -14,13 +14,11 @@ import dev.legate.core.proto.Command;
 import dev.legate.core.proto.JoinSites;
 import dev.legate.core.proto.ProjectRecord;
 import dev.legate.core.proto.Revocation;
-import dev.legate.testsupport.ExpectedFailure;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class AuditEntriesTest {
   @Test
-  @ExpectedFailure(journal = "bug-audit-log-omits-flagged-writes.md", message = "review.resolution")
   void listsFlaggedResolutionThatIsTheFirstWriteAfterARestore() {
     WriteBuffer store = new WriteBuffer(new MemoryStore());
     Command join =

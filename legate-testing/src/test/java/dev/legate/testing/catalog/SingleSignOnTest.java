@@ -472,7 +472,10 @@ class SingleSignOnTest {
   /** Returns the ID of a new project in the organization of {@code login}, who can write to it. */
   private static long createProjectWithGrant(String login, String name) {
     long projectId =
-        admin.post("/api/v3/orgs/org-" + login + "/repos", Map.of("name", name)).path("id").asLong();
+        admin
+            .post("/api/v3/orgs/org-" + login + "/repos", Map.of("name", name))
+            .path("id")
+            .asLong();
     admin.put(getCollaboratorPath(login, name), Map.of("permission", "write"));
     return projectId;
   }
