@@ -8,5 +8,11 @@
 - **Fix:** the planner uses `RefView.forEachRef`, whose visitor returns nothing.
 - **Cost:** none.
 - **Test:** `PruneTest.pruneKeepsRefsThatSortAfterASharedCommit`.
-- **Not undone:** nothing is pruned or purged while a ref is incomplete, and a lost revision's ref cannot be deleted.
-  `LostRevisionTest.prunesDespiteALostRevision` is expected to fail; no fix was tried.
+- **Second fix:** nothing was pruned or purged while a ref was incomplete, and a lost revision's ref cannot be deleted. `RefCheck` now passes
+  if only tips of review refs are missing, and every copy in the shard answers, from verified indexes, that it lacks them too.
+  A copy that has one, lacks a pack or does not answer still stops the job.
+- **Cost:** in such a project, each prune, purge and repack of pruned objects needs every node of the shard. A prune can drop ancestors of
+  the lost commit that nothing else reaches. Other sites are not asked, and their copies are not affected.
+- **Not undone:** the revision stays unreadable, and `legate site verify` names it. A branch or tag with a lost commit stops prunes until it
+  is repaired or deleted.
+- **Tests:** `LostRevisionTest`, whose prune was seen to fail, and `LostRevisionLookupTest`.

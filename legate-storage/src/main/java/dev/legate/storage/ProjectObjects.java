@@ -1,5 +1,6 @@
 package dev.legate.storage;
 
+import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
 import dev.legate.core.RefusedException;
 import dev.legate.core.kv.Tables;
@@ -147,6 +148,17 @@ public final class ProjectObjects {
     return missing;
   }
 
+  /**
+   * Returns whether this copy has the bytes of one of {@code ids}, even if it is pruned.
+   *
+   * @throws IOException if a pack is missing or has a damaged index, which could hide an object
+   */
+  public boolean storesAnyObject(Set<ObjectId> ids) throws IOException {
+    try (var _ = shard.suspendFileDeletion()) {
+      return Iterables.any(Inventory.take(this).listAllIds(), ids::contains);
+    }
+  }
+
   /** Returns the payload with the local prune epoch, or empty if a required object is missing. */
   public Optional<ObjectPayload> revalidate(ObjectPayload payload) throws IOException {
     long pruneEpoch = readPruneEpoch();
@@ -196,7 +208,7 @@ public final class ProjectObjects {
                     file.getKind() == StoredFile.Kind.LFS ? "LFS object or asset" : "pack",
                     file.getSha256()));
       }
-      RefCheck.checkRefs(this, Set.of())
+      RefCheck.checkRefs(this)
           .missingIdsByRef()
           .forEach((ref, id) -> lines.add("%s lacks object %s".formatted(ref, id.name())));
     } finally {

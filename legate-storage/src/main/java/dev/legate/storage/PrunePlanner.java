@@ -135,7 +135,7 @@ final class PrunePlanner {
   }
 
   private void requireUnneeded(ShardSnapshot snapshot, Set<ObjectId> ids) throws IOException {
-    RefCheck.Result check = RefCheck.checkRefs(project, snapshot, ids);
+    RefCheck.Result check = RefCheck.checkRefsBeforeDrop(project, snapshot, ids);
     if (!check.isComplete()) {
       project.reportMissingObjects();
     }

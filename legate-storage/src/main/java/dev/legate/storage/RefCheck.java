@@ -4,6 +4,7 @@ import static org.eclipse.jgit.lib.Constants.OBJ_BLOB;
 import static org.eclipse.jgit.lib.Constants.OBJ_COMMIT;
 
 import dev.legate.core.proto.RefState;
+import dev.legate.core.ref.RefNames;
 import dev.legate.core.ref.RefView;
 import dev.legate.storage.ingest.Referents;
 import dev.legate.storage.pack.ObjectSet;
@@ -39,9 +40,13 @@ final class RefCheck {
    * The outcome of a check.
    *
    * @param missingIdsByRef one missing object for each incomplete ref
+   * @param reviewRefsWithoutTip the incomplete review refs whose missing object is their tip
    * @param neededIds the candidates that a ref reaches
    */
-  record Result(SortedMap<String, ObjectId> missingIdsByRef, Set<ObjectId> neededIds) {
+  record Result(
+      SortedMap<String, ObjectId> missingIdsByRef,
+      Set<String> reviewRefsWithoutTip,
+      Set<ObjectId> neededIds) {
     boolean isComplete() {
       return missingIdsByRef.isEmpty();
     }
@@ -58,7 +63,7 @@ final class RefCheck {
 
   private final TieredObjectReader reader;
   private final Set<ObjectId> candidates;
-  private final Result result = new Result(new TreeMap<>(), new HashSet<>());
+  private final Result result = new Result(new TreeMap<>(), new HashSet<>(), new HashSet<>());
   private final ObjectSet visited;
   private final Deque<ObjectId> pending = new ArrayDeque<>();
   private @Nullable ObjectId missingId;
@@ -71,19 +76,37 @@ final class RefCheck {
     visited = Reachability.withoutBitmaps(reader).newSet();
   }
 
-  /**
-   * Walks the current refs, except during a project snapshot, whose refs precede their objects.
-   *
-   * @param candidates objects that are to be dropped. The walk reads them despite their tombstones.
-   */
-  static Result checkRefs(ProjectObjects project, Set<ObjectId> candidates) throws IOException {
+  /** Walks the current refs, except during a project snapshot, whose refs precede their objects. */
+  static Result checkRefs(ProjectObjects project) throws IOException {
     try (ShardSnapshot snapshot = project.getShard().openSnapshot()) {
-      return checkRefs(project, snapshot, candidates);
+      return checkRefs(project, snapshot, Set.of());
     }
   }
 
-  static Result checkRefs(ProjectObjects project, ShardSnapshot snapshot, Set<ObjectId> candidates)
-      throws IOException {
+  /**
+   * Like {@link #checkRefs}, but passes if only the tips of review refs are missing, and no copy in
+   * the shard has one. Such a ref cannot be deleted, and reaches nothing on any node.
+   *
+   * @param candidates objects that are to be dropped. The walk reads them despite their tombstones.
+   */
+  static Result checkRefsBeforeDrop(
+      ProjectObjects project, ShardSnapshot snapshot, Set<ObjectId> candidates) throws IOException {
+    Result result = checkRefs(project, snapshot, candidates);
+    Map<String, ObjectId> missingIdsByRef = result.missingIdsByRef();
+    Set<ObjectId> missingIds = Set.copyOf(missingIdsByRef.values());
+    return !missingIds.isEmpty()
+            && result.reviewRefsWithoutTip().equals(missingIdsByRef.keySet())
+            && project
+                .getShard()
+                .getMaintenance()
+                .getScrubber()
+                .isMissingInAllCopies(project, missingIds)
+        ? new Result(new TreeMap<>(), Set.of(), result.neededIds())
+        : result;
+  }
+
+  private static Result checkRefs(
+      ProjectObjects project, ShardSnapshot snapshot, Set<ObjectId> candidates) throws IOException {
     var view = snapshot.getProjectView(project.getProjectId());
     try (TieredObjectReader reader = project.newReader()) {
       reader.ignoreTombstones(candidates);
@@ -123,6 +146,8 @@ final class RefCheck {
         visited.clear();
         pending.clear();
         restartCount++;
+      } else if (RefNames.isReviewRef(ref.getName())) {
+        result.reviewRefsWithoutTip().add(ref.getName());
       }
     }
     return restartCount < MAX_RESTART_COUNT;

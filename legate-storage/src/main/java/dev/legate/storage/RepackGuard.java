@@ -27,7 +27,10 @@ final class RepackGuard {
     if (inventory.tombstones().isEmpty()) {
       return inventory;
     }
-    RefCheck.Result check = RefCheck.checkRefs(project, Set.copyOf(inventory.tombstones()));
+    RefCheck.Result check;
+    try (ShardSnapshot snapshot = project.getShard().openSnapshot()) {
+      check = RefCheck.checkRefsBeforeDrop(project, snapshot, Set.copyOf(inventory.tombstones()));
+    }
     if (!check.neededIds().isEmpty()) {
       // The manifest is outdated if a push has brought the objects back.
       if (inventory.updateManifest(

@@ -3,6 +3,8 @@ package dev.legate.storage;
 import dev.legate.core.proto.StoredFile;
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.Set;
+import org.eclipse.jgit.lib.ObjectId;
 
 /** Supplies intact copies of a project's data from another node of its shard. */
 public interface RepairSource {
@@ -14,4 +16,12 @@ public interface RepairSource {
    * applied at least the entry {@code minimumIndex}.
    */
   InputStream openAllObjects(int shardId, long projectId, long minimumIndex) throws IOException;
+
+  /**
+   * Returns whether {@link ProjectObjects#storesAnyObject} holds at any peer.
+   *
+   * @throws IOException if a peer does not answer, or has not applied {@code minimumIndex}
+   */
+  boolean storesAnyObject(int shardId, long projectId, long minimumIndex, Set<ObjectId> ids)
+      throws IOException;
 }

@@ -49,6 +49,24 @@ final class Scrubber {
     incompleteProjects.add(project);
   }
 
+  /** Returns whether every copy in the shard has answered that it stores none of {@code ids}. */
+  boolean isMissingInAllCopies(ProjectObjects project, Set<ObjectId> ids) {
+    ShardStore shard = project.getShard();
+    RepairSource peers = repairSource;
+    try {
+      return !project.storesAnyObject(ids)
+          && (peers == null
+              || !peers.storesAnyObject(
+                  shard.getShardId(),
+                  project.getProjectId(),
+                  shard.getAppliedPosition().index(),
+                  ids));
+    } catch (IOException e) {
+      logger.info("Cannot look for missing objects in every copy: {}: {}", project, e.toString());
+      return false;
+    }
+  }
+
   /** Returns the referenced files that are missing, unreadable or altered. */
   List<StoredFile> findDamagedFiles(ProjectObjects project) throws InterruptedIOException {
     List<StoredFile> damaged = new ArrayList<>();
@@ -180,8 +198,7 @@ final class Scrubber {
   /** Tries once, because the objects may be missing on every node. */
   void copyMissingObjects(ProjectObjects project) throws IOException {
     Inventory inventory = Inventory.take(project);
-    Collection<ObjectId> missingIds =
-        RefCheck.checkRefs(project, Set.of()).missingIdsByRef().values();
+    Collection<ObjectId> missingIds = RefCheck.checkRefs(project).missingIdsByRef().values();
     if (missingIds.isEmpty()) {
       return;
     }

@@ -5,6 +5,8 @@ import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.Set;
+import org.eclipse.jgit.lib.ObjectId;
 
 /** Repairs from another store in this process. */
 record PeerSource(ProjectObjects objects) implements RepairSource {
@@ -19,5 +21,11 @@ record PeerSource(ProjectObjects objects) implements RepairSource {
     var output = new ByteArrayOutputStream();
     objects.writeAllObjects(output);
     return new ByteArrayInputStream(output.toByteArray());
+  }
+
+  @Override
+  public boolean storesAnyObject(int shardId, long projectId, long minimumIndex, Set<ObjectId> ids)
+      throws IOException {
+    return objects.storesAnyObject(ids);
   }
 }

@@ -10,6 +10,7 @@ import dev.legate.core.proto.StoredFile;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.NoSuchFileException;
+import java.util.Set;
 import org.eclipse.jgit.lib.ObjectId;
 import org.junit.jupiter.api.Test;
 
@@ -34,6 +35,13 @@ class RepairRaceTest extends StoreFixture {
               executeStep(PlacementStep.Kind.FREEZE);
               executeStep(PlacementStep.Kind.DROP);
               return new PeerSource(peer.objects).openAllObjects(shardId, projectId, minimumIndex);
+            }
+
+            @Override
+            public boolean storesAnyObject(
+                int shardId, long projectId, long minimumIndex, Set<ObjectId> ids)
+                throws IOException {
+              return peer.objects.storesAnyObject(ids);
             }
           });
 

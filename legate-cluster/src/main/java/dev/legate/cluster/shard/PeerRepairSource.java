@@ -1,14 +1,22 @@
 package dev.legate.cluster.shard;
 
+import com.google.protobuf.BoolValue;
 import dev.legate.cluster.proto.DownloadRequest;
+import dev.legate.cluster.proto.ObjectLookup;
+import dev.legate.cluster.rpc.RpcClient;
+import dev.legate.cluster.rpc.RpcException;
+import dev.legate.core.RefusedException;
 import dev.legate.core.proto.StoredFile;
 import dev.legate.storage.RepairSource;
+import dev.legate.storage.pack.RawIds;
 import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Set;
+import org.eclipse.jgit.lib.ObjectId;
 
 /** Supplies the storage layer with intact copies from the other nodes of a shard. */
 public final class PeerRepairSource implements RepairSource {
@@ -38,9 +46,37 @@ public final class PeerRepairSource implements RepairSource {
             .build());
   }
 
+  @Override
+  public boolean storesAnyObject(int shardId, long projectId, long minimumIndex, Set<ObjectId> ids)
+      throws IOException {
+    try {
+      ObjectLookup request =
+          ObjectLookup.newBuilder()
+              .setShardId(shardId)
+              .setProjectId(projectId)
+              .setMinimumIndex(minimumIndex)
+              .setLineage(shards.get(shardId).getCopy().applier().getLineage())
+              .addAllObjectIds(ids.stream().map(RawIds::encode).toList())
+              .build();
+      return listPeers(shardId).stream()
+          .map(peer -> context.getChannel(peer, RpcClient.SNAPSHOT_CHANNEL))
+          .map(channel ->
+              channel.call(
+                  TransferService.LOOK_UP_OBJECTS, request, TransferService.DISK_WORK_TIMEOUT))
+          .anyMatch(BoolValue::getValue);
+    } catch (RpcException | RefusedException e) {
+      throw new IOException(e.getMessage(), e);
+    }
+  }
+
+  private List<String> listPeers(int shardId) {
+    List<String> peers = new ArrayList<>(shards.get(shardId).locate().nodes());
+    peers.remove(context.nodeName());
+    return peers;
+  }
+
   private InputStream openAtAnyPeer(DownloadRequest request) throws IOException {
-    List<String> sources = new ArrayList<>(shards.get(request.getShardId()).locate().nodes());
-    sources.remove(context.nodeName());
+    List<String> sources = listPeers(request.getShardId());
     // A repair that fails on one peer's damaged copy should find another when it is retried.
     Collections.shuffle(sources);
     IOException failure =

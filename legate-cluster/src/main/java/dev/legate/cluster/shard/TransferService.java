@@ -4,6 +4,8 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.common.base.Throwables;
+import com.google.common.collect.Lists;
+import com.google.protobuf.BoolValue;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.BytesValue;
 import com.google.protobuf.Empty;
@@ -13,6 +15,7 @@ import dev.legate.cluster.concurrent.Deadline;
 import dev.legate.cluster.proto.CommittedEntry;
 import dev.legate.cluster.proto.DownloadRequest;
 import dev.legate.cluster.proto.HoldRequest;
+import dev.legate.cluster.proto.ObjectLookup;
 import dev.legate.cluster.proto.ReadLogRequest;
 import dev.legate.cluster.proto.ReadLogResponse;
 import dev.legate.cluster.rpc.RpcMethod;
@@ -25,6 +28,7 @@ import dev.legate.core.proto.StoredFile;
 import dev.legate.storage.LogPosition;
 import dev.legate.storage.ProjectObjects;
 import dev.legate.storage.ShardSnapshot;
+import dev.legate.storage.pack.RawIds;
 import dev.legate.storage.proto.SnapshotFrame;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
@@ -34,9 +38,11 @@ import java.nio.file.NoSuchFileException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeoutException;
+import org.eclipse.jgit.lib.ObjectId;
 
 /** Serves this node's files, snapshots and committed entries to the other nodes of its site. */
 public final class TransferService {
@@ -64,6 +70,12 @@ public final class TransferService {
       RpcMethod.unary(
           "legate.Cluster/Hold", HoldRequest.getDefaultInstance(), Empty.getDefaultInstance());
 
+  static final RpcMethod<ObjectLookup, BoolValue> LOOK_UP_OBJECTS =
+      RpcMethod.unary(
+          "legate.Cluster/LookUpObjects",
+          ObjectLookup.getDefaultInstance(),
+          BoolValue.getDefaultInstance());
+
   /** A peer that sends nothing for this long is paused or cut off. */
   static final Duration SILENCE_TIMEOUT = Duration.ofSeconds(5);
 
@@ -85,6 +97,15 @@ public final class TransferService {
     server.registerStream(PULL_FILE, this::pullFile);
     server.register(READ_LOG, (_, request) -> readLog(request));
     server.register(HOLD, this::putHold);
+    server.register(LOOK_UP_OBJECTS, (_, request) -> lookUpObjects(request));
+  }
+
+  private BoolValue lookUpObjects(ObjectLookup request) throws IOException {
+    ShardCopy copy = shards.get(request.getShardId()).getCopy();
+    requireLineage(copy, request.getLineage());
+    awaitApplied(copy, request.getMinimumIndex());
+    Set<ObjectId> ids = Set.copyOf(Lists.transform(request.getObjectIdsList(), RawIds::decode));
+    return BoolValue.of(copy.store().objects(request.getProjectId()).storesAnyObject(ids));
   }
 
   private Empty putHold(NodeIdentity caller, HoldRequest request) {
@@ -97,18 +118,10 @@ public final class TransferService {
   private void serveDownload(RpcStream<BytesValue, DownloadRequest> stream) throws IOException {
     DownloadRequest request = requireNonNull(stream.receive(SILENCE_TIMEOUT), "request");
     ShardCopy copy = shards.get(request.getShardId()).getCopy();
+    // A copy that has applied nothing can still tell that it lacks a file.
     if (!request.hasFile()) {
       requireLineage(copy, request.getLineage());
-    }
-    // A copy that has applied nothing can still tell that it lacks a file.
-    if (!request.hasFile()
-        && !copy.applier()
-            .waitUntil(
-                applied -> applied.index() >= request.getMinimumIndex(),
-                Deadline.after(SILENCE_TIMEOUT))) {
-      throw new RefusedException(
-          Refusal.Code.UNAVAILABLE,
-          "the source has not applied entry " + request.getMinimumIndex());
+      awaitApplied(copy, request.getMinimumIndex());
     }
     OutputStream output = new BufferedOutputStream(new ChunkOutputStream(stream), CHUNK_BYTES);
     switch (request.getContentCase()) {
@@ -127,6 +140,14 @@ public final class TransferService {
           throw new RefusedException(Refusal.Code.INVALID, "the request names no content");
     }
     output.flush();
+  }
+
+  private static void awaitApplied(ShardCopy copy, long minimumIndex) {
+    if (!copy.applier()
+        .waitUntil(applied -> applied.index() >= minimumIndex, Deadline.after(SILENCE_TIMEOUT))) {
+      throw new RefusedException(
+          Refusal.Code.UNAVAILABLE, "the source has not applied entry " + minimumIndex);
+    }
   }
 
   private static void requireLineage(ShardCopy copy, long expectedLineage) {
