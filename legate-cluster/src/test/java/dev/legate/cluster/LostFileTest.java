@@ -26,6 +26,12 @@ import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import static org.awaitility.Awaitility.await;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.time.Duration;
+import java.util.concurrent.atomic.AtomicInteger;
+import dev.legate.testsupport.ExpectedFailure;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class LostFileTest {
@@ -62,6 +68,38 @@ class LostFileTest {
           .singleElement()
           .asString()
           .contains(sha256);
+    }
+  }
+
+  @Test
+  @ExpectedFailure(journal = "bug-lost-lfs-object-blocks-copies.md", message = "100 loss checks")
+  void lossChecksDoNotEachWaitForAnUnresponsiveNode(@TempDir Path directory) throws IOException {
+    try (TestSite site = TestSite.create(directory, "a", "b", "c")) {
+      ClusterNode node = site.getNode("a");
+      RefusedException.requireAccepted(node.submit(prepareUpload(node)));
+      StoredFile lostFile = FileStore.describeLfsObject("0".repeat(64), 1);
+      int rpcPort = site.getSettings("c").self().rpcPort();
+      site.stop("c");
+      AtomicInteger checkCount = new AtomicInteger();
+
+      // Like the port of a paused node, this one accepts connections and never answers.
+      try (ServerSocket _ = new ServerSocket(rpcPort, 1000, InetAddress.getLoopbackAddress())) {
+        await("100 loss checks")
+            .atMost(TestSite.TIMEOUT)
+            .pollInterval(Duration.ofMillis(1))
+            .until(() -> {
+              assertThatThrownBy(() -> node.isFileLost(PROJECT_ID, lostFile))
+                  .isInstanceOf(IOException.class);
+              return checkCount.incrementAndGet() == 100;
+            });
+      }
+
+      site.start("c");
+      site.awaitReady("c");
+      await("the answer of c")
+          .atMost(TestSite.TIMEOUT)
+          .ignoreExceptions()
+          .until(() -> node.isFileLost(PROJECT_ID, lostFile));
     }
   }
 

@@ -33,6 +33,8 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import dev.legate.core.FormatVersion;
+import dev.legate.testsupport.ExpectedFailure;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class CatalogStateMachineTest {
@@ -155,6 +157,21 @@ class CatalogStateMachineTest {
     updateProject(
         UpdateProject.newBuilder().setId(renamedId).setLifecycle(Project.Lifecycle.DELETED));
     assertThat(catalog.streamGrantedProjects(userId).map(Project::getName)).containsExactly("b");
+  }
+
+  @Test
+  @ExpectedFailure(journal = "bug-push-before-closing-gets-no-notice.md", message = "but was: 2000L")
+  void updateDuringDeletionKeepsTheTimeOfTheDeletionRequest() {
+    long projectId = createProject(adminId, "tools");
+    UpdateProject.Builder update = UpdateProject.newBuilder().setId(projectId);
+    updateProjectAt(1000, update.clone().setLifecycle(Project.Lifecycle.DELETING));
+
+    updateProjectAt(2000, update.clone().setDescription("Obsolete"));
+
+    assertThat(catalog.requireProject(projectId).getDescription()).isEqualTo("Obsolete");
+    assertThat(catalog.requireProject(projectId).getUpdatedAtMillis()).isEqualTo(1000);
+    updateProjectAt(3000, update.clone().setLifecycle(Project.Lifecycle.DELETED));
+    assertThat(catalog.requireProject(projectId).getUpdatedAtMillis()).isEqualTo(3000);
   }
 
   @Test
@@ -304,6 +321,16 @@ class CatalogStateMachineTest {
 
   private void updateProject(UpdateProject.Builder update) {
     execute(CatalogCommand.newBuilder().setUpdateProject(update));
+  }
+
+  private void updateProjectAt(long timeMillis, UpdateProject.Builder update) {
+    Command command =
+        Command.newBuilder()
+            .setFormatVersion(FormatVersion.CURRENT)
+            .setTimeMillis(timeMillis)
+            .setCatalog(CatalogCommand.newBuilder().setUpdateProject(update))
+            .build();
+    requireAccepted(machine.apply(store, command).result());
   }
 
   @CanIgnoreReturnValue

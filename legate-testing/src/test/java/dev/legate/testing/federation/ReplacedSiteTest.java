@@ -23,6 +23,7 @@ import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import dev.legate.testing.client.ProcessResult;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A site's old node returns after a restore onto a node with another name and address. */
@@ -117,6 +118,7 @@ class ReplacedSiteTest {
   }
 
   @Test
+  @ExpectedFailure(journal = "bug-recover-admin-ignores-login.md", message = "metrics after the refusal")
   void nodeKeyRecoversReplacedSite(@TempDir Path backup) throws IOException {
     try (TestCluster cluster = TestCluster.builder().nodesPerSite(1).spareNodesPerSite(1).start()) {
       TestNode founder = cluster.primary().node(0);
@@ -132,18 +134,25 @@ class ReplacedSiteTest {
       cluster.startNode(successor);
       assertRefusesUsers(successor, admin, branch);
 
-      successor
-          .runCli(
-              admin,
-              "node",
-              "recover-admin",
-              "--config=" + cluster.local().getDirectory().configFile(successor.name()),
-              "--restores-since-backup=1",
-              admin.login())
-          .requireSuccess();
+      assertThat(recoverAdmin(cluster, successor, "unknown").stderr())
+          .contains("unknown is not one of the active administrators");
+      assertThat(readMetrics(successor, admin))
+          .as("metrics after the refusal")
+          .containsPattern(REPLACED_METRIC + "1");
+      recoverAdmin(cluster, successor, admin.login()).requireSuccess();
 
       branch.push(successor);
     }
+  }
+
+  private static ProcessResult recoverAdmin(TestCluster cluster, TestNode node, String login) {
+    return node.runCli(
+        cluster.admin(),
+        "node",
+        "recover-admin",
+        "--config=" + cluster.local().getDirectory().configFile(node.name()),
+        "--restores-since-backup=1",
+        login);
   }
 
   private static void replaceFounderAndBackUp(TestCluster cluster, Path backup) throws IOException {

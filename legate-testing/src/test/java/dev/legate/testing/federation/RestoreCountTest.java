@@ -121,6 +121,36 @@ class RestoreCountTest {
     }
   }
 
+  @Test
+  @ExpectedFailure(
+      journal = "bug-recover-admin-beyond-restore-limit.md",
+      message = "recover-admin: .*cannot write after more than 20 restores")
+  void recoverAdminIssuesATokenBeyondTheRestoreLimit() {
+    try (TestCluster cluster = TestCluster.builder().sites("frankfurt").nodesPerSite(1).start()) {
+      TestSite site = cluster.primary();
+      TestUser admin = cluster.admin();
+      site.runCli(admin, "site", "recover", "--restores-since-backup=19").requireSuccess();
+      Path backup = createBackup(cluster);
+      assertThatThrownBy(() -> cluster.restoreSite(site, backup))
+          .hasMessageContaining("more than 20 restores");
+      cluster.startSite(site);
+
+      ProcessResult result =
+          site.runCli(
+              admin,
+              "node",
+              "recover-admin",
+              "--config=" + cluster.local().getDirectory().configFile(site.node(0).name()),
+              "--restores-since-backup=0",
+              admin.login());
+
+      assertThat(result.exitCode()).as("recover-admin: %s", result.stderr()).isZero();
+      TestUser recovered = new TestUser(admin.login(), result.stdout().strip());
+      assertThat(site.api(recovered).get("/api/v3/user").path("login").asText())
+          .isEqualTo(admin.login());
+    }
+  }
+
   private ProcessResult forceRecovery(TestCluster cluster, TestNode survivor) {
     return cluster
         .primary()

@@ -24,6 +24,9 @@ import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.awaitility.Awaitility;
 import org.junit.jupiter.api.Test;
+import java.util.HashMap;
+import com.google.common.collect.Iterables;
+import dev.legate.testsupport.ExpectedFailure;
 import org.junit.jupiter.api.io.TempDir;
 
 class ChangeDuringBackupTest {
@@ -142,6 +145,41 @@ class ChangeDuringBackupTest {
           .isBetween(400, 499);
       api.patch(project.apiPath(""), Map.of("archived", false));
       assertThat(api.send("POST", project.apiPath("/git/refs"), branch).status()).isEqualTo(201);
+    }
+  }
+
+  @Test
+  @ExpectedFailure(journal = "bug-deletions-prolong-backup.md", message = "push to the archived project")
+  void projectCreatedAndDeletedDuringBackupIsUndeletedAsArchived(@TempDir Path directory)
+      throws IOException {
+    try (TestCluster cluster = TestCluster.builder().sites("frankfurt").nodesPerSite(1).start()) {
+      TestSite site = cluster.primary();
+      RestClient api = site.api(cluster.admin());
+      Map<Long, TestProject> projectsById = new HashMap<>();
+      BackupSource source =
+          new InterruptedSource(
+              new RestBackupSource(api),
+              () -> {
+                if (projectsById.isEmpty()) {
+                  TestProject project = cluster.createProject(cluster.admin());
+                  projectsById.put(api.get(project.apiPath("")).path("id").asLong(), project);
+                  assertThat(api.send("DELETE", project.apiPath(""), null).status()).isEqualTo(204);
+                }
+              });
+      var _ = new BackupWriter(source, new BackupDirectory(directory), 2, _ -> {}).writeBackup();
+      cluster.restoreSite(site, directory);
+      cluster.startNode(site.node(0));
+      Awaitility.await().atMost(TestCluster.TIMEOUT).until(() -> api.isAvailable("/api/v3/user"));
+      site.runCli(cluster.admin(), "site", "recover", "--restores-since-backup=0").requireSuccess();
+      Map.Entry<Long, TestProject> deleted = Iterables.getOnlyElement(projectsById.entrySet());
+
+      api.post("/api/legate/v1/deleted-repos/" + deleted.getKey() + "/restore", null);
+
+      TrackedBranch branch = new TrackedBranch(cluster.admin(), deleted.getValue(), "topic");
+      assertThatThrownBy(() -> branch.push(site), "push to the archived project")
+          .hasMessageContaining("archived");
+      api.patch(deleted.getValue().apiPath(""), Map.of("archived", false));
+      new TrackedBranch(cluster.admin(), deleted.getValue(), "topic").push(site);
     }
   }
 

@@ -30,6 +30,8 @@ import java.util.Optional;
 import java.util.Random;
 import org.eclipse.jgit.lib.ObjectId;
 import org.junit.jupiter.api.Test;
+import java.time.Duration;
+import dev.legate.testsupport.ExpectedFailure;
 import org.junit.jupiter.api.io.TempDir;
 
 class MissingContentTest {
@@ -115,6 +117,32 @@ class MissingContentTest {
       await("delivery")
           .atMost(TestCluster.TIMEOUT)
           .until(() -> findObjectFile(cluster.primary().node(0)).isPresent());
+    }
+  }
+
+  @Test
+  @ExpectedFailure(journal = "bug-lost-lfs-object-blocks-copies.md", message = "delivery of the record")
+  void deliversARecordWhoseLfsObjectIsAlteredOnEveryNode() throws IOException {
+    try (TestCluster cluster = TestCluster.builder().nodesPerSite(1).start()) {
+      StockGit git = createClone(cluster);
+      cluster.cutLinkAndAwaitDetection();
+      uploadObject(git);
+      Path file = findObjectFile(cluster.replica().node(0)).orElseThrow();
+      Files.writeString(file, "x", StandardOpenOption.WRITE);
+
+      cluster.healLink();
+
+      await("delivery of the record")
+          .atMost(Duration.ofSeconds(60))
+          .until(() ->
+              cluster
+                  .primary()
+                  .runCli(cluster.admin(), "site", "verify")
+                  .stdout()
+                  .contains("frankfurt-1: LFS object or asset " + OID));
+      uploadObject(git);
+      cluster.awaitConvergence();
+      cluster.primary().runCli(cluster.admin(), "site", "verify").requireSuccess();
     }
   }
 
