@@ -25,13 +25,19 @@ object. It also gave up if the answering node's copy was altered. That node now 
 ignores a node that is down. An object that only a stopped node has therefore stays missing until it is uploaded or the site recovers again.
 The test is `recoveryGetsEachLfsObjectThatARunningNodeOfItsPeerHas`.
 
+A new tester, a model, paused one of the peer's nodes. The recovery then waited 5 s for each object that both sites had lost, because each
+loss check asked that node. A check now fails at once for a node that no node has reached for 5 s. A node that only some nodes cannot reach is
+still asked. `LostFileTest.lossChecksDoNotEachWaitForAnUnresponsiveNode` was seen to fail.
+
 ## An undelivered record
 
 A record waited for its lost object, and so did all later pushes of the project. The sender, and the rescue of a history, now omit an
 object that no node has. `MissingContentTest.deliversRecordsWhoseFilesAreLost` was seen to fail.
 
-**Not covered.** A record still waits for an object that is altered but present, until it is uploaded again or deleted from the disk.
-A project with a lost object cannot move to another shard (read).
+They also waited for an object that was altered on every node. That now counts as lost, after the sender has hashed its copy again.
+`deliversARecordWhoseLfsObjectIsAlteredOnEveryNode` was seen to fail.
 
-**Open, without a test.** A new tester, a model, paused one of the peer's nodes. The recovery then waited 5 s for each object that both sites
-had lost, one after another.
+## A project move
+
+A project with a lost object could not move to another shard. `ProjectExport` now moves the object's row without the file, and looks for
+a new upload in each round. `LostFileTest.movesAProjectWhoseLfsObjectNoNodeHas` was seen to fail.

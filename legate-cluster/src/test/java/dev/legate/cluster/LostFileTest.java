@@ -31,7 +31,6 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicInteger;
-import dev.legate.testsupport.ExpectedFailure;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class LostFileTest {
@@ -72,7 +71,6 @@ class LostFileTest {
   }
 
   @Test
-  @ExpectedFailure(journal = "bug-lost-lfs-object-blocks-copies.md", message = "100 loss checks")
   void lossChecksDoNotEachWaitForAnUnresponsiveNode(@TempDir Path directory) throws IOException {
     try (TestSite site = TestSite.create(directory, "a", "b", "c")) {
       ClusterNode node = site.getNode("a");
@@ -119,6 +117,24 @@ class LostFileTest {
       TestSite.waitUntil(() -> site.getNode("c").isLocal(PROJECT_ID));
 
       assertThat(site.read("c", PROJECT_ID, "key")).isEqualTo("value");
+    }
+  }
+
+  @Test
+  void movesAProjectWhoseLfsObjectNoNodeHas(@TempDir Path directory) throws IOException {
+    try (TestSite site = TestSite.create(directory, ClusterConfig.defaults(), 2, "a")) {
+      ClusterNode node = site.getNode("a");
+      RefusedException.requireAccepted(node.submit(prepareUpload(node)));
+      site.write("a", PROJECT_ID, "key", "value");
+      deleteLfsFiles(directory);
+      int targetShardId = node.locate(PROJECT_ID).shardId() == 1 ? 2 : 1;
+
+      await("the move")
+          .atMost(TestSite.TIMEOUT)
+          .until(() -> node.getProjectMoves().requestMove(PROJECT_ID, targetShardId));
+
+      assertThat(site.read("a", PROJECT_ID, "key")).isEqualTo("value");
+      assertThat(node.getObjects(PROJECT_ID).describeMissingContent()).hasSize(1);
     }
   }
 

@@ -54,14 +54,19 @@ public final class ProjectExport implements Closeable {
   private final byte[] endKey;
   private final long replacementCount;
   private final Closeable fileRetention;
+  private final ShardSnapshot.LossCheck lossCheck;
   private final Set<StoredFile> copiedFiles = new HashSet<>();
+
+  /** The LFS objects that no node had. Each round looks for them, because of new uploads. */
+  private final Set<StoredFile> lostFiles = new HashSet<>();
 
   /** Guarded by the shard's write lock. */
   private Changes changes = new Changes();
 
   private boolean firstRound = true;
 
-  ProjectExport(ShardStore shard, long projectId) {
+  ProjectExport(ShardStore shard, long projectId, ShardSnapshot.LossCheck lossCheck) {
+    this.lossCheck = lossCheck;
     this.shard = shard;
     this.projectId = projectId;
     startKey = Table.encodeBound(projectId, 0);
@@ -96,7 +101,8 @@ public final class ProjectExport implements Closeable {
       List<StoredFile> packs =
           objects.getManifest().getPacksList().stream().map(PackFiles::toStoredFile).toList();
       round.files.addAll(packs);
-      List<StoredFile> newFiles = round.files.stream().filter(copiedFiles::add).toList();
+      round.files.addAll(lostFiles);
+      List<StoredFile> newFiles = selectNewFiles(round.files);
       sink.copyFiles(newFiles);
       byte[] manifestKey = objects.encodeManifestKey();
       if (firstRound) {
@@ -135,6 +141,21 @@ public final class ProjectExport implements Closeable {
           .filter(command -> command.getProjectId() == projectId)
           .forEach(command -> changes.files.addAll(command.getObjects().getFilesList()));
     }
+  }
+
+  /** Omits the LFS objects that no node has, whose rows move without them. */
+  private List<StoredFile> selectNewFiles(List<StoredFile> files) throws IOException {
+    List<StoredFile> newFiles = new ArrayList<>();
+    for (StoredFile file : files) {
+      if (file.getKind() == StoredFile.Kind.LFS
+          && shard.objects(projectId).files().isAbsent(file)
+          && (lostFiles.contains(file) || lossCheck.isLost(projectId, file))) {
+        lostFiles.add(file);
+      } else if (copiedFiles.add(file)) {
+        newFiles.add(file);
+      }
+    }
+    return newFiles;
   }
 
   private void trackKeys(WriteBuffer buffer, Set<ByteString> keys) {

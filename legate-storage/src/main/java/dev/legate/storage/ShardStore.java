@@ -130,8 +130,8 @@ public final class ShardStore {
     return orphanFiles;
   }
 
-  public ProjectExport openExport(long projectId) {
-    ProjectExport export = new ProjectExport(this, projectId);
+  public ProjectExport openExport(long projectId, ShardSnapshot.LossCheck lossCheck) {
+    ProjectExport export = new ProjectExport(this, projectId, lossCheck);
     exports.add(export);
     return export;
   }

@@ -107,7 +107,10 @@ public final class ProjectMover {
         if (source.locate().nodes().size() > 1) {
           source.getCopy().store().objects(projectId).copyMissingObjects();
         }
-        exports.put(projectId, closer.register(source.getCopy().store().openExport(projectId)));
+        ShardCopy copy = source.getCopy();
+        exports.put(
+            projectId,
+            closer.register(copy.store().openExport(projectId, copy.downloads()::isLost)));
       }
       Stopwatch timer;
       int roundCount = 0;

@@ -103,18 +103,33 @@ final class ShardDownloads implements AutoCloseable {
             .filter(node ->
                 desiredMembers.contains(node) || context.consensus().health().isConnected(node))
             .toList();
+    // A request to a paused node would time out once for every file.
+    List<String> silentNodes = sources.stream().filter(this::isSilent).toList();
     try {
-      downloadFile(createFileRequest(shardId, projectId, file), sources);
+      downloadFile(
+          createFileRequest(shardId, projectId, file),
+          sources.stream().filter(node -> !silentNodes.contains(node)).toList());
       return false;
     } catch (SnapshotRequiredException e) {
       if (e.getCause() != null) {
         throw e;
+      }
+      if (!silentNodes.isEmpty()) {
+        throw new IOException(
+            "Only unreachable nodes %s can have the file %s"
+                .formatted(silentNodes, file.getSha256()),
+            e);
       }
       logger.error(
           "No node has an LFS object: projectId={}, sha256={}", projectId, file.getSha256());
       store.objects(projectId).files().startRepair();
       return true;
     }
+  }
+
+  private boolean isSilent(String node) {
+    return context.consensus().health().getSilence(node).compareTo(TransferService.SILENCE_TIMEOUT)
+        >= 0;
   }
 
   boolean isBlockingApplier() {

@@ -6,6 +6,7 @@ import dev.legate.core.proto.ProjectRecord;
 import dev.legate.core.proto.StoredFile;
 import dev.legate.core.stream.Records;
 import java.io.IOException;
+import dev.legate.storage.FileStore;
 import java.io.UncheckedIOException;
 
 /** Keeps a project's lost files from blocking the delivery of its records. */
@@ -34,11 +35,19 @@ record LostFiles(SiteLog cluster, long projectId) {
         .build();
   }
 
-  /** A pack is lost if this node lacks it, and an LFS object only if all nodes do. */
+  /** A pack is lost if this node lacks it, and an LFS object only if no node has an intact copy. */
   boolean isLost(StoredFile file) {
+    FileStore files = cluster.getObjects(projectId).files();
+    if (file.getKind() == StoredFile.Kind.PACK) {
+      return files.isAbsent(file);
+    }
+    if (!files.isMissing(file)) {
+      return false;
+    }
     try {
-      return cluster.getObjects(projectId).files().isAbsent(file)
-          && (file.getKind() == StoredFile.Kind.PACK || cluster.isFileLost(projectId, file));
+      // A transient read error also marks a file as damaged.
+      files.verifyLfsObject(file);
+      return cluster.isFileLost(projectId, file);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -30,8 +30,7 @@ import java.util.Optional;
 import java.util.Random;
 import org.eclipse.jgit.lib.ObjectId;
 import org.junit.jupiter.api.Test;
-import java.time.Duration;
-import dev.legate.testsupport.ExpectedFailure;
+import java.util.HashMap;
 import org.junit.jupiter.api.io.TempDir;
 
 class MissingContentTest {
@@ -99,29 +98,38 @@ class MissingContentTest {
 
   @Test
   void senderStartsARepairOfADamagedUndeliveredFile() throws IOException {
-    try (TestCluster cluster = TestCluster.builder().nodesPerSite(1).start()) {
+    try (TestCluster cluster = TestCluster.builder().nodesPerSite(2).start()) {
+      TestSite site = cluster.replica();
       StockGit git = createClone(cluster);
       cluster.cutLinkAndAwaitDetection();
-      uploadObject(git);
-      Path file = findObjectFile(cluster.replica().node(0)).orElseThrow();
-      Files.writeString(file, "x", StandardOpenOption.WRITE);
+      // Either node can be the sender, so each gets one altered object.
+      Map<String, String> contentsByFileName = new HashMap<>();
+      for (TestNode node : site.nodes()) {
+        String content = CONTENT + node.name();
+        String oid = Hashing.sha256().hashString(content, UTF_8).toString();
+        git.commitFile("data", content, "Replace data");
+        git.run("lfs", "push", "--object-id", "origin", oid);
+        Path file = findFile(node, oid + ".lfs").orElseThrow();
+        Files.writeString(file, "x", StandardOpenOption.WRITE);
+        contentsByFileName.put(oid + ".lfs", content);
+      }
 
       cluster.healLink();
 
       await("repair")
           .atMost(TestCluster.TIMEOUT)
-          .until(
-              () -> cluster.sumMetric(cluster.replica(), "legate_storage_corruptions_total") > 0);
-      // The site has no other node to repair from.
-      Files.writeString(file, CONTENT);
-      await("delivery")
-          .atMost(TestCluster.TIMEOUT)
-          .until(() -> findObjectFile(cluster.primary().node(0)).isPresent());
+          .until(() -> cluster.sumMetric(site, "legate_storage_corruptions_total") > 0);
+      TestNode receiver = cluster.primary().node(0);
+      contentsByFileName.forEach((name, content) -> {
+        await("delivery")
+            .atMost(TestCluster.TIMEOUT)
+            .until(() -> findFile(receiver, name).isPresent());
+        assertThat(findFile(receiver, name).orElseThrow()).hasContent(content);
+      });
     }
   }
 
   @Test
-  @ExpectedFailure(journal = "bug-lost-lfs-object-blocks-copies.md", message = "delivery of the record")
   void deliversARecordWhoseLfsObjectIsAlteredOnEveryNode() throws IOException {
     try (TestCluster cluster = TestCluster.builder().nodesPerSite(1).start()) {
       StockGit git = createClone(cluster);
@@ -133,7 +141,7 @@ class MissingContentTest {
       cluster.healLink();
 
       await("delivery of the record")
-          .atMost(Duration.ofSeconds(60))
+          .atMost(TestCluster.TIMEOUT)
           .until(() ->
               cluster
                   .primary()
