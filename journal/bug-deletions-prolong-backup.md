@@ -23,11 +23,13 @@ ever updated, and such a project stays read-only until then.
 writable for a moment, so `LifecycleRepair` closes and reopens projects before a primary's recovery ends. That costs the recovery two
 commands for each project that is archived or was ever updated.
 
+**A project that was created and deleted** after its shard's copy had no rows to close. A tester, a model, brought it back after a restore,
+and it accepted a push. `LifecycleRepair` now creates and closes every project that is neither active nor erased, at two commands each.
+
 **Open.** The first update of a project that was created with another default branch than `main`, such as its archiving, still repeats a
-pass, because the catalog does not say which field changed. A project that is created and deleted after its shard's copy has
-no rows to close, so it can accept a push if it is brought back after a restore. A tester, a model, saw that before and after `LifecycleRepair`.
+pass, because the catalog does not say which field changed.
 
 `site add` needs no repeat, because [the list of sites is applied again](bug-backup-splits-retirement.md) (read).
 
-**Tests.** `ChangeDuringBackupTest.projectDeletionDoesNotRepeatTheCopy`, `restoreCompletesAnUndeletion` and
-`archivingAndUnarchivingDoNotRepeatTheCopy`. The last was seen to fail.
+**Tests.** `ChangeDuringBackupTest.projectDeletionDoesNotRepeatTheCopy`, `restoreCompletesAnUndeletion`,
+`archivingAndUnarchivingDoNotRepeatTheCopy` and `projectCreatedAndDeletedDuringBackupIsUndeletedAsArchived`. The last two were seen to fail.

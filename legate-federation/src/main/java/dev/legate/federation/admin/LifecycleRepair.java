@@ -11,7 +11,7 @@ import dev.legate.federation.site.LocalSite;
 import java.util.stream.Stream;
 
 /**
- * Closes the archived projects of a recovering primary, and reopens its active ones, before it
+ * Closes the archived and deleted projects of a recovering primary, and reopens its active ones, before it
  * accepts writes. A backup copies the catalog last, so a project's shard can lack either change.
  */
 final class LifecycleRepair {
@@ -33,10 +33,9 @@ final class LifecycleRepair {
   }
 
   private static Stream<Command> createCommands(LocalSite site, Project project, long version) {
-    boolean archived = project.getLifecycle() == Project.Lifecycle.ARCHIVED;
-    if (!archived
-        && (project.getLifecycle() != Project.Lifecycle.ACTIVE
-            || project.getUpdatedAtMillis() == project.getCreatedAtMillis())) {
+    boolean closed = project.getLifecycle() != Project.Lifecycle.ACTIVE;
+    if (project.getPurged()
+        || (!closed && project.getUpdatedAtMillis() == project.getCreatedAtMillis())) {
       return Stream.empty();
     }
     // The shard can lack the whole project. ProjectInitializer adds the other sites.
@@ -46,7 +45,7 @@ final class LifecycleRepair {
         site.newCommand(project.getId()).setJoinSites(creation).build(),
         site.newCommand(project.getId())
             .setLifecycleVersion(version)
-            .setSetClosed(archived)
+            .setSetClosed(closed)
             .build());
   }
 }

@@ -26,7 +26,6 @@ import org.awaitility.Awaitility;
 import org.junit.jupiter.api.Test;
 import java.util.HashMap;
 import com.google.common.collect.Iterables;
-import dev.legate.testsupport.ExpectedFailure;
 import org.junit.jupiter.api.io.TempDir;
 
 class ChangeDuringBackupTest {
@@ -149,7 +148,6 @@ class ChangeDuringBackupTest {
   }
 
   @Test
-  @ExpectedFailure(journal = "bug-deletions-prolong-backup.md", message = "push to the archived project")
   void projectCreatedAndDeletedDuringBackupIsUndeletedAsArchived(@TempDir Path directory)
       throws IOException {
     try (TestCluster cluster = TestCluster.builder().sites("frankfurt").nodesPerSite(1).start()) {
