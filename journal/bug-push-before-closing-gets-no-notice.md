@@ -5,7 +5,8 @@
 - **Cause:** The deletion changes the catalog first, and then closes the project. A fault delayed the second step. `LateWrites` listed only
   the records that follow the closing in the primary's log.
 - **Fix:** It also lists the earlier records whose time is not before that of the catalog's change.
-- **Limit:** That compares the clocks of two nodes. A new tester, a model, showed that an edit of the deleting project restarts the
-  interval, which drops those notices. That has no fix or test.
-- **Test:** `LateWritesTest`, which failed before the fix.
-- **Cost:** None.
+- **A second fault:** A new tester, a model, showed that an edit of the deleting project restarted the interval, which dropped those notices.
+  Such an edit now keeps the project's update time.
+- **Limit:** The interval compares the clocks of two nodes.
+- **Tests:** `LateWritesTest` and `CatalogStateMachineTest.updateDuringDeletionKeepsTheTimeOfTheDeletionRequest`, which failed before their fixes.
+- **Cost:** `updated_at` ignores the edits during a deletion.

@@ -36,7 +36,8 @@ final class ProjectHandler {
             .setDefaultBranch(
                 project.getDefaultBranch().isEmpty() ? "main" : project.getDefaultBranch())
             .setLifecycle(Lifecycle.ACTIVE)
-            .setCreatedAtMillis(transaction.timeMillis()));
+            .setCreatedAtMillis(transaction.timeMillis())
+            .setUpdatedAtMillis(transaction.timeMillis()));
     grantAdminToActor(id, project.getOwnerId());
   }
 
@@ -79,7 +80,13 @@ final class ProjectHandler {
           "project %d cannot be both erased and restored".formatted(project.getId()));
     }
     if (!project.build().equals(previous)) {
-      putProject(project);
+      // The notices of late writes cover the time since the request to delete the project.
+      boolean keepsUpdateTime =
+          previous.getLifecycle() == Lifecycle.DELETING
+              && project.getLifecycle() == Lifecycle.DELETING
+              && transaction.context().command().getFormatVersion() >= 5;
+      putProject(
+          keepsUpdateTime ? project : project.setUpdatedAtMillis(transaction.timeMillis()));
     }
   }
 
@@ -141,7 +148,6 @@ final class ProjectHandler {
     Project project =
         builder
             .setOwnerLogin(catalog.requireAccount(builder.getOwnerId()).getLogin())
-            .setUpdatedAtMillis(transaction.timeMillis())
             .build();
     CatalogNames.checkProjectName(project.getName());
     CatalogNames.checkText("description", project.getDescription());

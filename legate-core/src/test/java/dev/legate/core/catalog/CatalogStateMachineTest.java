@@ -34,7 +34,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import dev.legate.core.FormatVersion;
-import dev.legate.testsupport.ExpectedFailure;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class CatalogStateMachineTest {
@@ -160,7 +159,6 @@ class CatalogStateMachineTest {
   }
 
   @Test
-  @ExpectedFailure(journal = "bug-push-before-closing-gets-no-notice.md", message = "but was: 2000L")
   void updateDuringDeletionKeepsTheTimeOfTheDeletionRequest() {
     long projectId = createProject(adminId, "tools");
     UpdateProject.Builder update = UpdateProject.newBuilder().setId(projectId);
