@@ -9,3 +9,5 @@
 - **Cost:** An activation or a deletion writes one more catalog record for each 5,000 projects. A hook that format 4 activated still restarts
   by time. If a restored site lost records from before the activation, and its clock is behind their time, it skips as many new ones.
 - **Test:** The hook of the lagging project in `RestoreSettingsTest`, which got no event before the fix.
+- **Open:** A hook without start points still skips such a push, because nothing recorded which records preceded its activation. Deactivating
+  and activating it stores them. `LegacySettingsTest.restoredHookWithoutStartPointsGetsPushFromBacklog` is expected to fail.

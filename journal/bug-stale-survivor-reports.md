@@ -22,3 +22,4 @@ the report to this node's stop. A node that has stayed stopped cannot detect tha
 modification times invalidates earlier reports.
 
 **Test.** `SeveralSurvivorsTest.refusesReportsWrittenBeforeNodeLastRan` and `refusesDirectoryOfEarlierRunWithoutComparingClocks`.
+`refusesStaleReportsFromFastClocksInNewDirectory` shows the first limit, and is expected to fail.

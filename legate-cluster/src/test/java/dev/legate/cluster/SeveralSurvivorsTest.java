@@ -24,6 +24,8 @@ import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import java.util.ArrayList;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Forced recovery of a site of five nodes, whose survivors have different memberships. */
@@ -125,6 +127,31 @@ class SeveralSurvivorsTest {
 
     recoverSurvivors(survivors, "b", "c");
     assertAllCopiesRead("new", survivors);
+  }
+
+  @Test
+  @ExpectedFailure(journal = "bug-stale-survivor-reports.md", message = "recovery with stale reports")
+  void refusesStaleReportsFromFastClocksInNewDirectory() throws IOException {
+    List<String> survivors = List.of("a", "d", "e");
+    startSite(Duration.ofHours(1));
+    site.close();
+    recoverSurvivors(survivors, "b", "c");
+    site.close();
+    Path newDirectory = directory.resolve("new-reports");
+    writeReports(newDirectory, List.of("a"), "b", "c");
+    List<SurvivorReport> reports =
+        new ArrayList<>(SurvivorReports.readReports(newDirectory, Instant.now()));
+    for (SurvivorReport stale :
+        SurvivorReports.readReports(directory.resolve("reports-1"), Instant.now())) {
+      if (!stale.getNode().equals("a")) {
+        long fastClockMillis = stale.getWrittenAtMillis() + Duration.ofMinutes(30).toMillis();
+        reports.add(stale.toBuilder().setWrittenAtMillis(fastClockMillis).build());
+      }
+    }
+
+    assertThat(catchThrowableOfType(RefusedException.class, () -> recoverNode("a", reports, "b", "c")))
+        .as("refusal of the recovery with stale reports")
+        .isNotNull();
   }
 
   @Test

@@ -73,7 +73,7 @@ public final class WebhookReceiver implements AutoCloseable {
     this.responder = responder;
   }
 
-  void clearDeliveries() {
+  public void clearDeliveries() {
     received.clear();
   }
 

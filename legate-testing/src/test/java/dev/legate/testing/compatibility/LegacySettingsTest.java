@@ -34,6 +34,9 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import dev.legate.testing.catalog.WebhookReceiver;
+import dev.legate.testing.client.StockGit;
+import dev.legate.testing.cluster.TestProject;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Format 3 stored a site's settings as local entries, which no peer receives. */
@@ -119,6 +122,64 @@ class LegacySettingsTest {
       cluster.startSite(site);
 
       assertThat(api.get("/api/v3/orgs/acme/hooks")).as("deleted hooks").isEmpty();
+    }
+  }
+
+  @Test
+  @ExpectedFailure(
+      journal = "bug-restored-hook-skips-events.md",
+      message = "pushes that the restored hook received")
+  void restoredHookWithoutStartPointsGetsPushFromBacklog(@TempDir Path directory)
+      throws IOException {
+    try (TestCluster cluster = TestCluster.builder().nodesPerSite(1).start();
+        WebhookReceiver receiver = new WebhookReceiver()) {
+      TestSite site = cluster.primary();
+      TestUser admin = cluster.admin();
+      TestProject project = cluster.createProject(admin);
+      long projectId = site.api(admin).get(project.apiPath("")).path("id").asLong();
+      String ref = "refs/heads/bangalore/topic";
+      StockGit git =
+          StockGit.init(directory.resolve("work"), cluster.replica().remoteUrl(admin, project));
+      cluster.awaitConvergence();
+      Path backup = directory.resolve("backup");
+      site.runCli(admin, "backup", "create", backup.toString()).requireSuccess();
+      cluster.killSite(site);
+      String backlogId = git.commitFile("file", "first", "Add a file");
+      git.run("push", "origin", "HEAD:" + ref);
+      // Formats 3 and 4 stored only the time of an activation.
+      Webhook hook =
+          Webhook.newBuilder()
+              .setId(1)
+              .setTargetId(projectId)
+              .setUrl(receiver.getUrl())
+              .addEvents("push")
+              .setActive(true)
+              .setActivatedAtMillis(System.currentTimeMillis())
+              .build();
+      writeLocalEntries(
+          cluster, site.node(0), Map.of("webhook/" + projectId + "/00000001", hook.toByteString()));
+      cluster.startSite(site);
+      var _ = receiver.awaitBodyContaining(backlogId);
+      await()
+          .atMost(TestCluster.TIMEOUT)
+          .until(() ->
+              site.api(admin)
+                  .get("/api/legate/v1/audit-log")
+                  .findValuesAsText("action")
+                  .contains("webhook.set"));
+      cluster.awaitConvergence();
+
+      cluster.restoreSite(site, backup);
+      receiver.clearDeliveries();
+      cluster.startSite(site);
+      String laterId = git.commitFile("file", "second", "Change the file");
+      git.run("push", "origin", "HEAD:" + ref);
+      var _ = receiver.awaitBodyContaining(laterId);
+
+      // The receiver need not have accepted the delivery before the restore.
+      assertThat(receiver.listPushedIds(ref))
+          .as("pushes that the restored hook received")
+          .contains(backlogId, laterId);
     }
   }
 
