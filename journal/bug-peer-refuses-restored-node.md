@@ -10,4 +10,7 @@
 A new tester, a model, ran `force-recovery` on a removed node's old disk and paused the live nodes for 8 s. The replica readmitted the
 removed node, which then stopped the live primary. That was worse. Another attempt needs proof that a restore followed the removal.
 
-**Test.** `ReplacedSiteTest.restoreReadmitsRemovedNode`, which is expected to fail.
+**Mitigation.** The recovery's wait reason, in `legate site status`, now says that the peer refuses the node, and to restart the peer's nodes.
+`backup restore` does not refuse the name: it cannot know of a removal after the backup, and a site without peers can use it.
+
+**Tests.** `ReplacedSiteTest.restoreReadmitsRemovedNode`, which is expected to fail. `nodeKeyRecoversReplacedSite` checks the wait reason and the restart.

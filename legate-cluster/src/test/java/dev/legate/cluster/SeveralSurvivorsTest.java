@@ -2,6 +2,7 @@ package dev.legate.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import dev.legate.cluster.admin.ForcedRecovery;
 import dev.legate.cluster.admin.SurvivorReports;
@@ -19,13 +20,12 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
-import java.util.ArrayList;
-import static org.assertj.core.api.Assertions.catchThrowableOfType;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Forced recovery of a site of five nodes, whose survivors have different memberships. */
@@ -130,7 +130,9 @@ class SeveralSurvivorsTest {
   }
 
   @Test
-  @ExpectedFailure(journal = "bug-stale-survivor-reports.md", message = "recovery with stale reports")
+  @ExpectedFailure(
+      journal = "bug-stale-survivor-reports.md",
+      message = "recovery with stale reports")
   void refusesStaleReportsFromFastClocksInNewDirectory() throws IOException {
     List<String> survivors = List.of("a", "d", "e");
     startSite(Duration.ofHours(1));
@@ -149,7 +151,8 @@ class SeveralSurvivorsTest {
       }
     }
 
-    assertThat(catchThrowableOfType(RefusedException.class, () -> recoverNode("a", reports, "b", "c")))
+    assertThat(
+            catchThrowableOfType(RefusedException.class, () -> recoverNode("a", reports, "b", "c")))
         .as("refusal of the recovery with stale reports")
         .isNotNull();
   }

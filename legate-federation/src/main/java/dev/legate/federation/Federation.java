@@ -43,6 +43,9 @@ public interface Federation {
   /** Returns whether {@link #requireReadable} passes by this node's catalog. It never blocks. */
   boolean isReadable();
 
+  /** Returns whether this site was restored or rolled back, and has not finished its recovery. */
+  boolean isRecovering();
+
   /**
    * Asks the primary whether {@code actor} has lost its access, even while the catalog's stream
    * lags or is stopped. Throws if the primary does not answer.

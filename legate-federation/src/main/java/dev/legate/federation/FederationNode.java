@@ -217,6 +217,11 @@ public final class FederationNode implements Federation, AutoCloseable {
   }
 
   @Override
+  public boolean isRecovering() {
+    return site.isRecovering();
+  }
+
+  @Override
   public boolean isReadable() {
     return site.isReadable();
   }

@@ -72,6 +72,7 @@ final class RecoverAdminCommand implements Callable<Integer> {
       var channel =
           client.getChannel(node.identity(), node.self().host(), node.self().rpcPort(), "catalog");
       if (restoreCount != null) {
+        var _ = channel.call(AdminRecovery.CHECK_LOGIN, StringValue.of(login), TIMEOUT);
         Int32Value count = Int32Value.of(restoreCount);
         // Retiring the last replica requires the count.
         var _ = channel.call(SiteRecovery.DECLARE_RESTORE_COUNT, count, TIMEOUT);
@@ -81,6 +82,8 @@ final class RecoverAdminCommand implements Callable<Integer> {
         while (channel.call(SiteRecovery.DECLARE_RESTORE_COUNT, count, TIMEOUT).getValue()) {
           Thread.sleep(Duration.ofSeconds(1));
         }
+        // The token can still be refused, which must not suggest that nothing has changed.
+        requireNonNull(spec).commandLine().getErr().println("The site has recovered.");
       }
       String secret = channel.call(AdminRecovery.CREATE_TOKEN, request, TIMEOUT).getValue();
       requireNonNull(spec).commandLine().getOut().println(secret);

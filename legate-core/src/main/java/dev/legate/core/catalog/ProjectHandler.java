@@ -85,8 +85,7 @@ final class ProjectHandler {
           previous.getLifecycle() == Lifecycle.DELETING
               && project.getLifecycle() == Lifecycle.DELETING
               && transaction.context().command().getFormatVersion() >= 5;
-      putProject(
-          keepsUpdateTime ? project : project.setUpdatedAtMillis(transaction.timeMillis()));
+      putProject(keepsUpdateTime ? project : project.setUpdatedAtMillis(transaction.timeMillis()));
     }
   }
 
@@ -146,9 +145,7 @@ final class ProjectHandler {
 
   private void putProject(Project.Builder builder) {
     Project project =
-        builder
-            .setOwnerLogin(catalog.requireAccount(builder.getOwnerId()).getLogin())
-            .build();
+        builder.setOwnerLogin(catalog.requireAccount(builder.getOwnerId()).getLogin()).build();
     CatalogNames.checkProjectName(project.getName());
     CatalogNames.checkText("description", project.getDescription());
     CatalogNames.checkText("default_branch", project.getDefaultBranch());

@@ -11,8 +11,9 @@ import dev.legate.federation.site.LocalSite;
 import java.util.stream.Stream;
 
 /**
- * Closes the archived and deleted projects of a recovering primary, and reopens its active ones, before it
- * accepts writes. A backup copies the catalog last, so a project's shard can lack either change.
+ * Closes the archived and deleted projects of a recovering primary, and reopens its active ones,
+ * before it accepts writes. A backup copies the catalog last, so a project's shard can lack either
+ * change.
  */
 final class LifecycleRepair {
   private LifecycleRepair() {}
@@ -43,9 +44,6 @@ final class LifecycleRepair {
         JoinSites.newBuilder().addSites(site.name()).setDefaultBranch(project.getDefaultBranch());
     return Stream.of(
         site.newCommand(project.getId()).setJoinSites(creation).build(),
-        site.newCommand(project.getId())
-            .setLifecycleVersion(version)
-            .setSetClosed(closed)
-            .build());
+        site.newCommand(project.getId()).setLifecycleVersion(version).setSetClosed(closed).build());
   }
 }

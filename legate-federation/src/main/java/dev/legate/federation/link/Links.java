@@ -133,12 +133,17 @@ public final class Links {
   public RefusedException refuseDisconnected(String owner, String subject) {
     PeerState link = getState(owner);
     String ownership = subject.isEmpty() ? "" : "%s is owned by %s, and ".formatted(subject, owner);
+    String cause =
+        findTo(owner).filter(PeerLink::refusesThisNode).isPresent()
+            ? ", because %s refuses node %s as removed or never added; if a restore has reused that name, restart each node of %s"
+                .formatted(link.site(), cluster.nodeName(), link.site())
+            : "";
     return new RefusedException(
         Refusal.newBuilder()
             .setCode(Code.SITE_DISCONNECTED)
             .setMessage(
-                "%s%s has been disconnected from %s since %s"
-                    .formatted(ownership, site.name(), link.site(), link.formatSince()))
+                "%s%s has been disconnected from %s since %s%s"
+                    .formatted(ownership, site.name(), link.site(), link.formatSince(), cause))
             .setOwner(owner)
             .setSubject(subject)
             .build());

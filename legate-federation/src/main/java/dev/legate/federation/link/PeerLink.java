@@ -182,6 +182,10 @@ public final class PeerLink {
             || (!memberNodes.isEmpty() && !memberNodes.contains(node.node())));
   }
 
+  boolean refusesThisNode() {
+    return nodes.stream().anyMatch(PeerNode::refusesThisNode);
+  }
+
   boolean reportsRetirement() {
     return streamContacts().anyMatch(contact -> contact.reply().getRetired());
   }

@@ -49,6 +49,7 @@ final class PeerNode {
   private final AtomicInteger nextBulkIndex = new AtomicInteger();
   private volatile Optional<Contact> directContact = Optional.empty();
   private volatile Optional<RelayedContact> relayedContact = Optional.empty();
+  private volatile boolean refusesThisNode;
 
   PeerNode(
       LocalSite site,
@@ -85,6 +86,11 @@ final class PeerNode {
 
   boolean isDirect() {
     return directContact.isPresent();
+  }
+
+  /** Returns whether the last direct heartbeat was refused, because this node is not a member. */
+  boolean refusesThisNode() {
+    return refusesThisNode;
   }
 
   boolean isReady() {
@@ -169,7 +175,18 @@ final class PeerNode {
   }
 
   private HeartbeatReply sendDirectHeartbeat(Heartbeat heartbeat) {
-    return controlChannel.call(PeerLink.HEARTBEAT, heartbeat, config.linkTimeout());
+    boolean refused = false;
+    try {
+      HeartbeatReply reply =
+          controlChannel.call(PeerLink.HEARTBEAT, heartbeat, config.linkTimeout());
+      refused = reply.getRefused();
+      return reply;
+    } catch (RefusedException e) {
+      refused = e.getCode() == Code.FORBIDDEN;
+      throw e;
+    } finally {
+      refusesThisNode = refused;
+    }
   }
 
   private SiteResponse sendDirectRequest(SiteRequest request, boolean bulk) {

@@ -5,8 +5,8 @@ import dev.legate.core.proto.ObjectPayload;
 import dev.legate.core.proto.ProjectRecord;
 import dev.legate.core.proto.StoredFile;
 import dev.legate.core.stream.Records;
-import java.io.IOException;
 import dev.legate.storage.FileStore;
+import java.io.IOException;
 import java.io.UncheckedIOException;
 
 /** Keeps a project's lost files from blocking the delivery of its records. */

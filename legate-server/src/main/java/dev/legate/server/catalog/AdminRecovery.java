@@ -1,5 +1,6 @@
 package dev.legate.server.catalog;
 
+import com.google.protobuf.Empty;
 import com.google.protobuf.StringValue;
 import dev.legate.cluster.rpc.RpcMethod;
 import dev.legate.cluster.tls.NodeIdentity;
@@ -33,6 +34,11 @@ public final class AdminRecovery {
           AdminRecoveryRequest.getDefaultInstance(),
           StringValue.getDefaultInstance());
 
+  /** Refuses a login for which {@link #CREATE_TOKEN} would fail, before a recovery starts. */
+  public static final RpcMethod<StringValue, Empty> CHECK_LOGIN =
+      RpcMethod.unary(
+          "Catalog/CheckAdminLogin", StringValue.getDefaultInstance(), Empty.getDefaultInstance());
+
   private static final Logger logger = LoggerFactory.getLogger(AdminRecovery.class);
 
   private final Catalog catalog;
@@ -52,6 +58,14 @@ public final class AdminRecovery {
     this.users = users;
     this.suspensions = suspensions;
     this.clock = clock;
+  }
+
+  Empty checkLogin(String login) {
+    // A recovery in progress can still bring an administrator who is newer than the backup.
+    if (!federation.isRecovering()) {
+      var _ = requireActiveAdmin(login);
+    }
+    return Empty.getDefaultInstance();
   }
 
   StringValue createToken(NodeIdentity caller, AdminRecoveryRequest request) {

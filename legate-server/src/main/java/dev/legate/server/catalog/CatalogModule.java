@@ -49,11 +49,11 @@ public final class CatalogModule implements AutoCloseable {
     authorizer = new Authorizer(catalog, authenticator);
     sessions = new SessionService(catalog, authenticator, clock);
     users = new UserService(catalog, clock);
+    AdminRecovery recovery = new AdminRecovery(catalog, federation, users, suspensions, clock);
+    cluster.rpcServer().register(AdminRecovery.CREATE_TOKEN, recovery::createToken);
     cluster
         .rpcServer()
-        .register(
-            AdminRecovery.CREATE_TOKEN,
-            new AdminRecovery(catalog, federation, users, suspensions, clock)::createToken);
+        .register(AdminRecovery.CHECK_LOGIN, (_, login) -> recovery.checkLogin(login.getValue()));
     organizations = new OrganizationService(catalog);
     ProjectCloser closer = new ProjectCloser(catalog, cluster, federation);
     defaultBranches = new DefaultBranches(catalog, cluster, federation);

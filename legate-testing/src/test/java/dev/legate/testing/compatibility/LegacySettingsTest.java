@@ -22,8 +22,11 @@ import dev.legate.storage.StorageConfig;
 import dev.legate.storage.admission.Admission;
 import dev.legate.storage.admission.AdmissionConfig;
 import dev.legate.storage.scheduler.Scheduler;
+import dev.legate.testing.catalog.WebhookReceiver;
+import dev.legate.testing.client.StockGit;
 import dev.legate.testing.cluster.TestCluster;
 import dev.legate.testing.cluster.TestNode;
+import dev.legate.testing.cluster.TestProject;
 import dev.legate.testing.cluster.TestSite;
 import dev.legate.testing.cluster.TestUser;
 import dev.legate.testsupport.ExpectedFailure;
@@ -34,9 +37,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
-import dev.legate.testing.catalog.WebhookReceiver;
-import dev.legate.testing.client.StockGit;
-import dev.legate.testing.cluster.TestProject;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Format 3 stored a site's settings as local entries, which no peer receives. */

@@ -9,6 +9,7 @@ import dev.legate.cli.local.Polling;
 import dev.legate.cluster.NodeAddress;
 import dev.legate.server.config.NodeConfig;
 import dev.legate.testing.benchmark.federation.TrackedBranch;
+import dev.legate.testing.client.ProcessResult;
 import dev.legate.testing.cluster.TestCluster;
 import dev.legate.testing.cluster.TestNode;
 import dev.legate.testing.cluster.TestSite;
@@ -23,7 +24,6 @@ import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import dev.legate.testing.client.ProcessResult;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A site's old node returns after a restore onto a node with another name and address. */
@@ -118,7 +118,6 @@ class ReplacedSiteTest {
   }
 
   @Test
-  @ExpectedFailure(journal = "bug-recover-admin-ignores-login.md", message = "metrics after the refusal")
   void nodeKeyRecoversReplacedSite(@TempDir Path backup) throws IOException {
     try (TestCluster cluster = TestCluster.builder().nodesPerSite(1).spareNodesPerSite(1).start()) {
       TestNode founder = cluster.primary().node(0);
@@ -126,10 +125,19 @@ class ReplacedSiteTest {
       TestUser admin = cluster.admin();
       TrackedBranch branch = new TrackedBranch(admin, cluster.createProject(admin), "main");
       replaceFounderAndBackUp(cluster, backup);
-      // A running replica refuses the removed name.
+      startRestoreAsOnlyNode(cluster, founder, backup);
+      waitUntil(
+          "the report that the replica refuses the removed name",
+          () ->
+              founder
+                  .api(admin)
+                  .get(Conditions.STATUS_PATH)
+                  .path("recoveryWaitReason")
+                  .asText()
+                  .contains("restart each node of bangalore"));
       cluster.process(cluster.replica().node(0)).kill();
       cluster.startNode(cluster.replica().node(0));
-      restoreAsOnlyNode(cluster, founder, backup);
+      cluster.awaitReady(founder);
       cluster.wipeNode(founder);
       cluster.startNode(successor);
       assertRefusesUsers(successor, admin, branch);

@@ -3,6 +3,7 @@ package dev.legate.testing.node;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.collect.Iterables;
 import dev.legate.cli.client.RestClient;
 import dev.legate.cli.cluster.RestBackupSource;
 import dev.legate.cluster.SiteCluster;
@@ -19,13 +20,12 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.awaitility.Awaitility;
 import org.junit.jupiter.api.Test;
-import java.util.HashMap;
-import com.google.common.collect.Iterables;
 import org.junit.jupiter.api.io.TempDir;
 
 class ChangeDuringBackupTest {
