@@ -5,9 +5,10 @@
 - **Cause:** They did not read `.gitattributes`.
 - **Fix:** They use the attribute parser of merges, which now also matches directories. A file name that is not UTF-8 is converted from Latin-1.
   `FileConverter` applies the conversions as streams, in Git's order. The first `%(describe)` counted the true distance to a tag. Git
-  counts more if commit times are equal, so the search now visits commits in Git's order.
+  counts more if commit times are equal, so the search now visits commits in Git's order. `TextLayout` wraps and pads, and `Mailmap` maps names.
 - **Cost:** A converted file is read two to four times, because its size precedes it. An `export-subst` file is also read before the response begins.
-- **Open:** A keyword that needs wrapping, padding, colors, `%-`, relative dates, signatures, notes, trailers or a `.mailmap` stays
-  unexpanded, which a response header says. Refusing such an archive would stop downloads that work.
-- **Test:** `FileConverterTest` compares 2,000 random files and 200 commits with the installed Git; its `wrapsMessage` is expected to fail.
+- **Open:** A keyword with a relative date, a signature, trailers, forced colors or padding to a column stays unexpanded, which a response header
+  says. So does one that wraps or pads other scripts than Latin and Cyrillic. Refusing such an archive would stop downloads that work.
+- **Test:** `FileConverterTest` compares 2,000 random files, 3,000 layouts, 40 mailmaps and 200 commits with the installed Git; its
+  `expandsTrailers` is expected to fail.
   `ClientAnswersTest.omitsTheFilesThatGitArchiveOmits`, `namesTheAttributesThatAnArchiveDoesNotApply` and `expandsPlaceholdersInArchive`.

@@ -1,5 +1,8 @@
 package dev.legate.server.archive;
 
+import dev.legate.server.archive.Mailmap.Identity;
+import java.util.function.UnaryOperator;
+import com.google.common.base.Strings;
 import static java.util.stream.Collectors.joining;
 
 import com.google.common.base.CharMatcher;
@@ -28,7 +31,7 @@ import org.eclipse.jgit.revwalk.RevCommit;
 import org.eclipse.jgit.util.RawParseUtils;
 
 /** The values of the placeholders of {@code git log --format} for one commit. */
-record CommitFields(Repository repository, RevCommit commit) {
+record CommitFields(Repository repository, RevCommit commit, UnaryOperator<Identity> mapIdentity) {
   private static final CharMatcher BLANK = CharMatcher.anyOf(" \t\r");
 
   static boolean usesMailmap(String field) {
@@ -58,6 +61,10 @@ record CommitFields(Repository repository, RevCommit commit) {
               .collect(joining("\n"));
       case 'B' -> commit.getFullMessage();
       case 'n' -> "\n";
+      case 'e' -> Strings.nullToEmpty(commit.getEncodingName());
+      case 'm' -> ">";
+      // An archive has no colors and no reflog.
+      case 'C', 'g' -> "";
       default -> throw new IllegalArgumentException("unknown field " + field);
     };
   }
@@ -87,10 +94,12 @@ record CommitFields(Repository repository, RevCommit commit) {
 
   private String formatSignature(int nameIndex, char part) {
     Signature signature = Signature.parse(commit.getRawBuffer(), nameIndex);
+    Identity stored = new Identity(signature.name(), signature.email());
+    Identity identity = Character.isUpperCase(part) ? mapIdentity.apply(stored) : stored;
     return switch (part) {
-      case 'n', 'N' -> signature.name();
-      case 'e', 'E' -> signature.email();
-      case 'l', 'L' -> signature.email().replaceFirst("@.*", "");
+      case 'n', 'N' -> identity.name();
+      case 'e', 'E' -> identity.email();
+      case 'l', 'L' -> identity.email().replaceFirst("@.*", "");
       case 't' -> Long.toString(signature.time().getEpochSecond());
       default ->
           DateTimeFormatter.ofPattern(getDatePattern(part), Locale.US)

@@ -1,5 +1,8 @@
 package dev.legate.server.archive;
 
+import dev.legate.server.archive.TextLayout.Wrapping;
+import dev.legate.server.archive.Mailmap.Identity;
+import com.google.common.base.Strings;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -13,25 +16,37 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.eclipse.jgit.lib.Repository;
 import org.eclipse.jgit.revwalk.RevCommit;
-import org.eclipse.jgit.treewalk.TreeWalk;
 import org.jspecify.annotations.Nullable;
 
 /** Expands the {@code $Format:...$} keywords of one archive. */
 final class CommitFormatter {
   private static final String PREFIX = "Format:";
 
-  /** Git copies a percent sign that starts none of these. */
+  private static final String FIELD =
+      "[HhTtPpdDsfbBnem]|[ac][nelNELdDtiIs]|g[dDsnNeE]|x\\p{XDigit}{2}";
+  private static final String COLOR = "C(?:red|green|blue|reset|\\((?!always,)[^)%]*+\\))";
+  private static final String PADDING =
+      "(?<alignment><|><?)\\((?<padWidth>\\d{1,3})(?:,(?<truncation>[lm]?trunc))?\\)";
+  private static final String WRAPPING =
+      "w\\((?<wrapWidth>\\d{0,4})(?:,(?<firstIndent>\\d{0,2})(?:,(?<laterIndent>\\d{0,2}))?)?\\)";
+
+  /** Git copies a percent sign that starts none of these, and drops one with only a separator. */
   private static final Pattern PLACEHOLDER =
       Pattern.compile(
-          "%%|%(?<separator>[-+ ])?(?:(?<field>[HhTtPpdDsfbBn]|[ac][nelNELdDtiIs]|x\\p{XDigit}{2})"
-              + "|\\(describe(?::(?<options>[^)%]*+))?\\)"
-              + "|(?<unsupported>[CGNSegm]|[ac][rh]|[w<>|]{1,3}\\(|\\((?:trailers|decorate)))");
+          "%%|%"
+              + WRAPPING
+              + ("|(?:%" + PADDING + "(?=%(?:" + FIELD + ")))?")
+              + ("%(?<separator>[-+ ])?(?:(?<field>" + FIELD + "|" + COLOR + ")")
+              + "|(?<describe>\\(describe(?::(?<options>[^)%]*+))?\\))"
+              + "|(?<unsupported>[CG]|[ac][rh]|[w<>|]{1,3}\\(|\\((?:trailers|decorate))"
+              + "|(?<=[-+ ]))");
 
   private final Repository repository;
   private final RevCommit commit;
   private final Map<String, byte[]> valuesByField = new HashMap<>();
   private @Nullable Description description;
-  private @Nullable Boolean hasMailmap;
+  private Optional<Mailmap> mailmap = Optional.empty();
+  private boolean hasReadMailmap;
   private boolean hasUnexpandedKeyword;
 
   /** Git expands only the first {@code %(describe)} of an archive, which is in {@code path}. */
@@ -56,21 +71,37 @@ final class CommitFormatter {
     while (placeholder.find()) {
       String field = placeholder.group("field");
       if (placeholder.group("unsupported") != null
-          || "-".equals(placeholder.group("separator"))
-          || (field != null && CommitFields.usesMailmap(field) && hasMailmap())) {
+          || (field != null && CommitFields.usesMailmap(field) && findMailmap().isEmpty())) {
         return false;
       }
     }
     return true;
   }
 
-  private boolean hasMailmap() throws IOException {
-    if (hasMailmap == null) {
-      try (TreeWalk file = TreeWalk.forPath(repository, ".mailmap", commit.getTree())) {
-        hasMailmap = file != null;
-      }
+  private Optional<Mailmap> findMailmap() throws IOException {
+    if (!hasReadMailmap) {
+      mailmap = Mailmap.readMailmap(repository);
+      hasReadMailmap = true;
     }
-    return hasMailmap;
+    return mailmap;
+  }
+
+  private Identity mapIdentity(Identity identity) {
+    return mailmap.map(entries -> entries.mapIdentity(identity)).orElse(identity);
+  }
+
+  private static boolean needsBuffer(String format) {
+    return PLACEHOLDER
+        .matcher(format)
+        .results()
+        .anyMatch(placeholder ->
+            placeholder.group("wrapWidth") != null
+                || placeholder.group("alignment") != null
+                || "-".equals(placeholder.group("separator")));
+  }
+
+  private static int parseNumber(Matcher placeholder, String group) {
+    return Integer.parseInt("0" + Strings.nullToEmpty(placeholder.group(group)));
   }
 
   private byte[] getValue(String field) throws IOException {
@@ -79,7 +110,7 @@ final class CommitFormatter {
       value =
           field.startsWith("x")
               ? HexFormat.of().parseHex(field.substring(1))
-              : new CommitFields(repository, commit).formatField(field).getBytes(UTF_8);
+              : new CommitFields(repository, commit, this::mapIdentity).formatField(field).getBytes(UTF_8);
       valuesByField.put(field, value);
     }
     return value;
@@ -104,20 +135,58 @@ final class CommitFormatter {
       }
       // Git's format ends at a NUL.
       String format = keyword.split("\0", 2)[0];
+      FormatBuffer buffer = new FormatBuffer();
+      expandFormat(format, needsBuffer(format) ? buffer : output, buffer);
+      Optional<byte[]> buffered = buffer.finishExpansion();
+      if (buffered.isEmpty()) {
+        hasUnexpandedKeyword = true;
+        return false;
+      }
+      output.write(buffered.get());
+      return true;
+    }
+
+    /** {@code output} is {@code buffer} if {@code format} needs one. */
+    private void expandFormat(String format, OutputStream output, FormatBuffer buffer)
+        throws IOException {
       byte[] bytes = format.getBytes(ISO_8859_1);
       int index = PREFIX.length();
       Matcher placeholder = PLACEHOLDER.matcher(format);
       for (; placeholder.find(); index = placeholder.end()) {
         output.write(bytes, index, placeholder.start() - index);
-        byte[] value = expandPlaceholder(placeholder);
-        String separator = placeholder.group("separator");
-        if (separator != null && value.length > 0) {
-          output.write(separator.equals("+") ? '\n' : ' ');
+        if (placeholder.group("wrapWidth") == null) {
+          writeValue(placeholder, output, buffer);
+        } else {
+          buffer.setWrapping(
+              new Wrapping(
+                  parseNumber(placeholder, "wrapWidth"),
+                  parseNumber(placeholder, "firstIndent"),
+                  parseNumber(placeholder, "laterIndent")));
         }
-        output.write(value);
       }
       output.write(bytes, index, bytes.length - index);
-      return true;
+    }
+
+    private void writeValue(Matcher placeholder, OutputStream output, FormatBuffer buffer)
+        throws IOException {
+      byte[] value = expandPlaceholder(placeholder);
+      if (placeholder.group("alignment") != null) {
+        value =
+            buffer.padValue(
+                value,
+                placeholder.group("alignment"),
+                parseNumber(placeholder, "padWidth"),
+                Strings.nullToEmpty(placeholder.group("truncation")));
+      }
+      String separator = placeholder.group("separator");
+      if ("-".equals(separator)) {
+        if (value.length == 0) {
+          buffer.removeTrailingNewlines();
+        }
+      } else if (separator != null && value.length > 0) {
+        output.write(separator.equals("+") ? '\n' : ' ');
+      }
+      output.write(value);
     }
 
     private byte[] expandPlaceholder(Matcher placeholder) throws IOException {
@@ -127,6 +196,9 @@ final class CommitFormatter {
       String field = placeholder.group("field");
       if (field != null) {
         return getValue(field);
+      }
+      if (placeholder.group("describe") == null) {
+        return new byte[0];
       }
       String options = Optional.ofNullable(placeholder.group("options")).orElse("");
       return describeOnce(new String(options.getBytes(ISO_8859_1), UTF_8))

@@ -146,11 +146,63 @@ class FileConverterTest {
   }
 
   @Test
-  @ExpectedFailure(journal = "bug-archive-has-ignored-files.md", message = "Format:%w")
   void wrapsMessage() throws IOException {
+    assertFormatSameAsGit("%w(8)%B");
+  }
+
+  @Test
+  void expandsRandomLayouts() throws IOException {
+    String parts =
+        "word|a|7| | |  |\t|\n|%n|%n|-|\303\251|%s|%B|%an|%h|%b|%+s|% b|x%n%-b|%-s|% z|%%|%e|%m|%gd|%N|%S"
+            + "|%Cred|%C(auto)|%C(bold blue)|%w(8)|%w(12,2,4)|%w(20,,1)|%w(3,5)|%w(0,1,3)|%w()"
+            + "|%<(9)%s|%<(9,trunc)%s|%>(7,ltrunc)%s|%><(7,mtrunc)%s|%><(2,mtrunc)%h|%>(9)%an"
+            + "|%><(9)%an|%<(4)%b";
+    SplittableRandom random = new SplittableRandom(0);
+    Map<String, TestFile> files = new HashMap<>(Map.of(".gitattributes", SUBSTITUTE_ALL));
+    for (int index = 0; index < 3000; index++) {
+      String wrapping = index % 2 == 0 ? "" : "%%w(%d,1,2)".formatted(random.nextInt(30));
+      String format = wrapping + joinRandom(random, parts, 20);
+      files.put("file" + index, new TestFile(format + "\n$Format:" + format + "$\n"));
+    }
+
+    assertSameAsGit(repository.insertCommit(files));
+  }
+
+  @Test
+  void appliesMailmapOfDefaultBranch() throws IOException {
+    String parts =
+        """
+        Name <asha@example.com>
+        |<new@example.com> <ASHA@example.com>
+        |Ben <ben@example.com>
+        | Both  <both@example.com>  <asha@example.com> text\r
+        |#A <asha@example.com>
+        |Exact <exact@example.com> asha <asha@example.com>
+        |<> <asha@example.com>
+        |<only@example.com> Asha <asha@example.com>
+        |A <a@b> Other <asha@example.com>
+        """;
+    SplittableRandom random = new SplittableRandom(0);
+    for (int index = 0; index < 40; index++) {
+      ObjectId headId =
+          repository.insertCommit(Map.of(".mailmap", new TestFile(joinRandom(random, parts, 4))));
+      repository.runScript(
+          "git config mailmap.blob HEAD:.mailmap && git update-ref HEAD " + headId.name(), "");
+
+      assertFormatSameAsGit("%aN %aE %aL %cN %cE %an %ae");
+    }
+  }
+
+  @Test
+  @ExpectedFailure(journal = "bug-archive-has-ignored-files.md", message = "Format:%\\(trailers")
+  void expandsTrailers() throws IOException {
+    assertFormatSameAsGit("%(trailers)");
+  }
+
+  private void assertFormatSameAsGit(String format) throws IOException {
     assertSameAsGit(
         repository.insertCommit(
-            Map.of(".gitattributes", SUBSTITUTE_ALL, "a", new TestFile("$Format:%w(8)%B$"))));
+            Map.of(".gitattributes", SUBSTITUTE_ALL, "a", new TestFile("$Format:" + format + "$"))));
   }
 
   private void assertSameAsGit(ObjectId commitId) throws IOException {

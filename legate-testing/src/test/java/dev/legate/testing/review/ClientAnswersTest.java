@@ -316,8 +316,11 @@ class ClientAnswersTest {
   @Test
   void expandsPlaceholdersInArchive() throws IOException {
     fixture.git.commitFile(".gitattributes", "version export-subst\n", "Add attributes");
-    String commitId = fixture.git.commitFile("version", "$Format:%H$", "Add a version");
+    String commitId = fixture.git.commitFile("version", "$Format:%H %aN$", "Add a version");
     fixture.push(fixture.primary, "HEAD:refs/heads/export");
+    String email = fixture.git.run("log", "-1", "--format=%ae").stdout().strip();
+    fixture.git.commitFile(".mailmap", "Mapped <" + email + ">\n", "Add a mailmap");
+    fixture.push(fixture.primary, "HEAD:refs/heads/main");
 
     try (var zip =
         new ZipInputStream(
@@ -326,7 +329,7 @@ class ClientAnswersTest {
       while (!name.endsWith("/version")) {
         name = zip.getNextEntry().getName();
       }
-      assertThat(new String(zip.readAllBytes(), UTF_8)).isEqualTo(commitId);
+      assertThat(new String(zip.readAllBytes(), UTF_8)).isEqualTo(commitId + " Mapped");
     }
   }
 
