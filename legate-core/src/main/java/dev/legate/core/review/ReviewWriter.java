@@ -370,6 +370,9 @@ final class ReviewWriter {
     if (index >= 0) {
       review.removeReviewers(index);
       addEvent(Kind.REVIEWER_REMOVED, user.getLogin());
+      if (context.command().getFormatVersion() >= 5) {
+        events.getLast().setRemovedReviewer(user);
+      }
       attention.remove(user);
     }
   }

@@ -87,8 +87,12 @@ record ReviewPayload(RenderContext context, ObjectNode payload) {
     }
   }
 
-  /** Prefers the review, whose record can arrive long before the catalog's record of a new user. */
-  private ReviewUser getReviewer(Review review, String login) {
+  /** Prefers the record, which can arrive long before the catalog's record of a new user. */
+  private ReviewUser getReviewer(Review review, ReviewEvent event) {
+    if (event.hasRemovedReviewer()) {
+      return event.getRemovedReviewer();
+    }
+    String login = event.getDetail();
     return review.getReviewersList().stream()
         .filter(reviewer -> reviewer.getLogin().equals(login))
         .findFirst()
@@ -113,7 +117,7 @@ record ReviewPayload(RenderContext context, ObjectNode payload) {
       }
       case REVIEWER_ADDED, REVIEWER_REMOVED ->
           payload.set(
-              "requested_reviewer", context.links().renderUser(getReviewer(review, detail)));
+              "requested_reviewer", context.links().renderUser(getReviewer(review, event)));
       case LABEL_ADDED, LABEL_REMOVED -> payload.set("label", context.links().renderLabel(detail));
       case AUTO_MERGE_CANCELED -> payload.put("reason", detail);
       default -> {}

@@ -58,6 +58,9 @@ class CatalogRollbackTest {
       healAndAwaitRecovery(cluster, primary);
 
       pending.verifyContent(primary);
+      assertThat(replica.api(admin).get("/api/legate/v1/status").findValuesAsText("project"))
+          .as("stopped projects")
+          .doesNotContain(shared.fullName());
       replica
           .runCli(admin, "site", "resume", shared.fullName(), "--use-primary-history")
           .requireSuccess();
@@ -227,16 +230,21 @@ class CatalogRollbackTest {
       api.post(USERS_PATH, Map.of("login", "reviewer"));
       api.put(reviewed.apiPath("/collaborators/reviewer"), Map.of());
       JsonNode number = api.get(reviewed.apiPath("/pulls")).at("/0/number");
-      api.post(
+      for (String method : List.of("POST", "DELETE")) {
+        api.send(method,
           reviewed.apiPath("/pulls/" + number + "/requested_reviewers"),
-          Map.of("reviewers", List.of("reviewer")));
+          Map.of("reviewers", List.of("reviewer"))).requireSuccess();
+      }
       healAndAwaitRecovery(cluster, primary);
 
       // The stopped catalog withholds the reviewer and the operator's revocation from the replica.
+      for (String action : List.of("review_requested", "review_request_removed")) {
       softly
-          .assertThat(receiver.awaitBodyContaining("review_requested"))
+          .assertThat(receiver.awaitBodyContaining(action))
+          .as(action)
           .contains("\"requested_reviewer\":")
           .doesNotContain("\"truncated\":true");
+      }
       String statePointer = "/0/sites/" + primary.name();
       softly
           .assertThat(replica.api(admin).get(purgesPath).at(statePointer).asText())
