@@ -1,12 +1,11 @@
 package dev.legate.server.archive;
 
-import dev.legate.server.archive.Mailmap.Identity;
-import java.util.function.UnaryOperator;
-import com.google.common.base.Strings;
 import static java.util.stream.Collectors.joining;
 
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Splitter;
+import com.google.common.base.Strings;
+import dev.legate.server.archive.Mailmap.Identity;
 import dev.legate.server.browse.CommitInfo.Signature;
 import java.io.IOException;
 import java.time.DateTimeException;
@@ -19,6 +18,7 @@ import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
 import java.util.Locale;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.eclipse.jgit.lib.Constants;
 import org.eclipse.jgit.lib.ObjectId;

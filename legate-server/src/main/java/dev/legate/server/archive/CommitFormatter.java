@@ -1,11 +1,11 @@
 package dev.legate.server.archive;
 
-import dev.legate.server.archive.TextLayout.Wrapping;
-import dev.legate.server.archive.Mailmap.Identity;
-import com.google.common.base.Strings;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.base.Strings;
+import dev.legate.server.archive.Mailmap.Identity;
+import dev.legate.server.archive.TextLayout.Wrapping;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.HashMap;
@@ -110,7 +110,9 @@ final class CommitFormatter {
       value =
           field.startsWith("x")
               ? HexFormat.of().parseHex(field.substring(1))
-              : new CommitFields(repository, commit, this::mapIdentity).formatField(field).getBytes(UTF_8);
+              : new CommitFields(repository, commit, this::mapIdentity)
+                  .formatField(field)
+                  .getBytes(UTF_8);
       valuesByField.put(field, value);
     }
     return value;

@@ -1,8 +1,8 @@
 package dev.legate.server.archive;
 
-import com.google.common.primitives.Bytes;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.primitives.Bytes;
 import dev.legate.server.archive.TextLayout.Wrapping;
 import java.io.ByteArrayOutputStream;
 import java.io.OutputStream;

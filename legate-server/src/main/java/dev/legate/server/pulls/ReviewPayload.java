@@ -116,8 +116,7 @@ record ReviewPayload(RenderContext context, ObjectNode payload) {
             .put("from", reviews.getRevision(review, event.getRevision()).getTargetTipId());
       }
       case REVIEWER_ADDED, REVIEWER_REMOVED ->
-          payload.set(
-              "requested_reviewer", context.links().renderUser(getReviewer(review, event)));
+          payload.set("requested_reviewer", context.links().renderUser(getReviewer(review, event)));
       case LABEL_ADDED, LABEL_REMOVED -> payload.set("label", context.links().renderLabel(detail));
       case AUTO_MERGE_CANCELED -> payload.put("reason", detail);
       default -> {}

@@ -202,7 +202,8 @@ class FileConverterTest {
   private void assertFormatSameAsGit(String format) throws IOException {
     assertSameAsGit(
         repository.insertCommit(
-            Map.of(".gitattributes", SUBSTITUTE_ALL, "a", new TestFile("$Format:" + format + "$"))));
+            Map.of(
+                ".gitattributes", SUBSTITUTE_ALL, "a", new TestFile("$Format:" + format + "$"))));
   }
 
   private void assertSameAsGit(ObjectId commitId) throws IOException {

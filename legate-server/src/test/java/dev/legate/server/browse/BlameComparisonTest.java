@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.legate.server.ScratchRepository;
 import dev.legate.server.ScratchRepository.TestFile;
+import dev.legate.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -12,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import org.eclipse.jgit.lib.ObjectId;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -48,17 +50,45 @@ class BlameComparisonTest {
           String text = String.join("\n", lines) + (random.nextInt(5) == 0 ? "" : "\n");
           commitId = repository.insertCommit(Map.of("file", new TestFile(text)), commitId);
         }
-        String expected =
-            repository.runScript("git blame -ls " + commitId.name() + " -- file | cut -c-40", "");
-
-        assertThat(new BrowseService().blameFile(repository.repository(), commitId, "file"))
-            .as("seed %d", seed)
-            .flatMap(range ->
-                Collections.nCopies(
-                    range.endIndex() - range.startIndex(), range.commit().id().name()))
-            .isEqualTo(expected.lines().toList());
+        assertSameAsGit(repository, commitId, "seed " + seed);
       }
     }
+  }
+
+  @Test
+  void agreesWithGitOnMovedLine(@TempDir Path directory) throws IOException {
+    assertMovedLineSameAsGit(directory, 32_000);
+  }
+
+  @Test
+  @ExpectedFailure(journal = "bug-blame-misses-rename.md", message = "after 33000 lines")
+  void agreesWithGitOnMovedLineInLargeFile(@TempDir Path directory) throws IOException {
+    assertMovedLineSameAsGit(directory, 33_000);
+  }
+
+  private static void assertMovedLineSameAsGit(Path directory, int prefixLineCount)
+      throws IOException {
+    String prefix = "line\n".repeat(prefixLineCount);
+    try (ScratchRepository repository = new ScratchRepository(directory)) {
+      ObjectId commitId = repository.insertCommit(Map.of());
+      for (String suffix : List.of("a\n}\n}\n}\n", "}\n}\n}\na\n")) {
+        commitId = repository.insertCommit(Map.of("file", new TestFile(prefix + suffix)), commitId);
+      }
+
+      assertSameAsGit(repository, commitId, "after " + prefixLineCount + " lines");
+    }
+  }
+
+  private static void assertSameAsGit(
+      ScratchRepository repository, ObjectId commitId, String description) throws IOException {
+    String expected =
+        repository.runScript("git blame -ls " + commitId.name() + " -- file | cut -c-40", "");
+
+    assertThat(new BrowseService().blameFile(repository.repository(), commitId, "file"))
+        .as(description)
+        .flatMap(range ->
+            Collections.nCopies(range.endIndex() - range.startIndex(), range.commit().id().name()))
+        .isEqualTo(expected.lines().toList());
   }
 
   /** Deletes, repeats or inserts a few lines. */

@@ -231,19 +231,21 @@ class CatalogRollbackTest {
       api.put(reviewed.apiPath("/collaborators/reviewer"), Map.of());
       JsonNode number = api.get(reviewed.apiPath("/pulls")).at("/0/number");
       for (String method : List.of("POST", "DELETE")) {
-        api.send(method,
-          reviewed.apiPath("/pulls/" + number + "/requested_reviewers"),
-          Map.of("reviewers", List.of("reviewer"))).requireSuccess();
+        api.send(
+                method,
+                reviewed.apiPath("/pulls/" + number + "/requested_reviewers"),
+                Map.of("reviewers", List.of("reviewer")))
+            .requireSuccess();
       }
       healAndAwaitRecovery(cluster, primary);
 
       // The stopped catalog withholds the reviewer and the operator's revocation from the replica.
       for (String action : List.of("review_requested", "review_request_removed")) {
-      softly
-          .assertThat(receiver.awaitBodyContaining(action))
-          .as(action)
-          .contains("\"requested_reviewer\":")
-          .doesNotContain("\"truncated\":true");
+        softly
+            .assertThat(receiver.awaitBodyContaining(action))
+            .as(action)
+            .contains("\"requested_reviewer\":")
+            .doesNotContain("\"truncated\":true");
       }
       String statePointer = "/0/sites/" + primary.name();
       softly
