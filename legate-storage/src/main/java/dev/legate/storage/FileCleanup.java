@@ -140,6 +140,8 @@ final class FileCleanup {
 
   /** Returns whether any file remains to be deleted. */
   private boolean excludeReferenced() {
+    // First, because a push commits before it closes its quarantine.
+    modificationTimes.keySet().removeIf(project.getSource().caches().getQuarantinedFiles()::contains);
     if (!modificationTimes.isEmpty()) {
       try (ShardSnapshot snapshot = project.getShard().openSnapshot()) {
         listReferenced

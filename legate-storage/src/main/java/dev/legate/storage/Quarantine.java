@@ -1,5 +1,8 @@
 package dev.legate.storage;
 
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import dev.legate.core.proto.ObjectPayload;
 import dev.legate.storage.ingest.StagedPack;
 import dev.legate.storage.pack.ObjectSource;
@@ -14,6 +17,7 @@ public final class Quarantine implements AutoCloseable {
   private final StagedPack pack;
 
   private final ObjectPayload requirements;
+  private final List<Path> retainedFiles = new ArrayList<>();
   private @Nullable ObjectPayload payload;
 
   Quarantine(ObjectSource source, StagedPack pack, ObjectPayload requirements) {
@@ -41,20 +45,23 @@ public final class Quarantine implements AutoCloseable {
 
   /**
    * Returns the objects for a command. For a large pack, the first call makes its file durable on
-   * this node; if no command is accepted with it, it is deleted as an orphan.
+   * this node; if no command is accepted with it, it is deleted as an orphan after {@link #close}.
    */
   public ObjectPayload payload() throws IOException {
     if (payload == null) {
       ObjectPayload.Builder builder = requirements.toBuilder();
       pack.addTo(builder);
       payload = builder.build();
+      payload.getFilesList().forEach(file -> retainedFiles.add(source.getPackPath(file.getSha256())));
+      source.caches().getQuarantinedFiles().addAll(retainedFiles);
     }
     return payload;
   }
 
   @Override
   public void close() {
-
+    retainedFiles.forEach(source.caches().getQuarantinedFiles()::remove);
+    retainedFiles.clear();
     pack.close();
   }
 }

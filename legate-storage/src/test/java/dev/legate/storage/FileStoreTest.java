@@ -1,5 +1,6 @@
 package dev.legate.storage;
 
+import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
@@ -76,6 +77,21 @@ class FileStoreTest extends StoreFixture {
 
     Files.setLastModifiedTime(files.getPath(FILE), FileTime.fromMillis(0));
     node.deleteOrphans(cutoff);
+    assertThat(node.listFiles()).isEmpty();
+  }
+
+  @Test
+  void keepsThePackOfAPushUntilItsQuarantineIsClosed() throws IOException {
+    ObjectId tip = commitLargeFile(1);
+    var pack = new ByteArrayInputStream(history.createPack(tip, Set.of()));
+    try (Quarantine quarantine = node.objects.ingest(pack, List.of(tip))) {
+      StoredFile file = quarantine.payload().getFiles(0);
+
+      node.deleteOrphans(Instant.MAX);
+
+      assertThat(node.objects.files().getPath(file)).exists();
+    }
+    node.deleteOrphans(Instant.MAX);
     assertThat(node.listFiles()).isEmpty();
   }
 

@@ -1,5 +1,7 @@
 package dev.legate.storage.pack;
 
+import com.google.common.collect.ConcurrentHashMultiset;
+import com.google.common.collect.Multiset;
 import static java.util.Objects.requireNonNull;
 
 import com.github.benmanes.caffeine.cache.Cache;
@@ -24,6 +26,9 @@ public final class ObjectCaches {
   /** Files that the latest check found altered, although they may have the right size. */
   private final Set<Path> damagedFiles = ConcurrentHashMap.newKeySet();
 
+  /** The files of open quarantines, which no command may have named yet. */
+  private final Multiset<Path> quarantinedFiles = ConcurrentHashMultiset.create();
+
   public ObjectCaches(long capacityBytes) {
     packs =
         Caffeine.newBuilder()
@@ -46,6 +51,10 @@ public final class ObjectCaches {
 
   public Set<Path> getDamagedFiles() {
     return damagedFiles;
+  }
+
+  public Multiset<Path> getQuarantinedFiles() {
+    return quarantinedFiles;
   }
 
   /** Releases the indexes of a pack whose file was deleted or replaced. */
