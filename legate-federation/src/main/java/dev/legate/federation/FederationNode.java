@@ -90,7 +90,7 @@ public final class FederationNode implements Federation, AutoCloseable {
     site = new LocalSite(cluster, config, clock);
     credits = new CreditIssuer(meters);
     links = new Links(site, cluster, config, scheduler, clock, credits, meters);
-    ProjectWatcher watcher = new ProjectWatcher(cluster, config);
+    ProjectWatcher watcher = new ProjectWatcher(cluster);
     SiteTransport transport = new SiteTransport(site, cluster, config, links);
     streams =
         new StreamScheduler(site, cluster, config, scheduler, clock, links, transport, meters);

@@ -141,7 +141,9 @@ final class FileCleanup {
   /** Returns whether any file remains to be deleted. */
   private boolean excludeReferenced() {
     // First, because a push commits before it closes its quarantine.
-    modificationTimes.keySet().removeIf(project.getSource().caches().getQuarantinedFiles()::contains);
+    modificationTimes
+        .keySet()
+        .removeIf(project.getSource().caches().getQuarantinedFiles()::contains);
     if (!modificationTimes.isEmpty()) {
       try (ShardSnapshot snapshot = project.getShard().openSnapshot()) {
         listReferenced

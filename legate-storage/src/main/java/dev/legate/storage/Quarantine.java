@@ -1,12 +1,12 @@
 package dev.legate.storage;
 
-import java.nio.file.Path;
-import java.util.ArrayList;
-import java.util.List;
 import dev.legate.core.proto.ObjectPayload;
 import dev.legate.storage.ingest.StagedPack;
 import dev.legate.storage.pack.ObjectSource;
 import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import org.eclipse.jgit.lib.ObjectId;
 import org.eclipse.jgit.lib.ObjectReader;
 import org.jspecify.annotations.Nullable;
@@ -52,7 +52,9 @@ public final class Quarantine implements AutoCloseable {
       ObjectPayload.Builder builder = requirements.toBuilder();
       pack.addTo(builder);
       payload = builder.build();
-      payload.getFilesList().forEach(file -> retainedFiles.add(source.getPackPath(file.getSha256())));
+      payload
+          .getFilesList()
+          .forEach(file -> retainedFiles.add(source.getPackPath(file.getSha256())));
       source.caches().getQuarantinedFiles().addAll(retainedFiles);
     }
     return payload;

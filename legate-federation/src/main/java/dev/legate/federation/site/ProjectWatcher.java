@@ -9,14 +9,12 @@ import dev.legate.core.ProjectView;
 import dev.legate.core.proto.VersionVector;
 import dev.legate.core.stream.LoggedRecord;
 import dev.legate.core.stream.VersionVectors;
-import dev.legate.federation.FederationConfig;
 import java.lang.ref.Reference;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.ConcurrentMap;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 
 /** Lets threads wait until this node has applied certain records of a project. */
@@ -25,15 +23,13 @@ public final class ProjectWatcher implements RecordListener {
   private static final long POLL_INTERVAL_NANOS = Duration.ofMillis(100).toNanos();
 
   private final SiteLog cluster;
-  private final FederationConfig config;
 
   /** Weak values, so that a project without waiters costs no heap. */
   private final ConcurrentMap<Long, CountDownLatch> nextCommits =
       new MapMaker().weakValues().makeMap();
 
-  public ProjectWatcher(SiteLog cluster, FederationConfig config) {
+  public ProjectWatcher(SiteLog cluster) {
     this.cluster = cluster;
-    this.config = config;
   }
 
   @Override
@@ -71,34 +67,12 @@ public final class ProjectWatcher implements RecordListener {
     }
   }
 
-  /**
-   * Waits for all records of {@code target} for as long as they keep arriving.
-   *
-   * @return false if none arrived for the progress timeout, or if {@code connected} became false
-   */
-  @CanIgnoreReturnValue
-  public boolean awaitRecords(long projectId, VersionVector target, BooleanSupplier connected) {
-    long missingCount = countMissing(projectId, target);
-    while (missingCount > 0) {
-      long previousCount = missingCount;
-      awaitCondition(
-          projectId,
-          config.progressTimeout(),
-          view -> countMissing(view, target) < previousCount || !connected.getAsBoolean());
-      missingCount = countMissing(projectId, target);
-      if (missingCount >= previousCount) {
-        return false;
-      }
-    }
-    return true;
-  }
-
   /** Returns how many records of {@code target} this node has not applied. */
   public long countMissing(long projectId, VersionVector target) {
     return cluster.readStale(projectId, view -> countMissing(view, target));
   }
 
-  private static long countMissing(ProjectView view, VersionVector target) {
+  public static long countMissing(ProjectView view, VersionVector target) {
     VersionVector applied = view.log().getApplied();
     return target.getHeadsMap().entrySet().stream()
         .mapToLong(head ->

@@ -26,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongConsumer;
 
 /**
@@ -117,6 +118,15 @@ public final class StreamScheduler implements RecordListener {
             .setPosition(log.getPosition())
             .build();
     scheduler.start("expedite a stream", () -> sendToLeader(request, progressListener));
+  }
+
+  /** Returns the leader's number that grows while the stream to {@code peer} makes progress. */
+  public long readProgressCount(long projectId, String peer) {
+    AtomicLong count = new AtomicLong();
+    // A request without a position expedites no record.
+    sendToLeader(
+        ExpediteRequest.newBuilder().setProjectId(projectId).setPeer(peer).build(), count::set);
+    return count.get();
   }
 
   public StallMonitor stalls() {

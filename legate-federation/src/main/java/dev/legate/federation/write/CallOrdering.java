@@ -69,6 +69,11 @@ public final class CallOrdering {
     streams.expedite(projectId, peer, log, progressListener);
   }
 
+  /** See {@link StreamScheduler#readProgressCount}. */
+  long readProgressCount(long projectId, String peer) {
+    return streams.readProgressCount(projectId, peer);
+  }
+
   /** Makes the reply cover this site's reads, to which the callee's older state may not lead. */
   CallRequest addLocalReads(long projectId, CallRequest request) {
     CallRequest.Builder extended = request.toBuilder();

@@ -19,7 +19,6 @@ import dev.legate.federation.proto.CallRequest;
 import dev.legate.federation.proto.CallResponse;
 import dev.legate.federation.site.Blocking;
 import dev.legate.federation.site.LocalSite;
-import dev.legate.federation.site.ProjectWatcher;
 import dev.legate.federation.stream.EarlyDelivery;
 import dev.legate.federation.stream.FileTransfer;
 import dev.legate.storage.scheduler.Scheduler;
@@ -42,7 +41,7 @@ final class OutgoingCall {
   private final Scheduler scheduler;
   private final SiteTransport transport;
   private final CallOrdering ordering;
-  private final ProjectWatcher watcher;
+  private final ReplyRecords replyRecords;
   private final RelayProgress relayProgress;
   private final String callee;
   private final long projectId;
@@ -65,7 +64,7 @@ final class OutgoingCall {
       Scheduler scheduler,
       SiteTransport transport,
       CallOrdering ordering,
-      ProjectWatcher watcher,
+      ReplyRecords replyRecords,
       RelayProgress relayProgress,
       long projectId,
       CallRequest request,
@@ -80,7 +79,7 @@ final class OutgoingCall {
     this.scheduler = scheduler;
     this.transport = transport;
     this.ordering = ordering;
-    this.watcher = watcher;
+    this.replyRecords = replyRecords;
     this.relayProgress = relayProgress;
     this.callee = request.getCallee();
     this.projectId = projectId;
@@ -129,7 +128,7 @@ final class OutgoingCall {
     }
     if (response.hasRefusal()) {
       // The state that caused the refusal, such as a handoff, decides what the caller does next.
-      watcher.awaitRecords(projectId, response.getApplied(), connected);
+      boolean _ = replyRecords.awaitRecords(callee, projectId, response.getApplied(), connected);
       throw new RefusedException(response.getRefusal());
     }
     return response;
@@ -145,7 +144,7 @@ final class OutgoingCall {
     String failure =
         "%s accepted the request, but its result has not reached %s".formatted(callee, site.name());
     try {
-      if (!watcher.awaitRecords(projectId, target, connected)) {
+      if (!replyRecords.awaitRecords(callee, projectId, target, connected)) {
         throw new OutcomeUnknownException(failure);
       }
     } catch (RefusedException e) {

@@ -53,6 +53,7 @@ public final class SiteCalls {
   private final SiteTransport transport;
   private final CallOrdering ordering;
   private final ProjectWatcher watcher;
+  private final ReplyRecords replyRecords;
   private final RelayProgress relayProgress;
   private final MethodTable methods = new MethodTable();
 
@@ -71,6 +72,7 @@ public final class SiteCalls {
     this.transport = transport;
     this.ordering = ordering;
     this.watcher = watcher;
+    this.replyRecords = new ReplyRecords(config, scheduler, transport, ordering, watcher);
     this.relayProgress = new RelayProgress(transport);
     methods.register(SYNCHRONIZE, (_, _, request) -> request);
     transport.register(CALL, Callers.PEERS, this::serveCall);
@@ -151,7 +153,7 @@ public final class SiteCalls {
         scheduler,
         transport,
         ordering,
-        watcher,
+        replyRecords,
         relayProgress,
         projectId,
         request,

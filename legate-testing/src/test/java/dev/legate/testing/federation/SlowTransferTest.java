@@ -58,6 +58,12 @@ class SlowTransferTest {
           "fetch",
           cluster.primary().remoteUrl(user, branch.project()),
           "HEAD");
+
+      // In the other direction, the result of the push waits as long.
+      git.commitFile("model.bin", new byte[36_000_001], "Replace the model");
+      git.run("lfs", "push", cluster.primary().remoteUrl(user, branch.project()), "main");
+      branch.push(cluster.replica());
+      branch.verifyHistory(cluster.replica());
     }
   }
 

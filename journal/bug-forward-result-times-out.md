@@ -1,0 +1,18 @@
+# A forwarded push was unknown while its result waited behind a large file
+
+**Found by** the developers, who are models.
+
+**Symptom.** The owner accepted a forwarded push, but the push ended as `outcome unknown` if the record of its result could not overtake
+a file that took longer than `federation.progressTimeout`.
+
+**Cause.** The caller counted only whole records as progress.
+
+**Fix.** After each quarter of the timeout without a record, the caller asks its peer for the stream's progress count, which
+also grows with the stored bytes of a file. Every call between sites waits in this way.
+
+**Cost.** One new method between sites; a peer without it leaves the earlier behavior. The timeout starts again when the caller notices
+progress, which is up to half of the timeout after it happened.
+
+**Limit.** With three sites, a replica does not see the progress of the stream from another replica to the primary (read, no test).
+
+**Test.** The last push of `SlowTransferTest.forwardOutlastsTheProgressTimeoutWhileItsPackOrLfsObjectAdvances`. The same steps were seen to fail.
