@@ -5,13 +5,19 @@
   still administered its project.
 - **Cause:** The first sign-in deleted the membership and kept the grants. The second found no membership to delete.
 - **Fix:** A claim without any of an organization's groups ends a former member's grants from before the departure (`RetainedGrants`).
-  The catalog's log distinguishes them from later grants, so this also repairs departures that preceded the fix.
-- **Limits:** If the log no longer has every record since a departure that preceded the fix, the grants stay until an owner removes
-  the user. For a later departure, a grant whose record is missing counts as an old one. So does one that was repeated with the same
-  role, which writes no record. A user with a later grant keeps an old one on a project that is deleted at the sign-in.
-- **Cost:** A former member who has grants in the organization causes a scan of the catalog's log at each sign-in.
-- **Test:** `SingleSignOnTest.endsGrantsThatAnOmittedClaimKeptButNotLaterGrants`.
+  Each grant has the catalog version that wrote it. For grants of format 4, the catalog's log tells the order.
+- **Limits:** If the log no longer has every record since a departure of format 4, that format's grants stay until an owner removes the user.
+- **Cost:** A former member with a grant of format 4 from after the departure causes a scan of the catalog's log at each sign-in.
+- **Test:** `SingleSignOnTest.endsGrantsThatAnOmittedClaimKeptButNotLaterGrants` and `RetainedGrantsTest`.
 
-**Open, without tests.** A new tester, a model, saw each once. `TeamMirror.reportGroups` overwrites a pending complete report.
-`RetainedGrants` skips deleted projects if the user has a newer grant. Its marker survives a return to the organization, so a later
-grant is deleted once the log is trimmed.
+A second tester, a model, found four faults in the first fix. The tests of the first three were seen to fail.
+
+| Fault | Fix | Test |
+|---|---|---|
+| In a cut, a later omitted claim replaced or superseded a complete one, so grants stayed. | Only a later complete claim supersedes the removal of grants (`TeamMirror`). | `endsGrantsAfterACutDespiteALaterOmittedClaim` |
+| Restoring a deleted project revived a retained grant. | `put_grant` can reduce a role in a deleted project. | `endsRetainedGrantInDeletedProject` |
+| A grant that was repeated with the same role was deleted. | The first repeat after a departure writes the grant again. | `keepsGrantThatWasRepeatedAfterAnOmittedClaim` |
+| A marker of the departure survived a return, so a later grant was deleted once the log was trimmed. | The grant's version replaces the marker. | `RetainedGrantsTest` |
+
+Two simpler rules were rejected from the source. Ending grants at an omitted claim lets one wrong `scopes` setting delete every grant.
+Keeping the membership instead keeps the organization's base role.

@@ -262,11 +262,21 @@ public final class CatalogView {
     return tables.stream(CatalogTables.DELETED_PROJECTS, Key.EMPTY);
   }
 
+  Optional<Grant> findGrant(long projectId, long granteeId) {
+    return tables.find(CatalogTables.GRANTS_BY_PROJECT, Key.of(projectId).add(granteeId));
+  }
+
   public Grant.Role getGrantedRole(long projectId, long granteeId) {
-    return tables
-        .find(CatalogTables.GRANTS_BY_PROJECT, Key.of(projectId).add(granteeId))
-        .map(Grant::getRole)
-        .orElse(Grant.Role.NONE);
+    return findGrant(projectId, granteeId).map(Grant::getRole).orElse(Grant.Role.NONE);
+  }
+
+  /** Finds the latest removal of a user from an organization, unless the user is a member again. */
+  public Optional<Revocation> findDeparture(long userId, long organizationId) {
+    return findMembership(userId, organizationId, 0).isPresent()
+        ? Optional.empty()
+        : listRevocationsAfter(userId, 0).reversed().stream()
+            .filter(revocation -> revocation.getResourceId() == organizationId)
+            .findFirst();
   }
 
   public List<Grant> listGrantsInProject(long projectId) {

@@ -281,9 +281,14 @@ final class CatalogWriter {
   private List<Row<?>> listGrantRows(Grant grant) {
     long projectId = grant.getProjectId();
     long granteeId = grant.getGranteeId();
-    return List.of(
-        createGrantedProjectRow(grant, catalog.requireProject(projectId)),
-        new Row<>(CatalogTables.GRANTS_BY_PROJECT, Key.of(projectId).add(granteeId), grant),
-        new Row<>(CatalogTables.GRANTS_BY_GRANTEE, Key.of(granteeId).add(projectId), grant));
+    List<Row<?>> rows = new ArrayList<>();
+    rows.add(new Row<>(CatalogTables.GRANTS_BY_PROJECT, Key.of(projectId).add(granteeId), grant));
+    rows.add(new Row<>(CatalogTables.GRANTS_BY_GRANTEE, Key.of(granteeId).add(projectId), grant));
+    Project project = catalog.requireProject(projectId);
+    // The key has the project's name, which a deleted project has released.
+    if (project.getLifecycle() != Lifecycle.DELETED) {
+      rows.add(createGrantedProjectRow(grant, project));
+    }
+    return rows;
   }
 }

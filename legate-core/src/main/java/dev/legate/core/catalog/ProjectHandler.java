@@ -91,7 +91,11 @@ final class ProjectHandler {
 
   void putGrant(Grant grant) {
     Project project = catalog.requireProject(grant.getProjectId());
-    if (project.getLifecycle() == Lifecycle.DELETED) {
+    Grant.Role previousRole = catalog.getGrantedRole(project.getId(), grant.getGranteeId());
+    boolean versioned = transaction.context().command().getFormatVersion() >= 5;
+    // A deleted project can be restored, so revocations must reach it.
+    if (project.getLifecycle() == Lifecycle.DELETED
+        && !(versioned && grant.getRoleValue() <= previousRole.getNumber())) {
       throw new RefusedException(
           Code.NOT_FOUND, "project %d is deleted".formatted(project.getId()));
     }
@@ -103,8 +107,7 @@ final class ProjectHandler {
           Code.INVALID,
           "team %s does not belong to %s".formatted(team.get().getSlug(), project.getOwnerLogin()));
     }
-    Grant.Role previousRole = catalog.getGrantedRole(project.getId(), grant.getGranteeId());
-    if (previousRole != grant.getRole()) {
+    if (previousRole != grant.getRole() || (versioned && precedesDeparture(project, grant))) {
       if (previousRole == Grant.Role.NONE
           && catalog.listGrantsInProject(project.getId()).size() >= MAX_GRANT_COUNT) {
         throw new RefusedException(
@@ -114,9 +117,23 @@ final class ProjectHandler {
       }
       transaction.put(
           CatalogChange.newBuilder()
-              .setGrant(grant)
+              .setGrant(grant.toBuilder().setCatalogVersion(versioned ? catalog.getVersion() + 1 : 0))
               .setRemoved(grant.getRole() == Grant.Role.NONE));
     }
+  }
+
+  /**
+   * Returns whether the grantee kept the stored grant on leaving the organization. Single sign-on
+   * can still end such a grant, unless a repeat gives it a later version.
+   */
+  private boolean precedesDeparture(Project project, Grant grant) {
+    return catalog
+        .findGrant(project.getId(), grant.getGranteeId())
+        .flatMap(stored ->
+            catalog
+                .findDeparture(grant.getGranteeId(), project.getOwnerId())
+                .filter(departure -> stored.getCatalogVersion() < departure.getCatalogVersion()))
+        .isPresent();
   }
 
   /** A member who brings a project into an organization would otherwise have no access to it. */
@@ -165,7 +182,7 @@ final class ProjectHandler {
     requireAbsent(
         catalog
             .findProject(project.getOwnerLogin(), project.getName())
-            .filter(other -> other.getId() != project.getId() && !project.getPurged()),
+            .filter(other -> other.getId() != project.getId() && project.getLifecycle() != Lifecycle.DELETED),
         "project " + CatalogNames.formatFullName(project));
     transaction.put(CatalogChange.newBuilder().setProject(project));
   }

@@ -39,8 +39,14 @@ public final class TeamMirror {
       new SiteMethod<>("catalog.applyGroups", GroupReport.parser(), Empty.parser());
   private static final String PENDING_PREFIX = "groups/pending/";
 
+  /** An omitted claim ends no grants, so its report must not replace a complete one. */
+  private static final String OMITTED_SUFFIX = "/omitted";
+
   /** At the primary: the time of each user's latest report. */
   private static final String LATEST_PREFIX = "groups/latest/";
+
+  /** At the primary: the time of each user's latest report of a complete claim. */
+  private static final String LATEST_COMPLETE_PREFIX = "groups/latest-complete/";
 
   private final Catalog catalog;
   private final Federation federation;
@@ -89,7 +95,9 @@ public final class TeamMirror {
             .setTimeMillis(timeMillis)
             .build();
     catalog.writeLocal(
-        List.of(LocalEntries.putMessage(PENDING_PREFIX + user.id(), report).build()));
+        List.of(
+            LocalEntries.deleteKey(PENDING_PREFIX + user.id() + OMITTED_SUFFIX),
+            LocalEntries.putMessage(formatPendingKey(report), report).build()));
     if (!listOutdatedTeams(view, report).isEmpty()
         || !listConfirmedDepartures(view, report).stream().allMatch(RetainedGrants::isEmpty)) {
       deliverReport(report, /* delayed= */ false);
@@ -103,7 +111,7 @@ public final class TeamMirror {
       catalog.writeLocal(
           List.of(
               LocalMutation.newBuilder()
-                  .setKey(PENDING_PREFIX + report.getUserId())
+                  .setKey(formatPendingKey(report))
                   .setExpectedValue(report.toByteString())
                   .build()));
     } catch (RefusedException | OutcomeUnknownException e) {
@@ -118,20 +126,42 @@ public final class TeamMirror {
     // A restored catalog may lack the membership that this report ends.
     federation.requireReadable();
     LocalView local = catalog.syncLocal();
-    String key = LATEST_PREFIX + report.getUserId();
-    long appliedMillis = LocalEntries.readCounter(local, key);
     long pendingMillis =
         local
             .find(PENDING_PREFIX + report.getUserId())
             .map(value -> Messages.parse(GroupReport.parser(), value).getTimeMillis())
             .orElse(0L);
-    if (!isSuperseded(report, appliedMillis) && !isSuperseded(report, pendingMillis)) {
-      catalog.writeLocal(
-          List.of(LocalEntries.replaceCounter(key, appliedMillis, report.getTimeMillis())));
+    if (isSuperseded(report, pendingMillis)) {
+      return Empty.getDefaultInstance();
+    }
+    // Concurrent reports conflict on the counters, so both are written in one command.
+    Optional<LocalMutation> latest = planLatestTime(local, LATEST_PREFIX, report);
+    Optional<LocalMutation> latestComplete =
+        planLatestTime(local, LATEST_COMPLETE_PREFIX, report).filter(_ -> !report.getClaimOmitted());
+    if (latest.isPresent() || latestComplete.isPresent()) {
+      catalog.writeLocal(Stream.concat(latest.stream(), latestComplete.stream()).toList());
+    }
+    if (latest.isPresent()) {
       listOutdatedTeams(catalog.syncView(), report).forEach(team -> updateMembership(team, report));
+    }
+    if (latestComplete.isPresent()) {
       listConfirmedDepartures(catalog.syncView(), report).forEach(RetainedGrants::removeGrants);
     }
     return Empty.getDefaultInstance();
+  }
+
+  /** Returns empty if the user's time under {@code prefix} supersedes {@code report}. */
+  private Optional<LocalMutation> planLatestTime(
+      LocalView local, String prefix, GroupReport report) {
+    String key = prefix + report.getUserId();
+    long appliedMillis = LocalEntries.readCounter(local, key);
+    return isSuperseded(report, appliedMillis)
+        ? Optional.empty()
+        : Optional.of(LocalEntries.replaceCounter(key, appliedMillis, report.getTimeMillis()));
+  }
+
+  private static String formatPendingKey(GroupReport report) {
+    return PENDING_PREFIX + report.getUserId() + (report.getClaimOmitted() ? OMITTED_SUFFIX : "");
   }
 
   /** Covers the organizations that the user has left, and has no group of by a complete claim. */
@@ -153,9 +183,6 @@ public final class TeamMirror {
   }
 
   private void updateMembership(Team team, GroupReport report) {
-    if (report.getClaimOmitted()) {
-      new RetainedGrants(catalog, report.getUserId(), team.getOrganizationId()).markDeparture();
-    }
     Membership.Builder membership =
         Membership.newBuilder()
             .setUserId(report.getUserId())

@@ -11,7 +11,6 @@ import dev.legate.testing.client.WebSession;
 import dev.legate.testing.cluster.TestCluster;
 import dev.legate.testing.cluster.TestSite;
 import dev.legate.testing.cluster.TestUser;
-import dev.legate.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.net.CookieManager;
 import java.net.URI;
@@ -227,7 +226,6 @@ class SingleSignOnTest {
   }
 
   @Test
-  @ExpectedFailure(journal = "bug-omitted-claim-keeps-grants.md", message = "repeated grant")
   void keepsGrantThatWasRepeatedAfterAnOmittedClaim() throws Exception {
     joinMirroredTeam("repeated");
     createProjectWithGrant("repeated", "ledger");
@@ -240,7 +238,6 @@ class SingleSignOnTest {
   }
 
   @Test
-  @ExpectedFailure(journal = "bug-omitted-claim-keeps-grants.md", message = "retained grant")
   void endsRetainedGrantInDeletedProject() throws Exception {
     joinMirroredTeam("revived");
     long projectId = createProjectWithGrant("revived", "ledger");
@@ -256,7 +253,6 @@ class SingleSignOnTest {
   }
 
   @Test
-  @ExpectedFailure(journal = "bug-omitted-claim-keeps-grants.md", message = "grants after the cut")
   void endsGrantsAfterACutDespiteALaterOmittedClaim() throws Exception {
     for (String login : List.of("confirmed", "same-site", "other-site")) {
       joinMirroredTeam(login);
