@@ -41,14 +41,20 @@ would be final, because a stopped catalog takes no other write. A placeholder us
 The developers read that `site resume --use-primary-history` at a healthy replica took an undelivered deletion for a lost project, and
 froze it. Projects now count as lost only if the catalog has diverged. The command then also succeeds, without an effect, for an undiverged project.
 
-**Open.** Revocations are not repeated before the operator's command, in a project that the primary's catalog has deleted, or if they are older than
-`cluster.recordRetention`. The primary's lost purges and webhook changes are discarded. An ID that was issued twice stays ambiguous in
+A new tester, a model, found the first two of these faults, and the developers read the others.
+
+| Fault | Fix |
+|---|---|
+| A lost transfer there and back reverted a later transfer | No transfer is repeated if a user has transferred the project since the rollback. |
+| A removed member kept the grants from after the rollback | The removal ends each grant in the organization that the lost history lacked at its end. |
+| Revocations in a project that the primary had deleted were skipped | The catalog accepts them, so they hold when the project is restored. |
+| The primary's lost purges and deletions of webhooks were discarded | They are repeated, unless the primary has written that setting since the rollback, as it does if it reuses a webhook's ID. |
+
+**Open.** Revocations are not repeated before the operator's command, or if they are older than `cluster.recordRetention`.
+The primary's lost edits of webhooks, including deactivations, are discarded. An ID that was issued twice stays ambiguous in
 reviews, and in webhooks that a rolled-back replica created (read).
 
 **Cost.** One incarnation of each replica that differs, which is unavailable meanwhile. The primary writes one empty record for each catalog version that it lost.
 A lost revocation also removes equal access that the primary granted after its rollback.
 
-**Test.** `CatalogRollbackTest`, whose cases for these three faults failed before their fixes, and `RevocationReplayerTest`.
-
-**Open, without tests.** A new tester, a model, saw each once. `RevocationReplayer` repeats a removal with `keep_grants`, so the member keeps a
-project created after the rollback. It also repeats the second half of a lost transfer there and back, which reverts a later transfer.
+**Test.** `CatalogRollbackTest` and `RevocationReplayerTest`. The cases for the last two tables, and for the erased last copy, failed before their fixes.

@@ -117,7 +117,8 @@ final class ProjectHandler {
       }
       transaction.put(
           CatalogChange.newBuilder()
-              .setGrant(grant.toBuilder().setCatalogVersion(versioned ? catalog.getVersion() + 1 : 0))
+              .setGrant(
+                  grant.toBuilder().setCatalogVersion(versioned ? catalog.getVersion() + 1 : 0))
               .setRemoved(grant.getRole() == Grant.Role.NONE));
     }
   }
@@ -182,7 +183,8 @@ final class ProjectHandler {
     requireAbsent(
         catalog
             .findProject(project.getOwnerLogin(), project.getName())
-            .filter(other -> other.getId() != project.getId() && project.getLifecycle() != Lifecycle.DELETED),
+            .filter(other ->
+                other.getId() != project.getId() && project.getLifecycle() != Lifecycle.DELETED),
         "project " + CatalogNames.formatFullName(project));
     transaction.put(CatalogChange.newBuilder().setProject(project));
   }

@@ -18,12 +18,18 @@ import dev.legate.federation.proto.LostRevocation.Kind;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Reads from a replica's frozen catalog the revocations that a rolled-back primary has lost. */
 final class LostRevocations {
   static final String SUSPENSION_PREFIX = "suspension/";
+  static final String ID_PREFIX = "lost-";
+  private static final String PURGE_PREFIX = "purge/";
+  private static final String WEBHOOK_PREFIX = "webhook/";
 
   private final ProjectView view;
   private final CatalogView catalog;
@@ -35,24 +41,30 @@ final class LostRevocations {
 
   /** Lists, in order, the revocations in the retained records after {@code commonVersion}. */
   List<LostRevocation> listRevocations(long commonVersion) {
+    return mapRecordsAfter(view, commonVersion, logged -> describeRecord(logged, commonVersion));
+  }
+
+  /** Maps, in order, the primary's retained records after {@code version}. */
+  static <T> List<T> mapRecordsAfter(
+      ProjectView view, long version, Function<LoggedRecord, Stream<T>> mapper) {
     String primary = view.state().getPrimary();
-    List<LostRevocation> revocations = new ArrayList<>();
+    List<T> results = new ArrayList<>();
     // The stream index omits the records that arrived with a snapshot.
     view.log()
         .scanBackward(
             Long.MAX_VALUE,
             logged -> {
               boolean fromPrimary = logged.record().getOrigin().equals(primary);
-              boolean lost = fromPrimary && logged.record().getSequence() > commonVersion;
-              if (lost) {
-                revocations.addAll(describeRecord(logged).toList().reversed());
+              boolean later = fromPrimary && logged.record().getSequence() > version;
+              if (later) {
+                results.addAll(mapper.apply(logged).toList().reversed());
               }
-              return lost || !fromPrimary;
+              return later || !fromPrimary;
             });
-    return revocations.reversed();
+    return results.reversed();
   }
 
-  private Stream<LostRevocation> describeRecord(LoggedRecord logged) {
+  private Stream<LostRevocation> describeRecord(LoggedRecord logged, long commonVersion) {
     String hash = HexFormat.of().formatHex(logged.computeHead().getHash().toByteArray());
     long version = logged.record().getSequence();
     return Streams.mapWithIndex(
@@ -62,7 +74,10 @@ final class LostRevocations {
                     ? describeSetting(change.getSetting())
                     : describeChange(change.getCatalog(), version)),
         (revocation, index) ->
-            requireNonNull(revocation).setId("lost-%s-%d".formatted(hash, index)).build());
+            requireNonNull(revocation)
+                .setId(ID_PREFIX + hash + "-" + index)
+                .setCommonVersion(commonVersion)
+                .build());
   }
 
   private Stream<LostRevocation.Builder> describeChange(CatalogChange change, long version) {
@@ -87,8 +102,17 @@ final class LostRevocations {
   }
 
   private Stream<LostRevocation.Builder> describeSetting(SiteSetting setting) {
-    if (!setting.getKey().startsWith(SUSPENSION_PREFIX)
-        || !new SiteSettings(view).isSetAtSite(view.state().getPrimary(), setting.getKey())) {
+    String key = setting.getKey();
+    boolean setAtEnd = new SiteSettings(view).isSetAtSite(view.state().getPrimary(), key);
+    boolean deletion = setting.getValue().isEmpty();
+    if ((key.startsWith(PURGE_PREFIX) && !deletion && setAtEnd)
+        || (key.startsWith(WEBHOOK_PREFIX) && deletion && !setAtEnd)) {
+      return Stream.of(
+          createRevocation(
+                  Kind.SETTING, CatalogChange.newBuilder(), SiteSettings.getEntityId(setting))
+              .setSetting(setting));
+    }
+    if (!key.startsWith(SUSPENSION_PREFIX) || !setAtEnd) {
       return Stream.empty();
     }
     return catalog.findAccount(SiteSettings.getEntityId(setting)).stream()
@@ -116,11 +140,27 @@ final class LostRevocations {
     return streamRows(member.getUserId(), version, "membership_reduced")
         .map(_ ->
             createRevocation(
-                Kind.MEMBERSHIP,
-                entity,
-                member.getUserId(),
-                member.getOrganizationId(),
-                member.getTeamId()));
+                    Kind.MEMBERSHIP,
+                    entity,
+                    member.getUserId(),
+                    member.getOrganizationId(),
+                    member.getTeamId())
+                .putAllGrantedProjectMillis(getGrantedProjectMillis(member)));
+  }
+
+  private Map<Long, Long> getGrantedProjectMillis(Membership member) {
+    return streamGrantedProjects(catalog, member)
+        .collect(Collectors.toMap(Project::getId, Project::getCreatedAtMillis));
+  }
+
+  /** Streams the projects, deleted ones too, whose direct grants end with {@code member}. */
+  static Stream<Project> streamGrantedProjects(CatalogView catalog, Membership member) {
+    return member.getTeamId() != 0
+        ? Stream.empty()
+        : catalog
+            .streamGrantsTo(member.getUserId(), 0)
+            .map(grant -> catalog.requireProject(grant.getProjectId()))
+            .filter(project -> project.getOwnerId() == member.getOrganizationId());
   }
 
   private Stream<LostRevocation.Builder> describeGrant(Grant grant, long version) {

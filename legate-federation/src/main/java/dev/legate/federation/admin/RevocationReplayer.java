@@ -9,18 +9,21 @@ import dev.legate.core.proto.Account;
 import dev.legate.core.proto.CatalogChange;
 import dev.legate.core.proto.CatalogCommand;
 import dev.legate.core.proto.CatalogResult;
+import dev.legate.core.proto.Change;
 import dev.legate.core.proto.Command;
 import dev.legate.core.proto.CredentialId;
 import dev.legate.core.proto.Grant;
 import dev.legate.core.proto.Membership;
 import dev.legate.core.proto.Project;
 import dev.legate.core.proto.Project.Lifecycle;
+import dev.legate.core.proto.SiteSetting;
 import dev.legate.core.proto.UpdateAccount;
 import dev.legate.core.proto.UpdateProject;
 import dev.legate.federation.proto.LostRevocation;
 import dev.legate.federation.proto.LostRevocation.Kind;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BiPredicate;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -75,6 +78,16 @@ final class RevocationReplayer {
       return Optional.of(
           Command.newBuilder().setWriteSetting(LocalEntries.putValue(key, user.getLoginBytes())));
     }
+    if (lost.getKind() == Kind.SETTING) {
+      SiteSetting setting = lost.getSetting();
+      // A rolled-back primary can have given a deleted webhook's ID to a new one.
+      return isChangedAfterRollback(
+              lost, (_, change) -> change.getSetting().getKey().equals(setting.getKey()))
+          ? Optional.empty()
+          : Optional.of(
+              Command.newBuilder()
+                  .setWriteSetting(LocalEntries.putValue(setting.getKey(), setting.getValue())));
+    }
     CatalogCommand.Builder command = CatalogCommand.newBuilder();
     Optional<CatalogCommand.Builder> prepared =
         switch (entity.getEntityCase()) {
@@ -92,7 +105,7 @@ final class RevocationReplayer {
                       command.setDeleteSshKey(createCredentialId(key.getUserId(), key.getId())));
           case TEAM -> Optional.of(command.setDeleteTeam(entity.getTeam().getId()));
           case ACCOUNT -> prepareAccountUpdate(catalog, lost).map(command::setUpdateAccount);
-          case MEMBERSHIP -> prepareMembershipChange(catalog, entity);
+          case MEMBERSHIP -> prepareMembershipChange(catalog, lost);
           case GRANT ->
               Optional.of(entity.getGrant())
                   .filter(grant -> reducesRole(catalog, grant))
@@ -103,14 +116,29 @@ final class RevocationReplayer {
     return prepared.map(Command.newBuilder()::setCatalog);
   }
 
+  /**
+   * Returns whether a change that only the primary's history has matches {@code matcher}, which
+   * also takes the change's catalog version. Repeated revocations do not count.
+   */
+  private boolean isChangedAfterRollback(LostRevocation lost, BiPredicate<Long, Change> matcher) {
+    return !LostRevocations.mapRecordsAfter(
+            catalogReader.get(),
+            lost.getCommonVersion(),
+            logged ->
+                logged.record().getRequestId().startsWith(LostRevocations.ID_PREFIX)
+                    ? Stream.<Change>empty()
+                    : logged.record().getChangesList().stream()
+                        .filter(change -> matcher.test(logged.record().getSequence(), change)))
+        .isEmpty();
+  }
+
   private static CredentialId createCredentialId(long userId, long id) {
     return CredentialId.newBuilder().setUserId(userId).setId(id).build();
   }
 
   private static boolean reducesRole(CatalogView catalog, Grant grant) {
     return catalog.getGrantedRole(grant.getProjectId(), grant.getGranteeId()).getNumber()
-            > grant.getRoleValue()
-        && catalog.requireProject(grant.getProjectId()).getLifecycle() != Lifecycle.DELETED;
+        > grant.getRoleValue();
   }
 
   private Optional<UpdateAccount.Builder> prepareAccountUpdate(
@@ -139,7 +167,8 @@ final class RevocationReplayer {
   }
 
   private Optional<CatalogCommand.Builder> prepareMembershipChange(
-      CatalogView catalog, CatalogChange entity) {
+      CatalogView catalog, LostRevocation lost) {
+    CatalogChange entity = lost.getEntity();
     Membership last = entity.getMembership();
     Optional<Membership> current =
         catalog
@@ -156,18 +185,26 @@ final class RevocationReplayer {
           CatalogCommand.newBuilder()
               .setPutMembership(current.get().toBuilder().setUserId(ownerId)));
     }
-    // Each grant that ended with the membership has its own revocation.
-    return Optional.of(
-        entity.getRemoved()
-            ? CatalogCommand.newBuilder().setDeleteMembership(last).setKeepGrants(true)
-            : CatalogCommand.newBuilder().setPutMembership(last));
+    if (!entity.getRemoved()) {
+      return Optional.of(CatalogCommand.newBuilder().setPutMembership(last));
+    }
+    // The lost history can have kept a grant at the removal, or added one afterwards.
+    LostRevocations.streamGrantedProjects(catalog, last)
+        .filter(project ->
+            lost.getGrantedProjectMillisOrDefault(project.getId(), -1)
+                != project.getCreatedAtMillis())
+        .map(project ->
+            Grant.newBuilder().setProjectId(project.getId()).setGranteeId(last.getUserId()))
+        .toList()
+        .forEach(grant -> executeCommand(CatalogCommand.newBuilder().setPutGrant(grant)));
+    return Optional.of(CatalogCommand.newBuilder().setDeleteMembership(last).setKeepGrants(true));
   }
 
   private Optional<UpdateProject.Builder> prepareProjectUpdate(
       CatalogView catalog, LostRevocation lost) {
     Project last = lost.getEntity().getProject();
     Project current = catalog.requireProject(last.getId());
-    if (current.getLifecycle() == Lifecycle.DELETED) {
+    if (current.getPurged()) {
       return Optional.empty();
     }
     UpdateProject.Builder update = UpdateProject.newBuilder().setId(last.getId());
@@ -182,7 +219,9 @@ final class RevocationReplayer {
       return Optional.of(update.setLifecycle(Lifecycle.ARCHIVING));
     }
     if (lost.getKind() != Kind.TRANSFER
-        || (lost.getFormerOwnerId() != 0 && lost.getFormerOwnerId() != current.getOwnerId())) {
+        || (lost.getFormerOwnerId() != 0 && lost.getFormerOwnerId() != current.getOwnerId())
+        || isChangedAfterRollback(
+            lost, (version, change) -> isTransfer(change, version, current))) {
       return Optional.empty();
     }
     long ownerId =
@@ -190,6 +229,11 @@ final class RevocationReplayer {
             ? last.getOwnerId()
             : findOrCreatePlaceholder(catalog, current.getOwnerId());
     return Optional.of(update.setOwnerId(ownerId).setName(selectProjectName(current, ownerId)));
+  }
+
+  private static boolean isTransfer(Change change, long version, Project project) {
+    Project changed = change.getCatalog().getProject();
+    return changed.getId() == project.getId() && changed.getTransferVersion() == version;
   }
 
   private String selectProjectName(Project project, long ownerId) {

@@ -23,7 +23,6 @@ import dev.legate.core.proto.Command;
 import dev.legate.core.proto.Grant.Role;
 import dev.legate.core.proto.JoinSites;
 import dev.legate.core.proto.Project;
-import dev.legate.testsupport.ExpectedFailure;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -149,7 +148,6 @@ class RevocationReplayerTest {
   }
 
   @Test
-  @ExpectedFailure(journal = "bug-catalog-stays-stopped.md", message = "later transfer")
   void keepsTransferThatFollowedALostRoundTrip() {
     transferProject(lost, userId);
     transferProject(lost, organizationId);
@@ -161,7 +159,6 @@ class RevocationReplayerTest {
   }
 
   @Test
-  @ExpectedFailure(journal = "bug-catalog-stays-stopped.md", message = "later transfer")
   void keepsRoundTripThatFollowedALostTransfer() {
     transferProject(lost, userId);
     transferProject(kept, adminId);
@@ -184,7 +181,6 @@ class RevocationReplayerTest {
   }
 
   @Test
-  @ExpectedFailure(journal = "bug-catalog-stays-stopped.md", message = "removed member")
   void removesGrantsThatARemovedMemberReceivedAfterTheRollback() {
     String membership = "{user_id: %d organization_id: %d}".formatted(userId, organizationId);
     common.executeText("put_membership %s", membership);
@@ -209,7 +205,6 @@ class RevocationReplayerTest {
   }
 
   @Test
-  @ExpectedFailure(journal = "bug-catalog-stays-stopped.md", message = "deleted project")
   void revokesAccessToProjectThatThePrimaryHasDeleted() {
     common.executeText("update_project {id: %d visibility: INTERNAL}", projectId);
     putGrant(common, userId, Role.ADMIN);
@@ -235,7 +230,6 @@ class RevocationReplayerTest {
   }
 
   @Test
-  @ExpectedFailure(journal = "bug-catalog-stays-stopped.md", message = "settings")
   void repeatsPurgesThatWereNotWithdrawn() {
     long reusedId = lost.executeText("create_project {owner_id: %d name: 'lost'}", organizationId);
     lost.writeSetting("purge/" + reusedId + "/a", "other project");
@@ -251,7 +245,6 @@ class RevocationReplayerTest {
   }
 
   @Test
-  @ExpectedFailure(journal = "bug-catalog-stays-stopped.md", message = "settings")
   void repeatsDeletionOfWebhookUnlessItsIdWasReused() {
     String prefix = "webhook/" + projectId + "/";
     common.writeSetting(prefix + 1, "deleted");

@@ -137,7 +137,8 @@ public final class TeamMirror {
     // Concurrent reports conflict on the counters, so both are written in one command.
     Optional<LocalMutation> latest = planLatestTime(local, LATEST_PREFIX, report);
     Optional<LocalMutation> latestComplete =
-        planLatestTime(local, LATEST_COMPLETE_PREFIX, report).filter(_ -> !report.getClaimOmitted());
+        planLatestTime(local, LATEST_COMPLETE_PREFIX, report)
+            .filter(_ -> !report.getClaimOmitted());
     if (latest.isPresent() || latestComplete.isPresent()) {
       catalog.writeLocal(Stream.concat(latest.stream(), latestComplete.stream()).toList());
     }
