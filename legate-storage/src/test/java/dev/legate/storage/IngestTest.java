@@ -1,5 +1,7 @@
 package dev.legate.storage;
 
+import dev.legate.testsupport.ExpectedFailure;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -263,6 +265,38 @@ class IngestTest extends StoreFixture {
     pack.add(OBJ_TREE, RawPack.encodeTree("40000", ".gitmodules", subtree));
 
     assertRefused(pack.toByteArray(), ".gitmodules is a directory");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {".gitattributes", ".GitAttributes. ", "gitatt~1", "gi7d29~1", ".git\u200cattributes"})
+  @ExpectedFailure(journal = "bug-invalid-gitattributes-accepted.md", message = "Expecting code to raise a throwable")
+  void refusesDirectoryNamedGitattributes(String name) throws IOException {
+    ObjectId blob = pack.add(OBJ_BLOB, new byte[0]);
+    ObjectId subtree = pack.add(OBJ_TREE, RawPack.encodeTree("100644", "a", blob));
+    pack.add(OBJ_TREE, RawPack.encodeTree("40000", name, subtree));
+
+    assertRefused(pack.toByteArray(), ".gitattributes is not a file");
+  }
+
+  @Test
+  @ExpectedFailure(journal = "bug-invalid-gitattributes-accepted.md", message = "Expecting code to raise a throwable")
+  void refusesGitattributesLineThatGitRejects() throws IOException {
+    ObjectId blob = pack.add(OBJ_BLOB, ("*.c text\n" + "a".repeat(2048) + "\n").getBytes(UTF_8));
+    pack.add(OBJ_TREE, RawPack.encodeTree("100644", ".gitattributes", blob));
+
+    assertRefused(pack.toByteArray(), ".gitattributes: line 2 is longer than 2047 bytes");
+  }
+
+  @Test
+  void acceptsGitattributesThatGitAccepts() throws IOException {
+    ObjectId valid = pack.add(OBJ_BLOB, ("a".repeat(2047) + "\n").repeat(2).getBytes(UTF_8));
+    ObjectId longLine = pack.add(OBJ_BLOB, "a".repeat(2048).getBytes(UTF_8));
+    pack.add(OBJ_TREE, RawPack.encodeTree("100644", ".gitattributes", valid));
+    pack.add(OBJ_TREE, RawPack.encodeTree("120000", ".gitattributes", longLine));
+    pack.add(OBJ_TREE, RawPack.encodeTree("100644", ".gitattributes.old", longLine));
+
+    assertThatCode(() -> node.ingest(pack.toByteArray())).doesNotThrowAnyException();
   }
 
   @Test

@@ -1,5 +1,9 @@
 package dev.legate.testing.email;
 
+import dev.legate.testsupport.ExpectedFailure;
+import dev.legate.cli.client.RestClient;
+import dev.legate.testing.cluster.TestProject;
+import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -15,14 +19,7 @@ class DeferredEmailTest {
   @Test
   void deferredMessageDelaysNoOtherAndSurvivesRestart() throws IOException {
     try (var smtp = new DeferringSmtpServer();
-        TestCluster cluster =
-            TestCluster.builder()
-                .sites("frankfurt")
-                .nodesPerSite(1)
-                .config("email.from", "legate@example.com")
-                .config("email.security", "none")
-                .config("email.server", smtp.getAddress())
-                .start()) {
+        TestCluster cluster = startCluster(smtp)) {
       TestSite site = cluster.primary();
       TestUser author = cluster.createUser("asha");
       TestUser deferred = createRecipient(cluster, "ben");
@@ -54,6 +51,42 @@ class DeferredEmailTest {
           .until(() -> smtp.deliveries.count(getAddress(other)) > otherCount);
       assertThat(smtp.deliveries.count(getAddress(deferred))).isOne();
     }
+  }
+
+  @Test
+  @ExpectedFailure(journal = "bug-failed-auto-merge-sends-no-email.md", message = "the message about the failure")
+  void requesterIsToldThatMergeWhenReadyFailed() throws IOException {
+    try (var smtp = new DeferringSmtpServer();
+        TestCluster cluster = startCluster(smtp)) {
+      TestUser author = createRecipient(cluster, "asha");
+      TestProject project = cluster.createProject(author);
+      RestClient api = cluster.primary().api(author);
+      var main = new TrackedBranch(author, project, "main");
+      main.push(cluster.primary());
+      int number = main.fork("a").push(cluster.primary(), "review.create").reviewNumbers().getFirst();
+      for (String branch : List.of("a", "main")) {
+        api.put(
+            project.apiPath("/contents/conflict"),
+            Map.of("branch", branch, "message", "Add", "content", branch.equals("a") ? "YQ==" : "Yg=="));
+      }
+      api.put(project.apiPath("/branches/main/protection"), Map.of());
+
+      api.put(project.legateApiPath("/reviews/" + number + "/auto-merge"), null);
+
+      await("the message about the failure")
+          .atMost(TestCluster.TIMEOUT)
+          .until(() -> smtp.deliveries.contains(getAddress(author)));
+    }
+  }
+
+  private static TestCluster startCluster(DeferringSmtpServer smtp) {
+    return TestCluster.builder()
+        .sites("frankfurt")
+        .nodesPerSite(1)
+        .config("email.from", "legate@example.com")
+        .config("email.security", "none")
+        .config("email.server", smtp.getAddress())
+        .start();
   }
 
   private static TestUser createRecipient(TestCluster cluster, String name) {

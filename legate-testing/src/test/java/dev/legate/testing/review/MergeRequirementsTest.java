@@ -1,5 +1,6 @@
 package dev.legate.testing.review;
 
+import dev.legate.testsupport.ExpectedFailure;
 import static dev.legate.testing.review.ReviewFixture.assertRefused;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -75,6 +76,21 @@ class MergeRequirementsTest {
           .isOne();
       fixture.tryMerge(fixture.replica, number, Map.of()).requireSuccess();
     }
+  }
+
+  @Test
+  @ExpectedFailure(journal = "bug-restrictions-list-union.md", message = "were not expected:.*ben-")
+  void protectionListsOnlyMergersWhomEveryRuleAllows() {
+    String path = fixture.project.apiPath("/branches/main/protection");
+    fixture.protectMain(
+        Map.of("restrictions", Map.of("users", List.of(fixture.ben.login(), fixture.chen.login()))));
+    asha.put(
+        fixture.project.apiPath("/branches/m*/protection"),
+        Map.of("restrictions", Map.of("users", List.of(fixture.chen.login()))));
+
+    assertThat(asha.get(path).at("/restrictions/users"))
+        .map(user -> user.path("login").asText())
+        .containsExactly(fixture.chen.login());
   }
 
   @Test
