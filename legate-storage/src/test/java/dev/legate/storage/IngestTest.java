@@ -1,6 +1,5 @@
 package dev.legate.storage;
 
-import dev.legate.testsupport.ExpectedFailure;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -270,7 +269,6 @@ class IngestTest extends StoreFixture {
   @ParameterizedTest
   @ValueSource(
       strings = {".gitattributes", ".GitAttributes. ", "gitatt~1", "gi7d29~1", ".git\u200cattributes"})
-  @ExpectedFailure(journal = "bug-invalid-gitattributes-accepted.md", message = "Expecting code to raise a throwable")
   void refusesDirectoryNamedGitattributes(String name) throws IOException {
     ObjectId blob = pack.add(OBJ_BLOB, new byte[0]);
     ObjectId subtree = pack.add(OBJ_TREE, RawPack.encodeTree("100644", "a", blob));
@@ -280,7 +278,6 @@ class IngestTest extends StoreFixture {
   }
 
   @Test
-  @ExpectedFailure(journal = "bug-invalid-gitattributes-accepted.md", message = "Expecting code to raise a throwable")
   void refusesGitattributesLineThatGitRejects() throws IOException {
     ObjectId blob = pack.add(OBJ_BLOB, ("*.c text\n" + "a".repeat(2048) + "\n").getBytes(UTF_8));
     pack.add(OBJ_TREE, RawPack.encodeTree("100644", ".gitattributes", blob));

@@ -1,5 +1,6 @@
 package dev.legate.storage.ingest;
 
+import java.math.BigInteger;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.eclipse.jgit.lib.Constants.OBJECT_ID_LENGTH;
 import static org.eclipse.jgit.lib.Constants.OBJ_BLOB;
@@ -46,6 +47,7 @@ final class ObjectValidator {
       new ObjectChecker().setSafeForMacOS(true).setIgnore(ErrorType.BAD_UTF8, true);
 
   private final Set<ObjectId> gitmodulesIds = new HashSet<>();
+  private final Set<ObjectId> gitattributesIds = new HashSet<>();
 
   /** Checks a commit, tree or tag, and passes its referents to {@code visitor}. */
   void validate(ObjectId id, int type, byte[] content, Referents.Visitor visitor)
@@ -67,8 +69,14 @@ final class ObjectValidator {
     }
   }
 
-  /** Checks the {@code .gitmodules} files of all validated trees. */
-  void validateGitmodules(ObjectReader reader) throws IOException {
+  /** Checks the {@code .gitattributes} and {@code .gitmodules} files of all validated trees. */
+  void validateSpecialFiles(ObjectReader reader) throws IOException {
+    for (ObjectId id : gitattributesIds) {
+      Optional<String> danger = Gitattributes.findDanger(reader.open(id));
+      if (danger.isPresent()) {
+        throw refuse(OBJ_BLOB, id, ".gitattributes: " + danger.get());
+      }
+    }
     for (ObjectId id : gitmodulesIds) {
       ObjectLoader blob = reader.open(id);
       Optional<String> danger =
@@ -108,7 +116,21 @@ final class ObjectValidator {
           throw new CorruptObjectException("invalid name '%s'".formatted(name));
         }
       }
+      if ((suspicious || tree[start] == '.')
+          && Gitattributes.matchesName(new String(tree, start, end - start, UTF_8))) {
+        int mode = new BigInteger(RawParseUtils.decode(tree, position, start - 1), 8).intValue();
+        collectGitattributes(mode, ObjectId.fromRaw(tree, end + 1));
+      }
       position = end + 1 + OBJECT_ID_LENGTH;
+    }
+  }
+
+  private void collectGitattributes(int mode, ObjectId id) throws CorruptObjectException {
+    switch (mode & FileMode.TYPE_MASK) {
+      case FileMode.TYPE_FILE -> gitattributesIds.add(id);
+      // Git neither follows nor rejects it.
+      case FileMode.TYPE_SYMLINK -> {}
+      default -> throw new CorruptObjectException(".gitattributes is not a file");
     }
   }
 
