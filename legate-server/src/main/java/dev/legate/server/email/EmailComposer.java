@@ -29,7 +29,7 @@ record EmailComposer(
     long userId = change.getAttention().getUser().getId();
     // Sites can have different catalogs, but agree on the version that the record names.
     if (!change.getAttention().getRequired()
-        || userId == record.getActor().getUserId()
+        || (userId == record.getActor().getUserId() && !endsAutoMerge(record))
         || !catalog.getHomeSite(userId, record.getCatalogVersion()).equals(project.site())) {
       return Optional.empty();
     }
@@ -37,6 +37,12 @@ record EmailComposer(
         .findAccount(userId)
         .filter(user -> isRecipient(user, change.getNumber()))
         .map(user -> createEmail(record, change, user));
+  }
+
+  /** A site ends a failed request to merge when ready in the name of its requester. */
+  private static boolean endsAutoMerge(ProjectRecord record) {
+    return record.getChangesList().stream()
+        .anyMatch(change -> change.getReview().getAutoMerge().getCanceled());
   }
 
   private boolean isRecipient(Account user, int number) {

@@ -1,6 +1,5 @@
 package dev.legate.testing.email;
 
-import dev.legate.testsupport.ExpectedFailure;
 import dev.legate.cli.client.RestClient;
 import dev.legate.testing.cluster.TestProject;
 import java.util.List;
@@ -54,7 +53,6 @@ class DeferredEmailTest {
   }
 
   @Test
-  @ExpectedFailure(journal = "bug-failed-auto-merge-sends-no-email.md", message = "the message about the failure")
   void requesterIsToldThatMergeWhenReadyFailed() throws IOException {
     try (var smtp = new DeferringSmtpServer();
         TestCluster cluster = startCluster(smtp)) {
