@@ -1,5 +1,9 @@
 package dev.legate.server.repository;
 
+import dev.legate.server.review.ReviewUsers;
+import dev.legate.core.proto.Project;
+import dev.legate.core.proto.Membership;
+import java.util.function.Predicate;
 import static dev.legate.server.repository.RepositoryRequest.ADMIN;
 import static dev.legate.server.repository.RepositoryRequest.PATH;
 import static dev.legate.server.repository.RepositoryRequest.READ;
@@ -218,8 +222,7 @@ final class BranchRoutes {
     List.of("users", "teams", "apps")
         .forEach(kind -> json.put(kind + "_url", url + "/" + kind).putArray(kind));
     CatalogView view = catalog.view();
-    for (long id :
-        rules.stream().flatMap(rule -> rule.getMergerIdsList().stream()).distinct().toList()) {
+    for (long id : listMergerIds(view, request.access().project(), rules)) {
       view.findAccount(id)
           .map(GitHubJson.from(request)::renderUser)
           .ifPresent(json.withArrayProperty("users")::add);
@@ -230,6 +233,21 @@ final class BranchRoutes {
           .ifPresent(json.withArrayProperty("teams")::add);
     }
     return json;
+  }
+
+  /** A merge needs every rule, so a team that only some allow is replaced by its allowed members. */
+  private static List<Long> listMergerIds(
+      CatalogView view, Project project, List<ProtectionRule> rules) {
+    Predicate<Long> isAllowed =
+        id -> rules.stream().allMatch(rule -> ReviewUsers.allowsMerger(view, project, rule, id));
+    return rules.stream()
+        .flatMap(rule -> rule.getMergerIdsList().stream())
+        .flatMap(id ->
+            isAllowed.test(id)
+                ? Stream.of(id)
+                : view.streamMembers(project.getOwnerId(), id).map(Membership::getUserId).filter(isAllowed))
+        .distinct()
+        .toList();
   }
 
   private static String getBranchUrl(RequestContext request, String name) {

@@ -86,11 +86,17 @@ public final class ReviewUsers {
     boolean actsAsAdmin =
         actor.getAuthorization().getProjectId() == 0
             || actor.getAuthorization().getRole() == Grant.Role.ADMIN;
-    return !rule.getRestrictMergers()
-        || rule.getMergerIdsList().contains(userId)
-        || catalog.view().listMemberships(userId, project.getOwnerId()).stream()
-            .anyMatch(member -> rule.getMergerIdsList().contains(member.getTeamId()))
+    return allowsMerger(catalog.view(), project, rule, userId)
         || (actsAsAdmin && hasPermission(project, userId, Permission.ADMIN));
+  }
+
+  /** Returns whether {@code rule} lets a user or a team merge, apart from administrators. */
+  public static boolean allowsMerger(
+      CatalogView catalog, Project project, ProtectionRule rule, long mergerId) {
+    return !rule.getRestrictMergers()
+        || rule.getMergerIdsList().contains(mergerId)
+        || catalog.listMemberships(mergerId, project.getOwnerId()).stream()
+            .anyMatch(member -> rule.getMergerIdsList().contains(member.getTeamId()));
   }
 
   /**

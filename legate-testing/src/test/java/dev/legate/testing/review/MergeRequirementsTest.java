@@ -1,6 +1,5 @@
 package dev.legate.testing.review;
 
-import dev.legate.testsupport.ExpectedFailure;
 import static dev.legate.testing.review.ReviewFixture.assertRefused;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -79,7 +78,6 @@ class MergeRequirementsTest {
   }
 
   @Test
-  @ExpectedFailure(journal = "bug-restrictions-list-union.md", message = "were not expected:.*ben-")
   void protectionListsOnlyMergersWhomEveryRuleAllows() {
     String path = fixture.project.apiPath("/branches/main/protection");
     fixture.protectMain(
