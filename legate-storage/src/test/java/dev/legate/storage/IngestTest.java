@@ -1,8 +1,8 @@
 package dev.legate.storage;
 
-import static org.assertj.core.api.Assertions.assertThatCode;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.eclipse.jgit.lib.Constants.OBJ_BLOB;
 import static org.eclipse.jgit.lib.Constants.OBJ_COMMIT;
@@ -268,7 +268,13 @@ class IngestTest extends StoreFixture {
 
   @ParameterizedTest
   @ValueSource(
-      strings = {".gitattributes", ".GitAttributes. ", "gitatt~1", "gi7d29~1", ".git\u200cattributes"})
+      strings = {
+        ".gitattributes",
+        ".GitAttributes. ",
+        "gitatt~1",
+        "gi7d29~1",
+        ".git\u200cattributes"
+      })
   void refusesDirectoryNamedGitattributes(String name) throws IOException {
     ObjectId blob = pack.add(OBJ_BLOB, new byte[0]);
     ObjectId subtree = pack.add(OBJ_TREE, RawPack.encodeTree("100644", "a", blob));

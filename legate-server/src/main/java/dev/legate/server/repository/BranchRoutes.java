@@ -1,9 +1,5 @@
 package dev.legate.server.repository;
 
-import dev.legate.server.review.ReviewUsers;
-import dev.legate.core.proto.Project;
-import dev.legate.core.proto.Membership;
-import java.util.function.Predicate;
 import static dev.legate.server.repository.RepositoryRequest.ADMIN;
 import static dev.legate.server.repository.RepositoryRequest.PATH;
 import static dev.legate.server.repository.RepositoryRequest.READ;
@@ -12,6 +8,8 @@ import static java.util.Objects.requireNonNullElse;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.legate.core.catalog.CatalogView;
+import dev.legate.core.proto.Membership;
+import dev.legate.core.proto.Project;
 import dev.legate.core.proto.ProtectionRule;
 import dev.legate.core.proto.RefState;
 import dev.legate.core.ref.Redirects;
@@ -30,9 +28,11 @@ import dev.legate.server.http.Json;
 import dev.legate.server.http.Parameters;
 import dev.legate.server.http.RequestContext;
 import dev.legate.server.http.Routes;
+import dev.legate.server.review.ReviewUsers;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -235,7 +235,9 @@ final class BranchRoutes {
     return json;
   }
 
-  /** A merge needs every rule, so a team that only some allow is replaced by its allowed members. */
+  /**
+   * A merge needs every rule, so a team that only some allow is replaced by its allowed members.
+   */
   private static List<Long> listMergerIds(
       CatalogView view, Project project, List<ProtectionRule> rules) {
     Predicate<Long> isAllowed =
@@ -245,7 +247,9 @@ final class BranchRoutes {
         .flatMap(id ->
             isAllowed.test(id)
                 ? Stream.of(id)
-                : view.streamMembers(project.getOwnerId(), id).map(Membership::getUserId).filter(isAllowed))
+                : view.streamMembers(project.getOwnerId(), id)
+                    .map(Membership::getUserId)
+                    .filter(isAllowed))
         .distinct()
         .toList();
   }

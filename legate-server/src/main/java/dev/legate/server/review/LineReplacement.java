@@ -9,6 +9,7 @@ import com.google.common.collect.ListMultimap;
 import dev.legate.core.RefusedException;
 import dev.legate.core.proto.Refusal.Code;
 import java.nio.charset.Charset;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 
@@ -44,6 +45,21 @@ record LineReplacement(int startLine, int endLine, List<String> lines) {
     }
     oldLines.subList(nextIndex, oldLines.size()).forEach(result::append);
     return (result.indexOf(prefix) == 0 ? result.toString() : prefix + result).getBytes(ISO_8859_1);
+  }
+
+  /** Returns whether {@code content} has the new lines already, around the range that they keep. */
+  boolean isPresentIn(byte[] content) {
+    int addedCount = lines.size() - (endLine - startLine + 1);
+    String text = new String(content, ISO_8859_1);
+    List<String> nearbyLines =
+        AFTER_LINE_FEEDS
+            .splitToStream(
+                text.startsWith(BYTE_ORDER_MARK) ? text.substring(BYTE_ORDER_MARK.length()) : text)
+            .limit((long) endLine + Math.max(0, addedCount))
+            .skip(Math.max(0, startLine - 1 - addedCount))
+            .map(line -> LineEncoder.formatForDisplay(removeLineEnding(line)))
+            .toList();
+    return addedCount > 0 && Collections.indexOfSubList(nearbyLines, lines) >= 0;
   }
 
   /** A line that reads like a replaced one gets that line's bytes. */

@@ -1,5 +1,6 @@
 package dev.legate.server.review;
 
+import com.google.common.collect.Lists;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.legate.core.RefusedException;
 import dev.legate.core.proto.AdvanceHead;
@@ -37,6 +38,9 @@ public final class SuggestionService {
   private final ReviewStore store;
   private final ReviewUsers users;
   private final CommentAnchors anchors;
+
+  private record Suggestion(
+      long commentId, boolean isOnEarlierRevision, LineReplacement replacement) {}
 
   public SuggestionService(ReviewStore store, ReviewUsers users, CommentAnchors anchors) {
     this.store = store;
@@ -139,7 +143,7 @@ public final class SuggestionService {
       head = walk.parseCommit(ObjectId.fromString(Reviews.getHeadId(review)));
     }
     TreeEditor tree = new TreeEditor(reader, inserter, head.getTree());
-    for (Map.Entry<String, List<LineReplacement>> file :
+    for (Map.Entry<String, List<Suggestion>> file :
         planReplacements(snapshot, review, comments).entrySet()) {
       tree.putFile(
           TreeEditor.toRawPath(file.getKey()),
@@ -177,7 +181,7 @@ public final class SuggestionService {
       ObjectInserter inserter,
       ObjectId commitId,
       String path,
-      List<LineReplacement> replacements,
+      List<Suggestion> suggestions,
       long maxBytes)
       throws IOException {
     TreeEditor.Entry file;
@@ -191,7 +195,15 @@ public final class SuggestionService {
     if (DiffService.isBinary(content)) {
       throw new RefusedException(Code.INVALID, path + " is a binary file");
     }
-    byte[] edited = LineReplacement.applyAll(content, replacements);
+    for (Suggestion suggestion : suggestions) {
+      if (suggestion.isOnEarlierRevision() && suggestion.replacement().isPresentIn(content)) {
+        throw new RefusedException(
+            Code.CONFLICT,
+            "the suggestion in comment %d is already applied".formatted(suggestion.commentId()));
+      }
+    }
+    byte[] edited =
+        LineReplacement.applyAll(content, Lists.transform(suggestions, Suggestion::replacement));
     if (maxBytes > 0 && edited.length > maxBytes) {
       throw new RefusedException(
           Code.INVALID,
@@ -200,9 +212,9 @@ public final class SuggestionService {
     return new TreeEditor.Entry(file.mode(), inserter.insert(Constants.OBJ_BLOB, edited));
   }
 
-  private Map<String, List<LineReplacement>> planReplacements(
+  private Map<String, List<Suggestion>> planReplacements(
       ReviewSnapshot snapshot, Review review, List<Comment> comments) throws IOException {
-    Map<String, List<LineReplacement>> byPath = new TreeMap<>();
+    Map<String, List<Suggestion>> byPath = new TreeMap<>();
     for (Comment comment : comments) {
       List<List<String>> suggestions = Markdown.listSuggestions(comment.getBody());
       CommentAnchor anchor = comment.getAnchor();
@@ -224,7 +236,12 @@ public final class SuggestionService {
       }
       byPath
           .computeIfAbsent(location.path(), _ -> new ArrayList<>())
-          .add(new LineReplacement(location.startLine(), location.line(), suggestions.getFirst()));
+          .add(
+              new Suggestion(
+                  comment.getId(),
+                  anchor.getRevision() < review.getCurrentRevision().getNumber(),
+                  new LineReplacement(
+                      location.startLine(), location.line(), suggestions.getFirst())));
     }
     return byPath;
   }

@@ -40,7 +40,8 @@ final class Gitattributes {
           lineNumber++;
           lineLength = 0;
         } else if (++lineLength > MAX_LINE_BYTES) {
-          return Optional.of("line %d is longer than %d bytes".formatted(lineNumber, MAX_LINE_BYTES));
+          return Optional.of(
+              "line %d is longer than %d bytes".formatted(lineNumber, MAX_LINE_BYTES));
         }
       }
     }

@@ -1,6 +1,5 @@
 package dev.legate.storage.ingest;
 
-import java.math.BigInteger;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.eclipse.jgit.lib.Constants.OBJECT_ID_LENGTH;
 import static org.eclipse.jgit.lib.Constants.OBJ_BLOB;
@@ -12,6 +11,7 @@ import dev.legate.core.RefusedException;
 import dev.legate.core.proto.Refusal.Code;
 import dev.legate.storage.pack.Gitmodules;
 import java.io.IOException;
+import java.math.BigInteger;
 import java.util.HashSet;
 import java.util.Optional;
 import java.util.Set;

@@ -1,16 +1,16 @@
 package dev.legate.testing.email;
 
-import dev.legate.cli.client.RestClient;
-import dev.legate.testing.cluster.TestProject;
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import dev.legate.cli.client.RestClient;
 import dev.legate.testing.benchmark.federation.TrackedBranch;
 import dev.legate.testing.cluster.TestCluster;
+import dev.legate.testing.cluster.TestProject;
 import dev.legate.testing.cluster.TestSite;
 import dev.legate.testing.cluster.TestUser;
 import java.io.IOException;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
@@ -61,11 +61,18 @@ class DeferredEmailTest {
       RestClient api = cluster.primary().api(author);
       var main = new TrackedBranch(author, project, "main");
       main.push(cluster.primary());
-      int number = main.fork("a").push(cluster.primary(), "review.create").reviewNumbers().getFirst();
+      int number =
+          main.fork("a").push(cluster.primary(), "review.create").reviewNumbers().getFirst();
       for (String branch : List.of("a", "main")) {
         api.put(
             project.apiPath("/contents/conflict"),
-            Map.of("branch", branch, "message", "Add", "content", branch.equals("a") ? "YQ==" : "Yg=="));
+            Map.of(
+                "branch",
+                branch,
+                "message",
+                "Add",
+                "content",
+                branch.equals("a") ? "YQ==" : "Yg=="));
       }
       api.put(project.apiPath("/branches/main/protection"), Map.of());
 

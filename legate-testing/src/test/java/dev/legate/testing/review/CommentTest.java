@@ -1,6 +1,5 @@
 package dev.legate.testing.review;
 
-import dev.legate.testsupport.ExpectedFailure;
 import static dev.legate.testing.review.ReviewFixture.INITIAL_TEXT;
 import static dev.legate.testing.review.ReviewFixture.assertRefused;
 import static dev.legate.testing.review.ReviewFixture.listValues;
@@ -134,11 +133,11 @@ class CommentTest {
   }
 
   @Test
-  @ExpectedFailure(journal = "bug-suggestion-applies-twice.md", message = "expected: 409.*but was: 200")
   void suggestionThatKeepsItsLineAppliesOnce() {
     String path = fixture.formatReviewPath(number, "/suggestions");
     for (String lines : List.of("changed\nafter", "before\nchanged")) {
-      long id = fixture.commentOnLine(fixture.replica, number, 10, "```suggestion\n" + lines + "\n```");
+      long id =
+          fixture.commentOnLine(fixture.replica, number, 10, "```suggestion\n" + lines + "\n```");
       asha.post(path, Map.of("comment_ids", List.of(id)));
 
       assertRefused(ben.send("POST", path, Map.of("comment_ids", List.of(id))), 409, "already");
@@ -147,7 +146,7 @@ class CommentTest {
     fixture.git.run("pull", "--ff-only", "origin", "bangalore/login");
     assertThat(fixture.git.directory().resolve("app.txt"))
         .content(UTF_8)
-        .isEqualTo(replaceLine(REVIEWED_TEXT, 10, "before\nchanged\nafter"));
+        .isEqualTo(replaceLine(INITIAL_TEXT, 10, "before\nchanged\nafter"));
   }
 
   @Test

@@ -81,7 +81,8 @@ class MergeRequirementsTest {
   void protectionListsOnlyMergersWhomEveryRuleAllows() {
     String path = fixture.project.apiPath("/branches/main/protection");
     fixture.protectMain(
-        Map.of("restrictions", Map.of("users", List.of(fixture.ben.login(), fixture.chen.login()))));
+        Map.of(
+            "restrictions", Map.of("users", List.of(fixture.ben.login(), fixture.chen.login()))));
     asha.put(
         fixture.project.apiPath("/branches/m*/protection"),
         Map.of("restrictions", Map.of("users", List.of(fixture.chen.login()))));
