@@ -2,17 +2,13 @@ package dev.legate.server.archive;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.google.common.base.Ascii;
 import com.google.common.io.CountingOutputStream;
 import dev.legate.server.merge.threeway.ExportFilter.Conversions;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
-import java.io.InputStreamReader;
 import java.io.OutputStream;
 import java.io.OutputStreamWriter;
-import java.nio.charset.CharacterCodingException;
 import java.nio.charset.Charset;
-import java.util.Map;
 import java.util.Optional;
 import java.util.regex.Pattern;
 import org.apache.commons.io.output.WriterOutputStream;
@@ -26,19 +22,6 @@ import org.eclipse.jgit.treewalk.TreeWalk;
 public final class FileConverter {
   /** A keyword with more spaces belongs to another version control system. */
   private static final Pattern IDENT = Pattern.compile("Id(:([^\n][^ \n]*+ ?)?)?");
-
-  /** The encodings whose name or byte order differs between Git with glibc and Java. */
-  private static final Map<String, String> CHARSET_NAMES =
-      Map.of(
-          "UTF-16", "x-UTF-16LE-BOM",
-          "UTF-16LE-BOM", "x-UTF-16LE-BOM",
-          "UTF-16BE-BOM", "UTF-16",
-          "UTF-32", "x-UTF-32LE-BOM",
-          "UCS-2", "UTF-16LE",
-          "UCS-2LE", "UTF-16LE",
-          "UCS-2BE", "UTF-16BE",
-          "LATIN-1", "ISO-8859-1",
-          "CP932", "windows-31j");
 
   /** The bytes of a file, which can be written repeatedly. */
   private interface Source {
@@ -77,6 +60,7 @@ public final class FileConverter {
   }
 
   private final CommitFormatter formatter;
+  private boolean hasUnappliedEncoding;
 
   public FileConverter(Repository repository, RevCommit commit) {
     this.formatter = new CommitFormatter(repository, commit);
@@ -95,9 +79,13 @@ public final class FileConverter {
     if (conversions.crlf() && (!conversions.detectsText() || CrlfOutputStream.isLfText(blob))) {
       source = convertLineEndings(source);
     }
-    Optional<Charset> charset = findCharset(conversions.encoding());
-    if (charset.isPresent() && canEncode(blob, charset.get())) {
-      source = encodeText(source, charset.get());
+    if (!TextEncoding.isUtf8(conversions.encoding())) {
+      Optional<TextEncoding> encoding = TextEncoding.findByName(conversions.encoding());
+      if (encoding.isPresent() && encoding.get().canEncode(blob)) {
+        source = encodeText(source, encoding.get().charset());
+      } else {
+        hasUnappliedEncoding = true;
+      }
     }
     if (conversions.exportSubst()) {
       source = expandFormats(source, walk.getPathString());
@@ -108,6 +96,11 @@ public final class FileConverter {
   /** Returns whether a file so far has kept a keyword that Git would expand. */
   public boolean hasUnexpandedKeyword() {
     return formatter.hasUnexpandedKeyword();
+  }
+
+  /** Returns whether a file so far has not been converted to its {@code working-tree-encoding}. */
+  public boolean hasUnappliedEncoding() {
+    return hasUnappliedEncoding;
   }
 
   private static Source expandIdents(Source source, ObjectId blobId) {
@@ -137,27 +130,6 @@ public final class FileConverter {
                 .setCharset(UTF_8)
                 .setWriter(new OutputStreamWriter(output, charset))
                 .get());
-  }
-
-  private static Optional<Charset> findCharset(String encoding) {
-    if (encoding.isEmpty()) {
-      return Optional.empty();
-    }
-    String name = Ascii.toUpperCase(encoding).replaceFirst("^UTF-?", "UTF-");
-    return Optional.ofNullable(Charset.forName(CHARSET_NAMES.getOrDefault(name, name), null))
-        .filter(Charset::canEncode);
-  }
-
-  /** Git skips the encoding of a file that is not UTF-8, or has a character without a code. */
-  private static boolean canEncode(ObjectLoader blob, Charset charset) throws IOException {
-    try (var reader = new InputStreamReader(blob.openStream(), UTF_8.newDecoder());
-        var writer =
-            new OutputStreamWriter(OutputStream.nullOutputStream(), charset.newEncoder())) {
-      reader.transferTo(writer);
-      return true;
-    } catch (CharacterCodingException _) {
-      return false;
-    }
   }
 
   private static long countBytes(Source source) throws IOException {

@@ -15,6 +15,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.attribute.FileTime;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.IntConsumer;
@@ -167,8 +168,12 @@ final class ArchiveRoutes {
   private static void startResponse(
       RepositoryRequest request, RevCommit commit, String mediaType, String extension)
       throws IOException {
-    if (hasUnexpandedKeyword(request, commit)) {
-      request.context().http().header("X-Legate-Unapplied-Attributes", "export-subst");
+    List<String> attributes = listUnappliedAttributes(request, commit);
+    if (!attributes.isEmpty()) {
+      request
+          .context()
+          .http()
+          .header("X-Legate-Unapplied-Attributes", String.join(", ", attributes));
     }
     request
         .context()
@@ -179,7 +184,7 @@ final class ArchiveRoutes {
             "attachment; filename=" + formatName(request, commit) + extension);
   }
 
-  private static boolean hasUnexpandedKeyword(RepositoryRequest request, RevCommit commit)
+  private static List<String> listUnappliedAttributes(RepositoryRequest request, RevCommit commit)
       throws IOException {
     var converter = new FileConverter(request.repository(), commit);
     try (TreeWalk walk = new TreeWalk(request.repository())) {
@@ -189,12 +194,19 @@ final class ArchiveRoutes {
       walk.setRecursive(true);
       while (walk.next()) {
         ExportFilter.Conversions conversions = filter.getConversions(walk);
-        if (conversions.exportSubst()) {
+        if (conversions.exportSubst() || !conversions.encoding().isEmpty()) {
           var _ = converter.convertFile(walk, conversions);
         }
       }
     }
-    return converter.hasUnexpandedKeyword();
+    List<String> attributes = new ArrayList<>();
+    if (converter.hasUnexpandedKeyword()) {
+      attributes.add("export-subst");
+    }
+    if (converter.hasUnappliedEncoding()) {
+      attributes.add("working-tree-encoding");
+    }
+    return attributes;
   }
 
   private static String formatName(RepositoryRequest request, ObjectId commitId) {

@@ -1,6 +1,7 @@
 package dev.legate.server.archive;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -18,6 +19,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 import org.apache.commons.compress.archivers.tar.TarArchiveInputStream;
 import org.eclipse.jgit.lib.Constants;
 import org.eclipse.jgit.lib.FileMode;
@@ -29,6 +32,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Compares converted files with those of the installed {@code git archive}. */
@@ -143,6 +147,53 @@ class FileConverterTest {
     for (ObjectId commitId : commitIds) {
       assertSameAsGit(commitId);
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"CP949", "UCS-4", "MACINTOSH"})
+  void resolvesEncodingNameAsIconvDoes(String name) throws IOException {
+    assertSameAsGit(insertEncodedFile(name, "C:\\dir\n"));
+  }
+
+  @Test
+  void encodesEveryAcceptedCharacterAsIconvDoes() throws IOException {
+    for (String name : TextEncoding.listNames()) {
+      IntPredicate canEncode = TextEncoding.findByName(name).orElseThrow().newCharFilter();
+      String text =
+          IntStream.concat(IntStream.range(1, 0xd800), IntStream.rangeClosed(0xe000, 0x10100))
+              .mapToObj(Character::toString)
+              .filter(character -> character.chars().allMatch(canEncode))
+              .collect(joining());
+
+      assertThat(text).as(name).contains("\n", "xyz");
+      assertSameAsGit(insertEncodedFile(name, text));
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"IBM-1047, text", "UTF-7, a+b", "UCS-2, \ud83d\ude00", "GBK, €", "CP932, «"})
+  void reportsFileThatItCannotEncodeAsIconvDoes(String name, String text) throws IOException {
+    ObjectId commitId = insertEncodedFile(name, text);
+    repository.inserter().flush();
+    RevCommit commit = repository.repository().parseCommit(commitId);
+    var converter = new FileConverter(repository.repository(), commit);
+    var actual = new ByteArrayOutputStream();
+
+    try (TreeWalk walk = TreeWalk.forPath(repository.repository(), "a", commit.getTree())) {
+      converter
+          .convertFile(walk, new ExportFilter.Conversions(false, false, false, name, false))
+          .copyTo(actual);
+    }
+
+    assertThat(actual.toString(UTF_8)).isEqualTo(text);
+    assertThat(converter.hasUnappliedEncoding()).isTrue();
+  }
+
+  private ObjectId insertEncodedFile(String encoding, String text) throws IOException {
+    return repository.insertCommit(
+        Map.of(
+            ".gitattributes", new TestFile("a working-tree-encoding=" + encoding),
+            "a", new TestFile(new String(text.getBytes(UTF_8), ISO_8859_1))));
   }
 
   @Test

@@ -304,7 +304,19 @@ class ClientAnswersTest {
     fixture.git.commitFile("version", "$Format:%G?$", "Use an unsupported placeholder");
     fixture.push(fixture.primary, "HEAD:refs/heads/inexact");
 
-    Map.of("exact", List.of(), "inexact", List.of("export-subst"))
+    fixture.git.commitFile(
+        ".gitattributes",
+        "version export-subst\n*.bat working-tree-encoding=IBM-1047\n",
+        "Use EBCDIC");
+    fixture.push(fixture.primary, "HEAD:refs/heads/ebcdic");
+
+    Map.of(
+            "exact",
+            List.of(),
+            "inexact",
+            List.of("export-subst"),
+            "ebcdic",
+            List.of("export-subst, working-tree-encoding"))
         .forEach((branch, expected) ->
             assertThat(
                     api.send("GET", project.apiPath("/tarball/" + branch), null)
