@@ -189,6 +189,12 @@ class FileConverterTest {
     assertThat(converter.hasUnappliedEncoding()).isTrue();
   }
 
+  @Test
+  @ExpectedFailure(journal = "bug-archive-encoding-differs.md", message = "encoding=IBM-1047")
+  void encodesEbcdic() throws IOException {
+    assertSameAsGit(insertEncodedFile("IBM-1047", "text\n"));
+  }
+
   private ObjectId insertEncodedFile(String encoding, String text) throws IOException {
     return repository.insertCommit(
         Map.of(
