@@ -274,6 +274,20 @@ class ReviewTargetTest {
   }
 
   @Test
+  @ExpectedFailure(journal = "bug-approval-after-unseen-retarget.md", message = "expected: 422")
+  void refusesAmbiguousApprovalWhileALaterPushOutdatesItsCommit() {
+    int child = openRetargetedReview();
+    Map<String, ?> approval = Map.of("event", "APPROVE", "commit_id", git.resolveRevision("HEAD"));
+    git.commitFile("later.txt", "text\n", "Add later");
+    fixture.push(replica, "HEAD");
+
+    assertRefused(
+        replica.api(fixture.chen).send("POST", fixture.formatPullPath(child, "/reviews"), approval),
+        422,
+        "revisions 1 and 2");
+  }
+
+  @Test
   void acceptsApprovalOfACommitWhoseRetargetKeptItsChange() {
     int parent = fixture.openReview(replica, "parent", "a.txt", "a\n");
     int child = openChildReview(replica, "child", "bangalore/parent");
@@ -290,6 +304,14 @@ class ReviewTargetTest {
 
     assertThat(fixture.getReview(child, "").findValuesAsText("validity"))
         .containsExactlyInAnyOrder("carried_over", "current");
+  }
+
+  /** Returns a review whose revision 2 has the head of revision 1, and a larger diff. */
+  private int openRetargetedReview() {
+    fixture.openReview(replica, "parent", "a.txt", "a\n");
+    int child = openChildReview(replica, "child", "bangalore/parent");
+    api.patch(fixture.formatPullPath(child, ""), Map.of("base", "main"));
+    return child;
   }
 
   private void mergeAnotherCommitOf(String branch) {

@@ -189,6 +189,39 @@ class SquashedParentTest {
   }
 
   @Test
+  @ExpectedFailure(journal = "bug-update-ends-approval.md", message = "outdated")
+  void updateKeepsTheApprovalAfterMainEditsAFileThatTheChildMerged() {
+    fixture.advanceMain("main.txt", "text\n");
+    mergeIntoChild("main");
+    fixture.approveReview(replica, fixture.ben, child);
+    fixture.advanceMain("main.txt", "later\n");
+    mergeParent("squash");
+    assertThat(listValidities(child)).containsExactly("carried_over");
+
+    api.put(fixture.formatPullPath(child, "/update-branch"), Map.of());
+
+    assertThat(listValidities(child)).containsExactly("carried_over");
+  }
+
+  @Test
+  @ExpectedFailure(journal = "bug-update-ends-approval.md", message = "outdated")
+  void updateKeepsTheApprovalAfterMainEditsAFileOfAContainedBranch() {
+    int side = fixture.openReview(replica, "side", "side.txt", "text\n");
+    int work = openStackedReview("work", "side", "work.txt", "text\n");
+    api.patch(fixture.formatPullPath(work, ""), Map.of("base", "main"));
+    fixture.approveReview(replica, fixture.ben, work);
+    fixture.approveReview(replica, fixture.ben, side);
+    mergeReview(side, "merge");
+    git.run("fetch", "origin", "main:main");
+    fixture.advanceMain("side.txt", "later\n");
+    assertThat(listValidities(work)).containsExactly("current");
+
+    api.put(fixture.formatPullPath(work, "/update-branch"), Map.of());
+
+    assertThat(listValidities(work)).containsExactly("carried_over");
+  }
+
+  @Test
   @ExpectedFailure(journal = "bug-squashed-parent-with-two-bases.md", message = "parent\\.txt")
   void childOmitsItsParentAfterEditingAFileThatItMerged() {
     fixture.advanceMain("main.txt", "text\n");
@@ -226,6 +259,7 @@ class SquashedParentTest {
 
     api.put(fixture.formatPullPath(child, "/update-branch"), Map.of());
     assertThat(listFiles(child)).containsExactly("app.txt", "new.txt");
+    assertThat(listValidities(child)).containsExactly("outdated");
   }
 
   @Test
@@ -328,6 +362,10 @@ class SquashedParentTest {
     fixture
         .tryMerge(replica, number, Map.of("merge_method", method, "delete_branch", true))
         .requireSuccess();
+  }
+
+  private List<String> listValidities(int number) {
+    return fixture.getReview(number, "").findValuesAsText("validity");
   }
 
   private List<String> listFiles(int number) {
