@@ -181,6 +181,13 @@ public final class MergeChecker {
     return voteCounter.countVotes(snapshot, project, review);
   }
 
+  /** Returns whether an approval of {@code approved} holds for {@code later}, whoever gave it. */
+  public boolean carriesOver(
+      ReviewSnapshot snapshot, Review review, Revision approved, Revision later)
+      throws IOException {
+    return voteCounter.carriesOver(snapshot, review, approved, later);
+  }
+
   /** Returns the base of the review's current change, or the empty string if it has none. */
   String getBaseId(ReviewSnapshot snapshot, Review review) throws IOException {
     return ranges.getRange(snapshot, review, review.getCurrentRevision()).formatBaseId();

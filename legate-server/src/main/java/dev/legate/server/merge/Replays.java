@@ -7,7 +7,6 @@ import org.eclipse.jgit.errors.MissingObjectException;
 import org.eclipse.jgit.lib.ObjectId;
 import org.eclipse.jgit.lib.ObjectInserter;
 import org.eclipse.jgit.lib.ObjectReader;
-import org.eclipse.jgit.revwalk.RevWalk;
 
 /** Recognizes a rebase among objects that are not stored yet, such as those of a push. */
 public final class Replays {
@@ -16,16 +15,8 @@ public final class Replays {
   /** Returns whether {@code original} on the base of {@code copy} gives the files of its head. */
   public static boolean isReplay(ObjectReader reader, CommitRange original, CommitRange copy)
       throws IOException {
-    ObjectId originalBase = original.base();
-    ObjectId copyBase = copy.base();
-    if (originalBase == null || copyBase == null) {
-      return false;
-    }
-    try (ObjectInserter inserter = new HashingInserter(reader);
-        RevWalk walk = new RevWalk(reader)) {
-      return new TreeMerger(reader, inserter)
-          .applyChange(originalBase, original.head(), copyBase)
-          .equals(walk.parseTree(copy.head()));
+    try (ObjectInserter inserter = new HashingInserter(reader)) {
+      return new TreeMerger(reader, inserter).isReplay(original, copy);
     } catch (MergeConflictException | MissingObjectException _) {
       // A merge with colliding renames reads its own results, which the inserter has discarded.
       return false;

@@ -1,5 +1,6 @@
 package dev.legate.server.merge;
 
+import dev.legate.server.diff.CommitRange;
 import dev.legate.server.merge.threeway.DiffVariant;
 import dev.legate.server.merge.threeway.MergeLimitException;
 import dev.legate.server.merge.threeway.ThreeWayMerge;
@@ -90,6 +91,16 @@ record TreeMerger(ObjectReader reader, ObjectInserter inserter) {
         requireClean(
             new Operation(onto, variant).mergeTrees(base, onto, head, 0),
             "commit %s conflicts with the target".formatted(head.abbreviate(10).name())));
+  }
+
+  /** Returns whether {@code original} on the base of {@code copy} gives the files of its head. */
+  boolean isReplay(CommitRange original, CommitRange copy)
+      throws IOException, MergeConflictException {
+    ObjectId originalBase = original.base();
+    ObjectId copyBase = copy.base();
+    return originalBase != null
+        && copyBase != null
+        && applyChange(originalBase, original.head(), copyBase).equals(readTreeId(copy.head()));
   }
 
   /** Users run old and new versions of Git, so a result must be that of both. */

@@ -22,10 +22,10 @@ import dev.legate.server.review.RevisionRanges;
 import dev.legate.storage.WritableQuarantine;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import org.eclipse.jgit.lib.ObjectId;
 import org.eclipse.jgit.lib.ObjectReader;
-import org.eclipse.jgit.revwalk.RevWalk;
 
 /** Decides which votes of a review hold for its current revision. */
 final class VoteCounter {
@@ -33,10 +33,17 @@ final class VoteCounter {
 
   private record RangePair(CommitRange approved, CommitRange current) {}
 
+  /** The review's copied parents affect a result, and change only with its revisions. */
+  private record CacheKey(long projectId, int number, int revisionCount, RangePair pair) {}
+
+  private interface TreeCheck {
+    boolean test(TreeMerger merger) throws IOException, MergeConflictException;
+  }
+
   private final ReviewUsers users;
   private final RevisionRanges ranges;
   private final Contributions contributions;
-  private final Cache<RangePair, Boolean> trivialRebases =
+  private final Cache<CacheKey, Boolean> sameChanges =
       Caffeine.newBuilder().maximumSize(CACHE_SIZE).build();
 
   VoteCounter(ReviewUsers users, RevisionRanges ranges) {
@@ -69,7 +76,7 @@ final class VoteCounter {
     Revision current = review.getCurrentRevision();
 
     Revision approved = snapshot.reviews().getRevision(review, vote.getRevision());
-    if (!hasSameDestination(snapshot, review, approved)) {
+    if (!hasSameDestination(snapshot, review, approved, current)) {
       return Validity.OUTDATED;
     }
     RangePair pair =
@@ -85,21 +92,47 @@ final class VoteCounter {
         && (pair.approved().equals(pair.current()) || review.getState() == Review.State.CLOSED)) {
       return Validity.CURRENT;
     }
-    Boolean trivial = trivialRebases.getIfPresent(pair);
-    if (trivial == null) {
-      trivial = isTrivialRebase(snapshot, pair);
-      trivialRebases.put(pair, trivial);
-    }
-    if (!trivial) {
+    if (!isSameChange(snapshot, review, approved, pair)) {
       return Validity.OUTDATED;
     }
     return sameRevision ? Validity.CURRENT : Validity.CARRIED_OVER;
   }
 
+  /** Returns whether an approval of {@code approved} holds for {@code later}, whoever gave it. */
+  boolean carriesOver(ReviewSnapshot snapshot, Review review, Revision approved, Revision later)
+      throws IOException {
+    return hasSameDestination(snapshot, review, approved, later)
+        && isSameChange(
+            snapshot,
+            review,
+            approved,
+            new RangePair(
+                ranges.getRange(snapshot, review, approved),
+                ranges.getRange(snapshot, review, later)));
+  }
+
+  private boolean isSameChange(
+      ReviewSnapshot snapshot, Review review, Revision approved, RangePair pair)
+      throws IOException {
+    CacheKey key =
+        new CacheKey(
+            snapshot.project().projectId(),
+            review.getNumber(),
+            review.getCurrentRevision().getNumber(),
+            pair);
+    Boolean same = sameChanges.getIfPresent(key);
+    if (same == null) {
+      same =
+          isTrivialRebase(snapshot, pair) || isRebaseOfRemainder(snapshot, review, approved, pair);
+      sameChanges.put(key, same);
+    }
+    return same;
+  }
+
   /** An approval holds for its target, and for the branch into which that target was merged. */
-  private boolean hasSameDestination(ReviewSnapshot snapshot, Review review, Revision approved) {
+  private boolean hasSameDestination(
+      ReviewSnapshot snapshot, Review review, Revision approved, Revision current) {
     ReviewView reviews = snapshot.reviews();
-    Revision current = review.getCurrentRevision();
     return approved.getNumber() == current.getNumber()
         || BranchLifetime.ofTarget(reviews, review, approved)
             .reachesBranch(
@@ -144,17 +177,46 @@ final class VoteCounter {
    */
   private static boolean isTrivialRebase(ReviewSnapshot snapshot, RangePair pair)
       throws IOException {
-    ObjectId approvedBase = pair.approved().base();
+    return runTreeCheck(snapshot, merger -> merger.isReplay(pair.approved(), pair.current()));
+  }
+
+  /**
+   * The target can gain a part of the approved change and then edit it, so that the whole no longer
+   * replays. Replays it on its head's merge base instead, and the remainder on the current base.
+   */
+  private static boolean isRebaseOfRemainder(
+      ReviewSnapshot snapshot, Review review, Revision approved, RangePair pair)
+      throws IOException {
     ObjectId currentBase = pair.current().base();
-    if (approvedBase == null || currentBase == null) {
+    if (currentBase == null) {
       return false;
     }
+    ObjectId headId = pair.approved().head();
+    Revision onCurrentBase = approved.toBuilder().setTargetTipId(currentBase.name()).build();
+    List<ObjectId> copiedBases =
+        snapshot.getAncestry(snapshot.reader(), review, onCurrentBase).mergeBases();
+    List<ObjectId> bases =
+        copiedBases.isEmpty()
+            ? RevisionRanges.listMergeBases(snapshot.reader(), headId, currentBase)
+            : copiedBases;
+    if (bases.isEmpty() || bases.equals(Collections.singletonList(pair.approved().base()))) {
+      return false;
+    }
+    return runTreeCheck(
+        snapshot,
+        merger -> {
+          CommitRange remainder =
+              new CommitRange(merger.buildVirtualBase(currentBase, bases), headId);
+          return merger.isReplay(pair.approved(), remainder)
+              && merger.isReplay(remainder, pair.current());
+        });
+  }
+
+  /** Returns the result of {@code check}, or false after a conflict. It stores no objects. */
+  private static boolean runTreeCheck(ReviewSnapshot snapshot, TreeCheck check) throws IOException {
     try (WritableQuarantine scratch = snapshot.objects().newQuarantine();
-        ObjectReader reader = scratch.newReader();
-        RevWalk walk = new RevWalk(reader)) {
-      return new TreeMerger(reader, scratch.inserter())
-          .applyChange(approvedBase, pair.approved().head(), currentBase)
-          .equals(walk.parseCommit(pair.current().head()).getTree());
+        ObjectReader reader = scratch.newReader()) {
+      return check.test(new TreeMerger(reader, scratch.inserter()));
     } catch (MergeConflictException e) {
       return false;
     }

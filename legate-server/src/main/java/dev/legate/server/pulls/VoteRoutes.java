@@ -67,7 +67,10 @@ public final class VoteRoutes {
     routes.delete(SUMMARY, READER, this::discardPending);
     routes.post(SUMMARY + "/events", READER, this::submitPending);
     routes.put(SUMMARY + "/dismissals", AccessRule.project(Permission.ADMIN), this::dismissVote);
-    routes.post(PullRequests.REVIEW + "/draft/publish", READER, this::publishDraft);
+    routes.post(
+        PullRequests.REVIEW + "/draft/publish",
+        READER,
+        request -> publishDraft(request, /* requiresPending= */ false));
   }
 
   private static void listSummaries(RequestContext request, RenderContext context)
@@ -93,15 +96,14 @@ public final class VoteRoutes {
   private void createSummary(RequestContext request) {
     VoteInput input = request.readBody(VoteInput.class);
     int number = PullRequests.getNumber(request);
+    if (input.event() == null) {
+      createPending(request, input);
+      return;
+    }
     PublishComments.Builder batch =
         services
             .store()
             .read(request.access().projectId(), snapshot -> toBatch(request, snapshot, input));
-    if (input.event() == null) {
-      services.comments().saveDraft(request.access(), number, batch.build(), request.requestId());
-      respondWithPending(request, batch.getBody());
-      return;
-    }
     batch.setVerdict(parseVerdict(input.event()));
     respondWithSummary(
         request,
@@ -111,12 +113,41 @@ public final class VoteRoutes {
             .getFirst());
   }
 
+  /** The draft records an ambiguous {@code commit_id}, which only an approval must resolve. */
+  private void createPending(RequestContext request, VoteInput input) {
+    record Pending(PublishComments batch, int ambiguousRevision) {}
+    Pending pending =
+        services
+            .store()
+            .read(
+                request.access().projectId(),
+                snapshot -> {
+                  PublishComments batch = toBatch(request, snapshot, input).build();
+                  if (input.revision() != null || nullToEmpty(input.commitId()).isEmpty()) {
+                    return new Pending(batch, 0);
+                  }
+                  VotedRevisions revisions = createRevisions(request, snapshot);
+                  return new Pending(
+                      batch,
+                      revisions.findAmbiguousRevision(
+                          snapshot.reviews().getRevision(revisions.review(), batch.getRevision())));
+                });
+    services
+        .comments()
+        .saveDraft(
+            request.access(),
+            PullRequests.getNumber(request),
+            pending.batch(),
+            pending.ambiguousRevision(),
+            request.requestId());
+    respondWithPending(request, pending.batch().getBody());
+  }
+
   private PublishComments.Builder toBatch(
       RequestContext request, ReviewSnapshot snapshot, VoteInput input) throws IOException {
     Review review = snapshot.reviews().getReview(PullRequests.getNumber(request));
-    // A pending review keeps its revision when it is submitted as an approval.
-    boolean mayApprove = input.event() == null || parseVerdict(input.event()) == Verdict.APPROVE;
-    Revision revision = resolveRevision(request, snapshot, input, mayApprove);
+    boolean approves = input.event() != null && parseVerdict(input.event()) == Verdict.APPROVE;
+    Revision revision = resolveRevision(request, snapshot, input, approves);
     PublishComments.Builder batch =
         PublishComments.newBuilder()
             .setSummary(true)
@@ -129,13 +160,23 @@ public final class VoteRoutes {
   }
 
   private Revision resolveRevision(
-      RequestContext request, ReviewSnapshot snapshot, VoteInput input, boolean mayApprove)
+      RequestContext request, ReviewSnapshot snapshot, VoteInput input, boolean approves)
       throws IOException {
+    return createRevisions(request, snapshot)
+        .resolveRevision(
+            input.revision(),
+            nullToEmpty(input.commitId()),
+            approves && !isRepeat(request, snapshot));
+  }
+
+  private VotedRevisions createRevisions(RequestContext request, ReviewSnapshot snapshot) {
     RenderContext context = renderers.createContext(request, snapshot);
-    // A retarget must not change the answer to the repeat of an accepted vote.
-    boolean repeated = snapshot.project().log().findResult(request.requestId()).isPresent();
-    return new VotedRevisions(context, context.getReview(request), getCaller(request))
-        .resolveRevision(input.revision(), nullToEmpty(input.commitId()), mayApprove && !repeated);
+    return new VotedRevisions(context, context.getReview(request));
+  }
+
+  /** A retarget or a removed draft must not change the answer to the repeat of an accepted vote. */
+  private static boolean isRepeat(RequestContext request, ReviewSnapshot snapshot) {
+    return snapshot.project().log().findResult(request.requestId()).isPresent();
   }
 
   private static ReviewUser getCaller(RequestContext request) {
@@ -147,11 +188,15 @@ public final class VoteRoutes {
 
   private void submitPending(RequestContext request) {
     requirePendingId(request);
-    publishDraft(request);
+    publishDraft(request, /* requiresPending= */ true);
   }
 
-  /** A field that the request omits comes from the draft. */
-  private void publishDraft(RequestContext request) {
+  /**
+   * A field that the request omits comes from the draft.
+   *
+   * @param requiresPending whether to refuse an approval for which neither names a revision
+   */
+  private void publishDraft(RequestContext request, boolean requiresPending) {
     VoteInput input = request.readBody(VoteInput.class);
     int number = PullRequests.getNumber(request);
     ReviewDraft summary =
@@ -173,14 +218,22 @@ public final class VoteRoutes {
                           ? null
                           : snapshot.reviews().getRevision(review, draft.getRevision()).getHeadId();
                   String commitId = nullToEmpty(input.commitId());
+                  boolean approves = draft.getVerdict() == Verdict.APPROVE;
                   // The user may not have seen a retarget, whose revision has the same head.
                   if (input.revision() != null
                       || (!commitId.isEmpty() && !commitId.equalsIgnoreCase(draftHeadId))) {
-                    boolean approves = draft.getVerdict() == Verdict.APPROVE;
                     draft.setRevision(
                         resolveRevision(request, snapshot, input, approves).getNumber());
                   } else if (draft.getRevision() == 0) {
+                    if (requiresPending && approves && !isRepeat(request, snapshot)) {
+                      throw HttpError.invalid(
+                          "You have no pending review of #%d; set commit_id or revision"
+                              .formatted(number));
+                    }
                     draft.setRevision(DraftService.getCommentedRevision(draft));
+                  } else if (approves && !isRepeat(request, snapshot)) {
+                    createRevisions(request, snapshot)
+                        .requireUnambiguous(draft.getRevision(), draft.getAmbiguousRevision());
                   }
                   return draft.build();
                 });

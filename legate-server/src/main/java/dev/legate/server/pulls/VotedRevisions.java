@@ -1,28 +1,25 @@
 package dev.legate.server.pulls;
 
 import dev.legate.core.proto.Review;
-import dev.legate.core.proto.ReviewUser;
 import dev.legate.core.proto.Revision;
-import dev.legate.core.proto.Verdict;
-import dev.legate.core.proto.Vote;
 import dev.legate.core.review.BranchLifetime;
 import dev.legate.server.http.HttpError;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 
 /** Resolves the revision that a vote names. After a retarget, several have the same head. */
-record VotedRevisions(RenderContext context, Review review, ReviewUser voter) {
+record VotedRevisions(RenderContext context, Review review) {
   /**
    * Returns revision {@code number}, else the latest one of {@code commitId}, else the current one.
    *
-   * @param mayApprove whether to refuse a {@code commitId} that stands for different changes
+   * @param approves whether to refuse a {@code commitId} that stands for different changes
    */
-  Revision resolveRevision(@Nullable Integer number, String commitId, boolean mayApprove)
+  Revision resolveRevision(@Nullable Integer number, String commitId, boolean approves)
       throws IOException {
     if (number == null) {
       Revision latest = CommentInput.findRevision(context.reviews(), review, commitId);
-      if (mayApprove && !commitId.isEmpty()) {
-        requireUnambiguous(latest);
+      if (approves && !commitId.isEmpty()) {
+        requireUnambiguous(latest.getNumber(), findAmbiguousRevision(latest));
       }
       return latest;
     }
@@ -38,41 +35,40 @@ record VotedRevisions(RenderContext context, Review review, ReviewUser voter) {
     return revision;
   }
 
-  private void requireUnambiguous(Revision latest) throws IOException {
+  /**
+   * Returns the number of an earlier revision with the head of {@code latest} and another target,
+   * whose approval would not hold for {@code latest}, or 0. The current revision is irrelevant,
+   * because the author can reset the branch.
+   */
+  int findAmbiguousRevision(Revision latest) throws IOException {
     for (Revision earlier : context.reviews().listRevisions(review.getNumber())) {
-      if (earlier.getHeadId().equals(latest.getHeadId())
+      if (earlier.getNumber() < latest.getNumber()
+          && earlier.getHeadId().equals(latest.getHeadId())
           && !traceTarget(earlier).isSameBranch(traceTarget(latest))
-          && !wouldApprovalCount(earlier)
-          && wouldApprovalCount(latest)) {
-        throw HttpError.invalid(
-            "commit_id %.10s is the head of revisions %d and %d, which target %s and %s; set revision to the one that you reviewed, or approve on the review's page"
-                .formatted(
-                    latest.getHeadId(),
-                    earlier.getNumber(),
-                    latest.getNumber(),
-                    earlier.getTargetBranch(),
-                    latest.getTargetBranch()));
+          && !context.mergeChecker().carriesOver(context.snapshot(), review, earlier, latest)) {
+        return earlier.getNumber();
       }
     }
+    return 0;
+  }
+
+  /** Refuses an approval of revision {@code number} unless {@code ambiguousNumber} is 0. */
+  void requireUnambiguous(int number, int ambiguousNumber) {
+    if (ambiguousNumber == 0) {
+      return;
+    }
+    Revision latest = context.reviews().getRevision(review, number);
+    throw HttpError.invalid(
+        "commit_id %.10s is the head of revisions %d and %d, which target %s and %s; set revision to the one that you reviewed, or approve on the review's page"
+            .formatted(
+                latest.getHeadId(),
+                ambiguousNumber,
+                number,
+                context.reviews().getRevision(review, ambiguousNumber).getTargetBranch(),
+                latest.getTargetBranch()));
   }
 
   private BranchLifetime traceTarget(Revision revision) {
     return BranchLifetime.ofTarget(context.reviews(), review, revision);
-  }
-
-  private boolean wouldApprovalCount(Revision revision) throws IOException {
-    Vote.Builder approval =
-        Vote.newBuilder()
-            .setUser(voter)
-            .setVerdict(Verdict.APPROVE)
-            .setRevision(revision.getNumber())
-            .setBaseId(context.getRange(review, revision).formatBaseId());
-    Review approved = review.toBuilder().clearVotes().addVotes(approval).build();
-    return context
-        .mergeChecker()
-        .countVotes(context.snapshot(), context.links().project(), approved)
-        .getFirst()
-        .validity()
-        .counts();
   }
 }

@@ -190,7 +190,11 @@ public final class CommentService {
       ProjectAccess access, int number, PublishComments batch, OutcomeUnknownException failure) {
     try {
       drafts.saveBatch(
-          access, number, batch.toBuilder().setUnconfirmed(true).build(), /* requestId= */ "");
+          access,
+          number,
+          batch.toBuilder().setUnconfirmed(true).build(),
+          /* ambiguousRevision= */ 0,
+          /* requestId= */ "");
     } catch (RefusedException e) {
       // A refusal would deny that the vote may have arrived.
       failure.addSuppressed(e);
@@ -203,11 +207,17 @@ public final class CommentService {
   }
 
   /** Adds the comments of {@code batch} to the user's draft, and makes its body the draft's. */
-  public void saveDraft(ProjectAccess access, int number, PublishComments batch, String requestId) {
+  public void saveDraft(
+      ProjectAccess access,
+      int number,
+      PublishComments batch,
+      int ambiguousRevision,
+      String requestId) {
     drafts.saveBatch(
         access,
         number,
         store.read(access.projectId(), snapshot -> prepareBatch(snapshot, access, number, batch)),
+        ambiguousRevision,
         requestId);
   }
 

@@ -145,7 +145,12 @@ public final class DraftService {
   }
 
   /** Replaces the draft's summary and vote, and adds the comments that it does not have yet. */
-  void saveBatch(ProjectAccess access, int number, PublishComments batch, String requestId) {
+  void saveBatch(
+      ProjectAccess access,
+      int number,
+      PublishComments batch,
+      int ambiguousRevision,
+      String requestId) {
     batch.getCommentsList().forEach(comment -> checkBody(comment.getBody()));
     PublishComments identified = assignIds(batch, requestId);
     updateDraft(
@@ -160,7 +165,13 @@ public final class DraftService {
           if (batch.getUnconfirmed() && !draft.getBody().isEmpty() && !hasSummary(draft, batch)) {
             throw new RefusedException(Code.INVALID, "your draft has another summary");
           }
+          // An unconfirmed request for changes does not tell which revision its voter has read.
+          boolean keepsAmbiguity =
+              batch.getVerdict() == Verdict.REQUEST_CHANGES
+                  && batch.getRevision() == draft.getRevision();
           draft
+              .setAmbiguousRevision(
+                  keepsAmbiguity ? draft.getAmbiguousRevision() : ambiguousRevision)
               .setBody(batch.getBody())
               .setVerdict(batch.getVerdict())
               .setRevision(batch.getRevision())
@@ -232,9 +243,14 @@ public final class DraftService {
       draft.clearBody();
     }
     if (draft.getVerdict() == Verdict.NO_VERDICT && draft.getBody().isEmpty()) {
-      List<NewComment> comments = List.copyOf(draft.getCommentsList());
-      int revision = comments.isEmpty() ? 0 : draft.getRevision();
-      draft.clear().addAllComments(comments).setRevision(revision);
+      ReviewDraft previous = draft.build();
+      draft.clear();
+      if (previous.getCommentsCount() > 0) {
+        draft
+            .addAllComments(previous.getCommentsList())
+            .setRevision(previous.getRevision())
+            .setAmbiguousRevision(previous.getAmbiguousRevision());
+      }
     }
   }
 

@@ -11,7 +11,6 @@ import dev.legate.cli.client.RestResponse;
 import dev.legate.testing.client.StockGit;
 import dev.legate.testing.cluster.TestCluster;
 import dev.legate.testing.cluster.TestSite;
-import dev.legate.testsupport.ExpectedFailure;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -247,7 +246,8 @@ class ReviewTargetTest {
     Map<String, ?> approval = Map.of("event", "APPROVE", "commit_id", headId);
     assertRefused(chen.send("POST", votesPath, approval), 422, "revisions 1 and 2");
     assertRefused(chen.send("POST", draftPath, approval), 422, "revisions 1 and 2");
-    assertRefused(chen.send("POST", votesPath, Map.of("commit_id", headId)), 422, "revisions 1");
+    chen.post(votesPath, Map.of("commit_id", headId));
+    assertRefused(chen.send("POST", draftPath, approval), 422, "revisions 1 and 2");
     chen.post(votesPath, Map.of("event", "REQUEST_CHANGES", "commit_id", headId));
     chen.post(votesPath, Map.of("event", "APPROVE", "commit_id", headId, "revision", 1));
     assertRefused(fixture.tryMerge(replica, child, Map.of()), 405, "0 of 1");
@@ -257,11 +257,8 @@ class ReviewTargetTest {
   }
 
   @Test
-  @ExpectedFailure(journal = "bug-approval-after-unseen-retarget.md", message = "revisions 1 and 2")
   void acceptsPendingCommentOnACommitThatARetargetMadeAmbiguous() {
-    fixture.openReview(replica, "parent", "a.txt", "a\n");
-    int child = openChildReview(replica, "child", "bangalore/parent");
-    api.patch(fixture.formatPullPath(child, ""), Map.of("base", "main"));
+    int child = openRetargetedReview();
     RestClient chen = replica.api(fixture.chen);
     String votesPath = fixture.formatPullPath(child, "/reviews");
     Map<String, ?> pending = Map.of("commit_id", git.resolveRevision("HEAD"), "body", "A question");
@@ -274,7 +271,35 @@ class ReviewTargetTest {
   }
 
   @Test
-  @ExpectedFailure(journal = "bug-approval-after-unseen-retarget.md", message = "expected: 422")
+  void ambiguousPendingReviewCannotApproveAfterAPushOrASeparateVote() {
+    int child = openRetargetedReview();
+    RestClient chen = replica.api(fixture.chen);
+    String votesPath = fixture.formatPullPath(child, "/reviews");
+    String headId = git.resolveRevision("HEAD");
+    Map<String, ?> comment = Map.of("path", "a.txt", "line", 1, "body", "Why?");
+    Map<String, ?> approval = Map.of("event", "APPROVE");
+    Map<String, ?> objection = Map.of("event", "REQUEST_CHANGES", "commit_id", headId);
+    String eventsPath =
+        votesPath + "/" + chen.post(votesPath, Map.of("commit_id", headId)).path("id") + "/events";
+
+    chen.post(votesPath, objection);
+    assertRefused(chen.send("POST", eventsPath, approval), 422, "no pending review");
+
+    chen.post(votesPath, Map.of("commit_id", headId, "comments", List.of(comment)));
+    chen.post(votesPath, objection);
+    assertRefused(chen.send("POST", eventsPath, approval), 422, "revisions 1 and 2");
+    git.commitFile("later.txt", "text\n", "Add later");
+    fixture.push(replica, "HEAD");
+    assertRefused(chen.send("POST", eventsPath, approval), 422, "revisions 1 and 2");
+
+    git.run("reset", "--hard", headId);
+    fixture.push(replica, "HEAD");
+    chen.post(votesPath, Map.of("commit_id", headId, "revision", 2));
+    chen.post(eventsPath, approval);
+    fixture.tryMerge(replica, child, Map.of()).requireSuccess();
+  }
+
+  @Test
   void refusesAmbiguousApprovalWhileALaterPushOutdatesItsCommit() {
     int child = openRetargetedReview();
     Map<String, ?> approval = Map.of("event", "APPROVE", "commit_id", git.resolveRevision("HEAD"));

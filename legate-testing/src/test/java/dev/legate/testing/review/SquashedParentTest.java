@@ -12,6 +12,7 @@ import dev.legate.testing.client.StockGit;
 import dev.legate.testing.cluster.TestSite;
 import dev.legate.testsupport.ExpectedFailure;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -189,7 +190,6 @@ class SquashedParentTest {
   }
 
   @Test
-  @ExpectedFailure(journal = "bug-update-ends-approval.md", message = "outdated")
   void updateKeepsTheApprovalAfterMainEditsAFileThatTheChildMerged() {
     fixture.advanceMain("main.txt", "text\n");
     mergeIntoChild("main");
@@ -204,7 +204,6 @@ class SquashedParentTest {
   }
 
   @Test
-  @ExpectedFailure(journal = "bug-update-ends-approval.md", message = "outdated")
   void updateKeepsTheApprovalAfterMainEditsAFileOfAContainedBranch() {
     int side = fixture.openReview(replica, "side", "side.txt", "text\n");
     int work = openStackedReview("work", "side", "work.txt", "text\n");
@@ -230,6 +229,22 @@ class SquashedParentTest {
     fixture.push(replica, "HEAD");
 
     mergeParent("squash");
+
+    assertThat(listFiles(child)).doesNotContain("parent.txt");
+  }
+
+  @Test
+  @ExpectedFailure(journal = "bug-squashed-parent-with-two-bases.md", message = "parent\\.txt")
+  void childThatMergedMainOmitsAParentWithAMergeCommit() {
+    // The newer merge base is the diff's, and commit times have a resolution of one second.
+    git.run("switch", "main");
+    git.withEnvironment(
+            "GIT_COMMITTER_DATE", Instant.now().plusSeconds(60).getEpochSecond() + " +0000")
+        .commitFile("main.txt", "text\n", "Advance main");
+    git.run("push", "origin", "main");
+    mergeIntoChild("main");
+
+    mergeParent("merge");
 
     assertThat(listFiles(child)).doesNotContain("parent.txt");
   }
