@@ -13,7 +13,11 @@ without which a restored primary waits for that replica.
 
 **Cost:** Each appears in the audit log, without an actor.
 
-**Limit:** Format 3 kept no record of a deletion, so a restore brings back a setting that it deleted after the backup. A fix was
-drafted but not run or merged: a peer remembers that it has all of a site's settings, and the recovery then deletes the remaining local entries.
+**Deleted hooks:** Format 3 kept no record of a deletion, so a restore brought back a hook that it deleted after the backup. A site that has
+issued more hook IDs than it has rows for now also writes the setting `legacy_webhooks`, after it has replicated its hooks. A recovery that
+gets this setting deletes the hooks that only its backup has. Other sites write nothing.
 
-**Test:** `LegacySettingsTest`. Its `restoreOmitsHookThatFormat3Deleted` is expected to fail.
+**Open:** A restore still brings back a local suspension that format 3 ended, and probably a lease default that it removed (read). Neither leaves a trace
+like the counter of hook IDs. A marker at every site would add a catalog record to each installation, and a wrong one would end a suspension.
+
+**Test:** `LegacySettingsTest`. Its `restoreOmitsSuspensionThatFormat3Ended` is expected to fail.

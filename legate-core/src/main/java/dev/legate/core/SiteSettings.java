@@ -19,6 +19,9 @@ import java.util.TreeMap;
  * catalog or of a project, so a restored site recovers them from its peers.
  */
 public final class SiteSettings {
+  /** The local entry that counts the webhook IDs that this site has issued. */
+  public static final String HOOK_COUNTER_KEY = "webhook-counter";
+
   /** Keyed by "SITE/KEY". A row, even an empty one, overrides format version 3's local entry. */
   private static final Table<SiteSetting> SETTINGS = Table.ofMessages(0x5e, SiteSetting.parser());
 

@@ -5,6 +5,7 @@ import static dev.legate.core.ProjectView.CATALOG_ID;
 import com.google.protobuf.ByteString;
 import dev.legate.cluster.SiteLog;
 import dev.legate.core.LocalEntries;
+import dev.legate.core.ProjectView;
 import dev.legate.core.RefusedException;
 import dev.legate.core.SiteSettings;
 import dev.legate.federation.link.Links;
@@ -18,6 +19,10 @@ import java.util.List;
  */
 final class LegacySettingsPublisher {
   private static final Duration POLL_INTERVAL = Duration.ofSeconds(5);
+  private static final String HOOK_PREFIX = "webhook/";
+
+  /** The setting that says that this site has replicated all the hooks that it stored locally. */
+  private static final String HOOKS_PUBLISHED_KEY = "legacy_webhooks/" + CATALOG_ID;
 
   private final LocalSite site;
   private final SiteLog log;
@@ -32,12 +37,25 @@ final class LegacySettingsPublisher {
     scheduler.repeat("publish-legacy-settings", POLL_INTERVAL, this::publishSettings);
   }
 
+  /**
+   * Deletes the local hooks that a restore brought back, if the recovered settings are complete
+   * without them. Format 3 kept no record of a deletion.
+   */
+  static void deleteObsoleteHooks(LocalSite site, SiteLog log) {
+    ProjectView catalog = log.syncCatalog();
+    if (new SiteSettings(catalog).find(HOOKS_PUBLISHED_KEY).isPresent()) {
+      for (String key : catalog.local().list(HOOK_PREFIX).keySet()) {
+        site.writeLocal(CATALOG_ID, LocalEntries.deleteKey(key).toBuilder());
+      }
+    }
+  }
+
   private void publishSettings() {
     if (finished || !site.isCoordinator() || site.isRecovering() || site.isRetired()) {
       return;
     }
     SiteSettings settings = new SiteSettings(log.syncCatalog());
-    for (String prefix : List.of("webhook/", "suspension/")) {
+    for (String prefix : List.of(HOOK_PREFIX, "suspension/")) {
       log.catalog()
           .local()
           .list(prefix)
@@ -49,6 +67,7 @@ final class LegacySettingsPublisher {
             site.writeLocal(CATALOG_ID, LocalEntries.deleteKey(key).toBuilder());
           });
     }
+    markHooksPublished();
     for (String peer : site.loadTopology().listPeers()) {
       String key = Links.formatAddressesSetting(peer);
       log.catalog()
@@ -58,6 +77,20 @@ final class LegacySettingsPublisher {
           .ifPresent(addresses -> publishSetting(key, ByteString.EMPTY, addresses));
     }
     finished = true;
+  }
+
+  /**
+   * Writes nothing unless a hook was deleted without a record, which leaves its ID without a row.
+   */
+  private void markHooksPublished() {
+    ProjectView catalog = log.syncCatalog();
+    SiteSettings settings = new SiteSettings(catalog);
+    long rowCount =
+        settings.listOwnRows().stream().filter(row -> row.getKey().startsWith(HOOK_PREFIX)).count();
+    if (LocalEntries.readCounter(catalog.local(), SiteSettings.HOOK_COUNTER_KEY) > rowCount
+        && settings.find(HOOKS_PUBLISHED_KEY).isEmpty()) {
+      publishSetting(HOOKS_PUBLISHED_KEY, ByteString.EMPTY, ByteString.copyFromUtf8("published"));
+    }
   }
 
   private void publishSetting(String key, ByteString expectedValue, ByteString value) {

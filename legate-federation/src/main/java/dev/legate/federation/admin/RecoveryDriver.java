@@ -207,6 +207,7 @@ final class RecoveryDriver implements Recovery.Environment {
   }
 
   private void finishRecovery(boolean writable) {
+    LegacySettingsPublisher.deleteObsoleteHooks(site, log);
     lfsRecovery.recoverObjects(listProjectIds());
     if (writable) {
       LifecycleRepair.repairProjects(site, log);

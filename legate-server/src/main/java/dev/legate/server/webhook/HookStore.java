@@ -22,7 +22,7 @@ import java.util.stream.Stream;
 /** The site's hooks. They are stored with the catalog, so every node has all of them. */
 final class HookStore {
   private static final String KEY_PREFIX = "webhook/";
-  private static final String COUNTER_KEY = "webhook-counter";
+  private static final String COUNTER_KEY = SiteSettings.HOOK_COUNTER_KEY;
   private static final int COUNTER_BITS = 21;
   private static final int INCARNATION_BITS = 5;
   private static final int MAX_INSERT_ATTEMPTS = 50;

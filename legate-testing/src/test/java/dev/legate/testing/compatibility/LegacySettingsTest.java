@@ -34,6 +34,7 @@ import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -101,7 +102,6 @@ class LegacySettingsTest {
   }
 
   @Test
-  @ExpectedFailure(journal = "bug-restore-loses-legacy-settings.md", message = "deleted hooks")
   void restoreOmitsHookThatFormat3Deleted(@TempDir Path backup) throws IOException {
     try (TestCluster cluster = TestCluster.builder().nodesPerSite(1).start()) {
       TestSite site = cluster.primary();
@@ -110,18 +110,50 @@ class LegacySettingsTest {
           api.post("/api/v3/admin/organizations", Map.of("login", "acme")).path("id").asLong();
       cluster.awaitConvergence();
       site.runCli(cluster.admin(), "backup", "create", backup.toString()).requireSuccess();
+      // Format 3 created two hooks before the backup, and deleted the first one afterwards.
+      Webhook.Builder hook = Webhook.newBuilder().setTargetId(organizationId).setUrl(HOOK_URL);
+      String keyPrefix = "webhook/" + organizationId;
+      Map<String, ByteString> entries = new HashMap<>();
+      entries.put("webhook-counter", LocalEntries.encodeCounter(2));
+      entries.put(keyPrefix + "/00000002", hook.setId(2).build().toByteString());
+      cluster.killSite(site);
+      writeLocalEntries(cluster, site.node(0), entries);
+      cluster.startSite(site);
+      awaitAuditAction(api, "legacy_webhooks.set");
+      cluster.awaitConvergence();
 
       cluster.restoreSite(site, backup);
-      // This entry stands for a hook in the backup that format 3 deleted afterwards.
-      Webhook hook =
-          Webhook.newBuilder().setId(1).setTargetId(organizationId).setUrl(HOOK_URL).build();
+      entries.put(keyPrefix + "/00000001", hook.setId(1).build().toByteString());
+      writeLocalEntries(cluster, site.node(0), entries);
+      cluster.startSite(site);
+
+      assertThat(api.get("/api/v3/orgs/acme/hooks").findValuesAsText("id"))
+          .as("hook IDs")
+          .containsExactly("2");
+    }
+  }
+
+  @Test
+  @ExpectedFailure(journal = "bug-restore-loses-legacy-settings.md", message = "unsuspended user")
+  void restoreOmitsSuspensionThatFormat3Ended(@TempDir Path backup) throws IOException {
+    try (TestCluster cluster = TestCluster.builder().nodesPerSite(1).start()) {
+      TestSite site = cluster.primary();
+      TestUser user = cluster.createUser("asha");
+      long userId = site.api(user).get("/api/v3/user").path("id").asLong();
+      cluster.awaitConvergence();
+      site.runCli(cluster.admin(), "backup", "create", backup.toString()).requireSuccess();
+
+      cluster.restoreSite(site, backup);
+      // This entry stands for a suspension in the backup that format 3 ended afterwards.
       writeLocalEntries(
           cluster,
           site.node(0),
-          Map.of("webhook/" + organizationId + "/00000001", hook.toByteString()));
+          Map.of("suspension/" + userId, ByteString.copyFromUtf8(user.login())));
       cluster.startSite(site);
 
-      assertThat(api.get("/api/v3/orgs/acme/hooks")).as("deleted hooks").isEmpty();
+      assertThat(site.api(user).send("GET", "/api/v3/user", null).status())
+          .as("status for the unsuspended user")
+          .isEqualTo(200);
     }
   }
 
@@ -160,13 +192,7 @@ class LegacySettingsTest {
           cluster, site.node(0), Map.of("webhook/" + projectId + "/00000001", hook.toByteString()));
       cluster.startSite(site);
       var _ = receiver.awaitBodyContaining(backlogId);
-      await()
-          .atMost(TestCluster.TIMEOUT)
-          .until(() ->
-              site.api(admin)
-                  .get("/api/legate/v1/audit-log")
-                  .findValuesAsText("action")
-                  .contains("webhook.set"));
+      awaitAuditAction(site.api(admin), "webhook.set");
       cluster.awaitConvergence();
 
       cluster.restoreSite(site, backup);
@@ -181,6 +207,13 @@ class LegacySettingsTest {
           .as("pushes that the restored hook received")
           .contains(backlogId, laterId);
     }
+  }
+
+  private static void awaitAuditAction(RestClient api, String action) {
+    await(action)
+        .atMost(TestCluster.TIMEOUT)
+        .until(
+            () -> api.get("/api/legate/v1/audit-log").findValuesAsText("action").contains(action));
   }
 
   private static void writeLocalEntries(
