@@ -1,5 +1,6 @@
 package dev.legate.core.review;
 
+import dev.legate.testsupport.ExpectedFailure;
 import static dev.legate.core.TestSite.formatId;
 import static dev.legate.core.review.ReviewCommands.ASHA;
 import static dev.legate.core.review.ReviewCommands.BEN;
@@ -204,6 +205,37 @@ class ReviewStateMachineTest extends TwoSiteFixture {
     assertThat(listAttention(number)).containsExactly(BEN);
     bangalore.accept(buildEdit(number, ReviewEdit.newBuilder().setClosed(true)));
     assertThat(listAttention(number)).isEmpty();
+  }
+
+  @Test
+  @ExpectedFailure(journal = "bug-reopening-revives-attention.md", message = "were not expected:.*chen")
+  void reopeningAddsOnlyReviewersToTheAttentionSet() {
+    int number = openReview();
+    bangalore.accept(buildEdit(number, ReviewEdit.newBuilder().addAddedReviewers(BEN)));
+    Attention.Builder entry = Attention.newBuilder().setUser(CHEN).setRequired(true);
+    bangalore.accept(buildCommand(ASHA, number, command -> command.setSetAttention(entry)));
+    bangalore.accept(buildEdit(number, ReviewEdit.newBuilder().setClosed(true)));
+
+    bangalore.accept(buildEdit(number, ReviewEdit.newBuilder().setClosed(false)));
+
+    assertThat(listAttention(number)).containsExactly(BEN);
+  }
+
+  @Test
+  @ExpectedFailure(journal = "bug-dismissed-vote-reads-as-cast.md", message = "\\[false, false, false, false]")
+  void voteStaysDismissedAfterItsUserVotesAgain() {
+    int number = openReview();
+    bangalore.accept(buildVote(BEN, number, Verdict.REQUEST_CHANGES));
+    bangalore.accept(buildVote(BEN, number, Verdict.APPROVE));
+    bangalore.accept(buildEdit(number, ReviewEdit.newBuilder().setDismissedVoterId(BEN.getId())));
+
+    bangalore.accept(buildVote(BEN, number, Verdict.REQUEST_CHANGES));
+    bangalore.accept(buildVote(BEN, number, Verdict.APPROVE));
+
+    ReviewView reviews = viewReviews(bangalore);
+    assertThat(reviews.listCommentHeaders(number))
+        .map(summary -> reviews.isVoteDismissed(reviews.getReview(number), summary))
+        .containsExactly(false, true, false, false);
   }
 
   @Test

@@ -1,5 +1,6 @@
 package dev.legate.testing.catalog;
 
+import dev.legate.testsupport.ExpectedFailure;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
@@ -179,6 +180,19 @@ class WebhookTest {
         .containsExactly(rejected.getGuid());
     assertThat(replica.get(hookPath + "/deliveries/1").path("status_code").asInt()).isEqualTo(400);
     assertThat(replica.get(hookPath).toString()).doesNotContain(SECRET);
+  }
+
+  @Test
+  @ExpectedFailure(journal = "bug-masked-secret-is-stored.md", message = "expected: .sha256=")
+  void keepsTheSecretWhenItsConfigIsSentBack() throws GeneralSecurityException {
+    String hookPath = createHook(replica, receiver, "push");
+
+    replica.patch(hookPath, Map.of("config", replica.get(hookPath).path("config")));
+
+    git.run("push", "origin", "HEAD:refs/heads/bangalore/signed");
+    Received delivery = receiver.awaitDeliveries(200, 1).getFirst();
+    assertThat(delivery.headers().getFirst("X-Hub-Signature-256"))
+        .isEqualTo(computeSignature(delivery.body()));
   }
 
   @Test
