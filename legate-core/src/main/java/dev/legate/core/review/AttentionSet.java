@@ -5,6 +5,7 @@ import dev.legate.core.kv.Key;
 import dev.legate.core.proto.Attention;
 import dev.legate.core.proto.ReviewChange;
 import dev.legate.core.proto.ReviewUser;
+import dev.legate.core.proto.WriteStamp;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -45,6 +46,13 @@ final class AttentionSet {
         .isPresent()) {
       changesByUserId.put(user.getId(), createEntry(user).build());
     }
+  }
+
+  /** Removes the entries that {@code closing} hides, which would return without its stamp. */
+  void removeUpTo(WriteStamp closing) {
+    context.view().tables().list(ReviewTables.ATTENTION, Key.of(number)).stream()
+        .filter(entry -> entry.getStamp().getLogicalTime() <= closing.getLogicalTime())
+        .forEach(entry -> remove(entry.getUser()));
   }
 
   void emitChanges() {

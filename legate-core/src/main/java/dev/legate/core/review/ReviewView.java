@@ -18,6 +18,7 @@ import dev.legate.core.proto.ReviewActivity;
 import dev.legate.core.proto.ReviewEvent;
 import dev.legate.core.proto.Revision;
 import dev.legate.core.proto.SiteState;
+import dev.legate.core.proto.Verdict;
 import dev.legate.core.proto.Vote;
 import dev.legate.core.stream.VersionVectors;
 import java.util.ArrayList;
@@ -280,13 +281,36 @@ public final class ReviewView {
 
   /**
    * Returns whether the vote of {@code summary} was dismissed, or arrived without replacing its
-   * user's vote. A vote that a later one has replaced is not dismissed, as on GitHub.
+   * user's vote. A later vote neither dismisses it nor undoes its dismissal, as on GitHub.
    */
   public boolean isVoteDismissed(Review review, Comment summary) {
-    return Reviews.findVote(review, summary.getAuthor().getId())
-        .map(vote -> QueuedVotes.getSummaryStamp(tables, review.getNumber(), vote))
-        .filter(counted -> StampOrder.ASCENDING.compare(counted, summary.getCreated()) >= 0)
-        .isEmpty();
+    int order =
+        Reviews.findVote(review, summary.getAuthor().getId())
+            .map(vote -> QueuedVotes.getSummaryStamp(tables, review.getNumber(), vote))
+            .map(counted -> StampOrder.ASCENDING.compare(counted, summary.getCreated()))
+            .orElse(-1);
+    if (order <= 0) {
+      return order < 0;
+    }
+    return streamEvents(review.getNumber())
+        .filter(event ->
+            event.getKind() == ReviewEvent.Kind.VOTE_DISMISSED
+                && event.getDetail().equals(summary.getAuthor().getLogin())
+                && StampOrder.ASCENDING.compare(event.getStamp(), summary.getCreated()) > 0)
+        .findFirst()
+        .flatMap(dismissal -> findDismissedSummary(review.getNumber(), dismissal))
+        .filter(header -> header.getId() == summary.getId())
+        .isPresent();
+  }
+
+  /** Returns the header of the last vote before {@code dismissal} of the user that it names. */
+  public Optional<Comment> findDismissedSummary(int number, ReviewEvent dismissal) {
+    return listCommentHeaders(number).reversed().stream()
+        .filter(header ->
+            header.getVerdict() != Verdict.NO_VERDICT
+                && header.getAuthor().getLogin().equals(dismissal.getDetail())
+                && StampOrder.ASCENDING.compare(header.getCreated(), dismissal.getStamp()) < 0)
+        .findFirst();
   }
 
   /** Returns a comment, even a deleted one. */

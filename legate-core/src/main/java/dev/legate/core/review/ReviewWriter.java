@@ -316,6 +316,9 @@ final class ReviewWriter {
           "review #%d no longer follows %s; open a new review"
               .formatted(review.getNumber(), review.getSourceBranch()));
     }
+    if (context.command().getFormatVersion() >= 5) {
+      attention.removeUpTo(review.getClosed());
+    }
     review
         .setState(Review.State.OPEN)
         .clearClosed()

@@ -1,6 +1,5 @@
 package dev.legate.core.review;
 
-import dev.legate.testsupport.ExpectedFailure;
 import static dev.legate.core.TestSite.formatId;
 import static dev.legate.core.review.ReviewCommands.ASHA;
 import static dev.legate.core.review.ReviewCommands.BEN;
@@ -208,7 +207,6 @@ class ReviewStateMachineTest extends TwoSiteFixture {
   }
 
   @Test
-  @ExpectedFailure(journal = "bug-reopening-revives-attention.md", message = "were not expected:.*chen")
   void reopeningAddsOnlyReviewersToTheAttentionSet() {
     int number = openReview();
     bangalore.accept(buildEdit(number, ReviewEdit.newBuilder().addAddedReviewers(BEN)));
@@ -222,7 +220,6 @@ class ReviewStateMachineTest extends TwoSiteFixture {
   }
 
   @Test
-  @ExpectedFailure(journal = "bug-dismissed-vote-reads-as-cast.md", message = "\\[false, false, false, false]")
   void voteStaysDismissedAfterItsUserVotesAgain() {
     int number = openReview();
     bangalore.accept(buildVote(BEN, number, Verdict.REQUEST_CHANGES));

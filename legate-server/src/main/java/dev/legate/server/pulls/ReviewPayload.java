@@ -9,10 +9,8 @@ import dev.legate.core.proto.ReviewActivity;
 import dev.legate.core.proto.ReviewChange;
 import dev.legate.core.proto.ReviewEvent;
 import dev.legate.core.proto.ReviewUser;
-import dev.legate.core.proto.Verdict;
 import dev.legate.core.review.ReviewView;
 import dev.legate.core.review.Reviews;
-import dev.legate.core.review.StampOrder;
 import dev.legate.server.browse.CommitInfo;
 import dev.legate.server.repository.CommitJson;
 import java.io.IOException;
@@ -57,13 +55,7 @@ record ReviewPayload(RenderContext context, ObjectNode payload) {
 
   void putDismissal(Review review, ReviewEvent dismissal) throws IOException {
     Comment summary =
-        context.reviews().listCommentHeaders(review.getNumber()).reversed().stream()
-            .filter(header ->
-                header.getVerdict() != Verdict.NO_VERDICT
-                    && header.getAuthor().getLogin().equals(dismissal.getDetail())
-                    && StampOrder.ASCENDING.compare(header.getCreated(), dismissal.getStamp()) < 0)
-            .findFirst()
-            .orElseThrow();
+        context.reviews().findDismissedSummary(review.getNumber(), dismissal).orElseThrow();
     putComment("dismissed", context.reviews().loadBody(summary));
     payload.withObjectProperty("review").put("state", "dismissed");
   }

@@ -185,7 +185,7 @@ final class WebhookRoutes {
             .put("content_type", hook.getFormEncoded() ? "form" : "json")
             .put("insecure_ssl", "0");
     if (!hook.getSecret().isEmpty()) {
-      config.put("secret", "********");
+      config.put("secret", WebhookService.MASKED_SECRET);
     }
     return json;
   }

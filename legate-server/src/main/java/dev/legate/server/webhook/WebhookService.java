@@ -34,6 +34,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Manages this site's hooks. The methods for deliveries run on a node that holds the project. */
 public final class WebhookService {
+  /** Stands for the stored secret, in responses and in updates. */
+  static final String MASKED_SECRET = "********";
+
   /** The events that Legate sends. A hook may name others, which never occur. */
   public static final ImmutableList<String> EVENT_NAMES =
       ImmutableList.of(
@@ -311,7 +314,12 @@ public final class WebhookService {
 
   private void applySettings(Webhook.Builder hook, Settings settings) {
     Optional.ofNullable(settings.url()).map(String::strip).ifPresent(hook::setUrl);
-    if (settings.secret() != null && !settings.secret().equals(hook.getSecret())) {
+    if (MASKED_SECRET.equals(settings.secret())) {
+      if (hook.getSecret().isEmpty()) {
+        throw new RefusedException(
+            Code.INVALID, "secret is the mask %s; send the secret itself".formatted(MASKED_SECRET));
+      }
+    } else if (settings.secret() != null && !settings.secret().equals(hook.getSecret())) {
       hook.setSecret(settings.secret()).setSecretVersion(hook.getSecretVersion() + 1);
     }
     Optional.ofNullable(settings.formEncoded()).ifPresent(hook::setFormEncoded);

@@ -1,6 +1,5 @@
 package dev.legate.testing.catalog;
 
-import dev.legate.testsupport.ExpectedFailure;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
@@ -183,7 +182,6 @@ class WebhookTest {
   }
 
   @Test
-  @ExpectedFailure(journal = "bug-masked-secret-is-stored.md", message = "expected: .sha256=")
   void keepsTheSecretWhenItsConfigIsSentBack() throws GeneralSecurityException {
     String hookPath = createHook(replica, receiver, "push");
 
