@@ -1,5 +1,6 @@
 package dev.legate.server.review;
 
+import org.eclipse.jgit.revwalk.FooterLine;
 import com.google.common.base.Ascii;
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Splitter;
@@ -106,8 +107,12 @@ final class UploadedCommits {
   }
 
   private static String findChangeId(RevCommit commit) {
-    List<String> values =
-        commit.getFooterLines(CHANGE_ID_KEY).stream().map(String::strip).distinct().toList();
+    List<String> footers = commit.getFooterLines(CHANGE_ID_KEY);
+    if (footers.isEmpty()) {
+      String message = removeTrailingComments(commit.getFullMessage());
+      footers = FooterLine.getValues(FooterLine.fromMessage(message), CHANGE_ID_KEY);
+    }
+    List<String> values = footers.stream().map(String::strip).distinct().toList();
     if (values.isEmpty()) {
       return "";
     }
@@ -119,6 +124,22 @@ final class UploadedCommits {
           commit, "has a Change-Id that is not one word of at most 128 letters and digits");
     }
     return values.getFirst();
+  }
+
+  /** Git puts trailers above final comment lines and a list of conflicts, which it can keep. */
+  private static String removeTrailingComments(String message) {
+    int end = message.length();
+    for (int lineEnd = end; lineEnd > 0; ) {
+      int lineStart = message.lastIndexOf('\n', lineEnd - 2) + 1;
+      String line = message.substring(lineStart, lineEnd);
+      if (line.startsWith("#") || line.equals("Conflicts:\n")) {
+        end = lineStart;
+      } else if (!line.isBlank() && !line.startsWith("\t")) {
+        break;
+      }
+      lineEnd = lineStart;
+    }
+    return message.substring(0, end);
   }
 
   private static UploadedCommit.Builder describeCommit(RevCommit commit) {
