@@ -1,5 +1,6 @@
 package dev.legate.server.email;
 
+import dev.legate.core.proto.Attention;
 import static java.util.stream.Collectors.joining;
 
 import com.google.common.base.Ascii;
@@ -76,12 +77,22 @@ record EmailComposer(
 
     String threadId = "review.%d.%d".formatted(project.projectId(), number);
     return new AttentionEmail(
-        "%s.%s.%d.%d"
-            .formatted(threadId, record.getOrigin(), record.getLogicalTime(), user.getId()),
+        formatMessageId(threadId, record, change.getAttention()),
         threadId,
         user.getEmail(),
         "[%s] %s (#%d)".formatted(projectName, title, number),
         String.join("\n\n", paragraphs));
+  }
+
+  /** One record can give a user several reasons, and mail programs drop a repeated ID. */
+  static String formatMessageId(String threadId, ProjectRecord record, Attention attention) {
+    return "%s.%s.%d.%d.%x"
+        .formatted(
+            threadId,
+            record.getOrigin(),
+            record.getLogicalTime(),
+            attention.getUser().getId(),
+            attention.getReason().hashCode());
   }
 
   private static String quoteComment(Comment comment) {
