@@ -1,6 +1,5 @@
 package dev.legate.server.email;
 
-import dev.legate.core.proto.Attention;
 import static java.util.stream.Collectors.joining;
 
 import com.google.common.base.Ascii;
@@ -8,6 +7,7 @@ import dev.legate.core.ProjectView;
 import dev.legate.core.catalog.CatalogNames;
 import dev.legate.core.catalog.CatalogView;
 import dev.legate.core.proto.Account;
+import dev.legate.core.proto.Attention;
 import dev.legate.core.proto.Comment;
 import dev.legate.core.proto.ProjectRecord;
 import dev.legate.core.proto.ReviewChange;

@@ -12,6 +12,7 @@ import dev.legate.testing.client.StockGit;
 import dev.legate.testing.client.WebSession;
 import dev.legate.testing.cluster.TestCluster;
 import dev.legate.testing.cluster.TestProject;
+import dev.legate.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -207,6 +208,43 @@ class ClientAnswersTest {
 
     assertThat(api.get(path).path("prerelease").asBoolean()).isFalse();
     assertThat(api.get(assetPath).path("name").asText()).isEqualTo("old.zip");
+  }
+
+  @Test
+  void keepsLatestEditToDraftThatEqualsAStaleValue() {
+    assertThat(editDraftInCut(/* isDraft= */ true)).isTrue();
+  }
+
+  @Test
+  @ExpectedFailure(journal = "bug-release-edit-lost.md", message = "draft after the cut")
+  void keepsLatestPublicationThatEqualsAStaleValue() {
+    assertThat(editDraftInCut(/* isDraft= */ false)).as("draft after the cut").isFalse();
+  }
+
+  @Test
+  @ExpectedFailure(journal = "bug-asset-name-keeps-spaces.md", message = "name of the asset")
+  void replacesSpaceInNameOfAsset() {
+    long id = createReleaseWithAsset(api, "v1", "My%20App.zip");
+
+    assertThat(api.get(project.apiPath("/releases/" + id)).at("/assets/0/name").asText())
+        .as("name of the asset")
+        .isEqualTo("My.App.zip");
+  }
+
+  /** The primary inverts {@code isDraft}, and the replica repeats it. Returns the merged value. */
+  private boolean editDraftInCut(boolean isDraft) {
+    String path =
+        project.apiPath(
+            "/releases/"
+                + api.post(project.apiPath("/releases"), Map.of("tag_name", "v1", "draft", isDraft))
+                    .path("id"));
+    fixture.cluster.awaitConvergence();
+    fixture.cluster.cutLinkAndAwaitDetection();
+    api.patch(path, Map.of("draft", !isDraft));
+    fixture.replica.api(fixture.asha).patch(path, Map.of("draft", isDraft));
+    fixture.cluster.healLink();
+    fixture.cluster.awaitConvergence();
+    return api.get(path).path("draft").asBoolean();
   }
 
   /** Returns the release's ID. */
