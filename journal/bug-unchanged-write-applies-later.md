@@ -16,18 +16,19 @@ default branch) now store the row after every success. Doing so for all routes w
 repeat from completing a partial stack merge.
 
 The rule for a new default branch was still guarded only by a read, so a node that paused after the read could add it late. Its command
-cannot be an ordinary step: a refused attempt removes the rule, and the step's record would make that refusal unknown. It now has the ID of a
-*reversible step*, which is unique to the attempt. The request's stored outcome stops such a step, but the step is no effect of the request.
+now has the ID of a *reversible step*, which is unique to the attempt. The request's stored outcome stops such a step, but the step is no
+effect of the request.
 
-An attempt that paused between its refusal and the removal could still remove the rule after a concurrent repeat had succeeded. It now
-stores the refusal first. If another attempt has succeeded, or the refusal is temporary, the rule stays and the outcome is unknown.
+A request that the catalog refused removed the rule that it had added, even if another request had meanwhile made that branch the default.
+Nothing removes the rule now. The update is first evaluated without a write, so an invalid one adds no rule. If the catalog refuses it
+afterwards, the rule stays and the outcome is unknown.
 
-**Limit.** Requests with different keys are not ordered in this way. If two select the same branch at once and one is refused, it can
-remove the rule (read).
+**Limit.** A repeat of that request with the same key can be refused, although the first attempt's rule stays (read, no test).
 
 **Cost.** One read for each keyed write, and up to two commits and 30-day rows for one that changes nothing or has several parts.
+A change of the default branch at a replica takes one more round trip.
 
 **Test.** `RepeatedWriteTest.repeatOfAWriteThatChangedNothingUndoesNoLaterWrite`, `repeatOfAPinThatMovedNothingUndoesNoLaterMove` and
 `repeatOfAnUpdateThatKeptTheDefaultBranchProtectsNoBranch`.
 `RequestTableTest.completedRequestStopsTheReversibleStepOfAPausedAttempt` was written with its fix; no test pauses a real node there.
-`DefaultBranchesTest` failed without the stored refusal.
+`ProjectSettingsAcrossSitesTest.refusedChangeOfTheDefaultBranchKeepsTheRuleOfAConcurrentOne` was seen to fail.

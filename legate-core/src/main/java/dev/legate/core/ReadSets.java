@@ -97,7 +97,7 @@ public final class ReadSets {
     }
   }
 
-  private static MutableTables openScratchTables(ProjectView view) {
+  static MutableTables openScratchTables(ProjectView view) {
     return new MutableTables(new WriteBuffer(view.tables().reader()), view.projectId());
   }
 }

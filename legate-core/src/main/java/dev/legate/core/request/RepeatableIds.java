@@ -24,8 +24,8 @@ public final class RepeatableIds {
   }
 
   /**
-   * Returns the ID of a step that its attempt undoes before a refusal. The request's stored outcome
-   * stops the step, which does not count as an effect of the request.
+   * Returns the ID of a step that prepares its request's write. The request's stored outcome stops
+   * the step, which does not count as an effect of the request.
    */
   public static String deriveReversibleStepId(String requestId, String uniqueSuffix) {
     return requestId + REVERSIBLE_STEP_SEPARATOR + uniqueSuffix;

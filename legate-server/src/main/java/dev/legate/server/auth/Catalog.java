@@ -1,5 +1,6 @@
 package dev.legate.server.auth;
 
+import dev.legate.core.CatalogDryRun;
 import static dev.legate.core.ProjectView.CATALOG_ID;
 import static dev.legate.core.RefusedException.requireAccepted;
 
@@ -117,6 +118,13 @@ public final class Catalog {
   public void requireUnrevoked(Actor actor) {
     var _ = syncWithPrimary();
     Authorizations.requireUnrevoked(cluster.syncCatalog(), actor);
+  }
+
+  /** Refuses as {@link #execute} would now for the content of {@code command}, without a write. */
+  public void requireAcceptable(Actor actor, CatalogCommand.Builder command) {
+    var _ = syncWithPrimary();
+    CatalogDryRun.requireAcceptable(
+        cluster.syncCatalog(), newCommand(actor, "").setCatalog(command).build());
   }
 
   /** Runs {@code command} at the primary and returns the ID of the entity that it created, or 0. */

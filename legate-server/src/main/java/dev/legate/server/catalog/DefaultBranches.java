@@ -68,7 +68,7 @@ public final class DefaultBranches {
         return List.of();
       }
       boolean addedRule = requireAccepted(protection).getSequence() != 0;
-      commitUpdate(access, access.toCatalogActor(), update, /* requestId= */ "", addedRule);
+      commitUpdate(access.toCatalogActor(), update, /* requestId= */ "", addedRule);
       return List.of("%s is now the default branch, and is protected.".formatted(branch.get()));
     } catch (RefusedException | OutcomeUnknownException e) {
       return List.of("Select the default branch in the project's settings: " + e.getMessage());
@@ -83,54 +83,31 @@ public final class DefaultBranches {
         update.hasDefaultBranch()
             && !branch.equals(access.project().getDefaultBranch())
             && !catalog.hasSucceeded(requestId)
-            && protectBranch(access, branch, requestId);
-    commitUpdate(access, actor, update, requestId, addedRule);
+            && protectBranch(access, actor, update, requestId);
+    commitUpdate(actor, update, requestId, addedRule);
   }
 
   private void commitUpdate(
-      ProjectAccess access,
-      Actor actor,
-      UpdateProject.Builder update,
-      String requestId,
-      boolean addedRule) {
-    String branch = update.getDefaultBranch();
+      Actor actor, UpdateProject.Builder update, String requestId, boolean addedRule) {
     try {
       catalog.execute(actor, CatalogCommand.newBuilder().setUpdateProject(update), requestId);
     } catch (RefusedException e) {
       if (addedRule) {
-        removeAddedRule(
-            federation, access.newCommand("").setUnprotectPattern(branch).build(), requestId, e);
+        // The rule stays, because a concurrent request for the same branch may rely on it.
+        throw new OutcomeUnknownException(
+            "%s was protected, but did not become the default: %s"
+                .formatted(update.getDefaultBranch(), e.getMessage()),
+            e);
       }
       throw e;
     }
   }
 
-  /** Runs {@code removal} after {@code refusal}, unless another attempt may rely on the rule. */
-  static void removeAddedRule(
-      Federation federation, Command removal, String requestId, RefusedException refusal) {
-    if (RepeatableIds.isRepeatable(requestId)) {
-      // A stored refusal is final, but a client may repeat these two with the same key.
-      if (refusal.getCode() == Code.UNAVAILABLE || refusal.getCode() == Code.OVERLOADED) {
-        throw reportRemainingRule(removal, refusal);
-      }
-      federation.storeRefusal(CATALOG_ID, requestId, refusal.getRefusal().getMessage());
-    }
-    if (federation.execute(removal).hasRefusal()) {
-      throw reportRemainingRule(removal, refusal);
-    }
-  }
-
-  private static OutcomeUnknownException reportRemainingRule(
-      Command removal, RefusedException refusal) {
-    return new OutcomeUnknownException(
-        "%s was protected, but did not become the default: %s"
-            .formatted(removal.getUnprotectPattern(), refusal.getMessage()),
-        refusal);
-  }
-
-  /** Returns whether it added a rule. */
-  private boolean protectBranch(ProjectAccess access, String branch, String requestId) {
+  /** Returns whether it added a rule. It adds none for an update that the catalog would refuse. */
+  private boolean protectBranch(ProjectAccess access, Actor actor, UpdateProject.Builder update, String requestId) {
+    String branch = update.getDefaultBranch();
     checkName(branch);
+    catalog.requireAcceptable(actor, CatalogCommand.newBuilder().setUpdateProject(update));
     String stepId =
         RepeatableIds.isRepeatable(requestId)
             ? RepeatableIds.deriveReversibleStepId(requestId, UUID.randomUUID().toString())

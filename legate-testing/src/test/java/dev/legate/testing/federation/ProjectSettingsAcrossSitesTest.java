@@ -45,6 +45,30 @@ class ProjectSettingsAcrossSitesTest {
   }
 
   @Test
+  void refusedChangeOfTheDefaultBranchKeepsTheRuleOfAConcurrentOne() {
+    TestProject project = cluster.createProjectWithMain(user);
+    TestProject other = cluster.createProject(user);
+    String path = project.apiPath("");
+    String mainId = api.get(path + "/branches/main").at("/commit/sha").asText();
+    api.post(path + "/git/refs", Map.of("ref", "refs/heads/trunk", "sha", mainId));
+    cluster.awaitConvergence();
+    cluster.setRoundTripTime(Duration.ofSeconds(1));
+    Map<String, String> body = Map.of("default_branch", "trunk", "name", "contested");
+
+    CompletableFuture<?> renaming =
+        CompletableFuture.supplyAsync(() -> cluster.replica().api(user).send("PATCH", path, body));
+    waitUntil("the rule", () -> api.get(path + "/branches/trunk").path("protected").asBoolean());
+    // One of the two requests for the name is refused, usually the one that crosses the link.
+    var _ = api.send("PATCH", other.apiPath(""), Map.of("name", "contested"));
+    api.patch(path, Map.of("default_branch", "trunk"));
+    renaming.join();
+
+    assertThat(api.get(path + "/branches/trunk").path("protected").asBoolean())
+        .as("protection of the default branch")
+        .isTrue();
+  }
+
+  @Test
   void lateReopeningLeavesAnArchivedProjectClosed() {
     TestProject project = cluster.createProjectWithMain(user);
     String path = project.apiPath("");

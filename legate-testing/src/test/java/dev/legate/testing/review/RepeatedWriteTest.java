@@ -134,7 +134,7 @@ class RepeatedWriteTest {
   }
 
   @Test
-  void updateThatRemovedItsRuleAgainIsRefusedInEachAttempt() {
+  void invalidUpdateIsRefusedInEachAttemptAndAddsNoRule() {
     String repository = fixture.project.apiPath("");
     String mainId = admin.get(fixture.formatPullPath(number, "")).at("/base/sha").asText();
     admin.post(repository + "/git/refs", Map.of("ref", "refs/heads/trunk", "sha", mainId));
@@ -145,12 +145,11 @@ class RepeatedWriteTest {
           .isEqualTo(422);
     }
 
-    // The first attempt adds the rule and removes it.
     String auditPath =
         fixture.project.legateApiPath("/audit-log?actor=" + fixture.cluster.admin().login());
     assertThat(admin.getAllPages(auditPath).findValuesAsText("action"))
         .filteredOn(action -> action.startsWith("protection."))
-        .hasSize(2);
+        .isEmpty();
   }
 
   @Test
