@@ -47,7 +47,13 @@ record PushAlternatives(
     if (!disconnected) {
       return List.of();
     }
-    String newBranch = selectSiteBranch(branch, update);
+    Optional<String> siteBranch = selectSiteBranch(branch, update);
+    if (siteBranch.isEmpty()) {
+      return List.of(
+          "No branch can be saved under %1$s/ until the branch %1$s is renamed or deleted."
+              .formatted(site));
+    }
+    String newBranch = siteBranch.get();
     List<String> lines = new ArrayList<>();
     lines.add(
         (isCreation
@@ -62,19 +68,24 @@ record PushAlternatives(
     return lines;
   }
 
-  /** Returns the same name on each try, unless that name holds other work. */
-  String selectSiteBranch(String branch, RefUpdate update) {
+  /**
+   * Returns the same name on each try, unless that name holds other work. Returns empty if a branch
+   * that is older than the site has its name, and so conflicts with every candidate.
+   */
+  Optional<String> selectSiteBranch(String branch, RefUpdate update) {
+    if (view.refs().find(RefNames.BRANCH_PREFIX + site).isPresent()) {
+      return Optional.empty();
+    }
     String candidate = site + "/" + branch;
     for (int number = 2; !isAvailable(RefNames.BRANCH_PREFIX + candidate, update); number++) {
       candidate = "%s/%s-%d".formatted(site, branch.replace('/', '-'), number);
     }
-    return candidate;
+    return Optional.of(candidate);
   }
 
   private boolean isAvailable(String refName, RefUpdate update) {
     Optional<RefState> ref = view.refs().find(refName);
     if (ref.isEmpty()) {
-      // No branch has a site's name, so a conflict cannot recur for every candidate.
       return view.refs().findConflictingRef(refName).isEmpty();
     }
     String login = push.access().principal().login();

@@ -146,10 +146,11 @@ record PushRedirector(SiteLog cluster, Federation federation, RedirectSettings s
     if (!startsRedirect(view, update, unreachableSites)) {
       return update;
     }
-    String actualName =
-        RefNames.BRANCH_PREFIX
-            + alternatives.selectSiteBranch(RefNames.shortenBranch(name), update);
-    RefState target = view.refs().getState(actualName);
+    Optional<String> branch = alternatives.selectSiteBranch(RefNames.shortenBranch(name), update);
+    if (branch.isEmpty()) {
+      return update;
+    }
+    RefState target = view.refs().getState(RefNames.BRANCH_PREFIX + branch.get());
     RefUpdate redirected = redirectUpdate(alternatives, update, target);
     changes.add(Redirects.toMutation(userId, name, target));
     return redirected;

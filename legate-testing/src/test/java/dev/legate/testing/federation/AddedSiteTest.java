@@ -1,5 +1,9 @@
 package dev.legate.testing.federation;
 
+import dev.legate.testing.cluster.TestProject;
+import dev.legate.testing.client.StockGit;
+import java.time.Duration;
+import java.util.List;
 import static dev.legate.testing.federation.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -28,6 +32,7 @@ class AddedSiteTest {
   private static TrackedBranch main;
   private static TrackedBranch inDeletedProject;
   private static long deletedId;
+  private static TestProject withSiteNameBranch;
 
   @BeforeAll
   static void addSite() {
@@ -42,6 +47,8 @@ class AddedSiteTest {
     main.tryPush(cluster.primary(), 4 << 20).requireAcknowledged();
     inDeletedProject = new TrackedBranch(admin, cluster.createProject(admin), "main");
     inDeletedProject.push(cluster.primary());
+    withSiteNameBranch = cluster.createProjectWithMain(admin);
+    new TrackedBranch(admin, withSiteNameBranch, "austin").push(cluster.primary());
     String deletedPath = inDeletedProject.project().apiPath("");
     deletedId = api.get(deletedPath).path("id").asLong();
     api.send("DELETE", deletedPath, null).requireSuccess();
@@ -80,6 +87,26 @@ class AddedSiteTest {
         .as("refs of the restored project")
         .containsKey(inDeletedProject.ref());
     inDeletedProject.verifyContent(austin);
+  }
+
+  @Test
+  @Order(2)
+  void pushInACutIsRefusedAlthoughABranchHasTheSiteName(@TempDir Path directory) {
+    cluster.awaitConvergence();
+    StockGit git =
+        StockGit.clone(directory, austin.remoteUrl(cluster.admin(), withSiteNameBranch))
+            .withTimeout(Duration.ofMinutes(1));
+    cluster.cutLinkAndAwaitDetection();
+    try {
+      for (String option : List.of("redirect.dismiss", "redirect")) {
+        assertThat(git.tryRun("push", "-o", option, "origin", "HEAD:refs/heads/frankfurt/x").stderr())
+            .contains("[remote rejected]", "the branch austin is renamed or deleted")
+            .doesNotContain("outcome unknown");
+      }
+    } finally {
+      cluster.healLink();
+    }
+    cluster.awaitConvergence();
   }
 
   @Test
