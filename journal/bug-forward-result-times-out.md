@@ -13,6 +13,4 @@ also grows with the stored bytes of a file. Every call between sites waits in th
 **Cost.** One new method between sites; a peer without it leaves the earlier behavior. The timeout starts again when the caller notices
 progress, which is up to half of the timeout after it happened.
 
-**Limit.** With three sites, a replica does not see the progress of the stream from another replica to the primary (read, no test).
-
 **Test.** The last push of `SlowTransferTest.forwardOutlastsTheProgressTimeoutWhileItsPackOrLfsObjectAdvances`. The same steps were seen to fail.

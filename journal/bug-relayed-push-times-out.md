@@ -11,6 +11,12 @@ transfer.
 **Fix.** After such a timeout the caller asks the primary how many bytes the owner has stored. It waits while that number grows,
 and then sends the same attempt again, which returns its result.
 
+The first fix followed only the push's own files, so a push that waited for the primary's backlog to the owner still timed out. Another
+tester found that. The primary now also reports, by request ID, the progress of its streams to and from the owner. The latter has no test.
+
+**Limit.** The caller sees no progress of records that overtake the backlog, which can have 32 MiB, or of a call without a request ID (read, no test).
+
 **Cost.** One new method between sites. The answer can come up to half of the progress timeout after the transfer has ended.
 
-**Tests.** `TwoReplicaPushTest.relayedPushOutlastsTheProgressTimeoutWhileItsPackAdvances`.
+**Tests.** `TwoReplicaPushTest.relayedPushOutlastsTheProgressTimeoutWhileItsPackAdvances` and
+`relayedPushOutlastsTheProgressTimeoutWhileTheBacklogBeforeItAdvances`, which was seen to fail.

@@ -21,6 +21,7 @@ import dev.legate.federation.site.Blocking;
 import dev.legate.federation.site.LocalSite;
 import dev.legate.federation.stream.EarlyDelivery;
 import dev.legate.federation.stream.FileTransfer;
+import dev.legate.federation.write.RelayProgress.Direction;
 import dev.legate.storage.scheduler.Scheduler;
 import java.time.Duration;
 import java.util.List;
@@ -44,6 +45,7 @@ final class OutgoingCall {
   private final ReplyRecords replyRecords;
   private final RelayProgress relayProgress;
   private final String callee;
+  private final String requestId;
   private final long projectId;
   private final LogState log;
   private final AtomicLong streamProgressCount = new AtomicLong();
@@ -52,7 +54,7 @@ final class OutgoingCall {
   private volatile Deadline progressDeadline;
   private long missingRecordCount = Long.MAX_VALUE;
   private long mostSentFileBytes;
-  private long mostRelayedBytes;
+  private long mostRelayProgress;
   private int earlyRecordCount;
   private CallRequest request;
 
@@ -82,6 +84,7 @@ final class OutgoingCall {
     this.replyRecords = replyRecords;
     this.relayProgress = relayProgress;
     this.callee = request.getCallee();
+    this.requestId = request.getAttempt().getRequestId();
     this.projectId = projectId;
     this.log = log;
     this.progressDeadline = Deadline.after(config.progressTimeout());
@@ -128,7 +131,7 @@ final class OutgoingCall {
     }
     if (response.hasRefusal()) {
       // The state that caused the refusal, such as a handoff, decides what the caller does next.
-      boolean _ = replyRecords.awaitRecords(callee, projectId, response.getApplied(), connected);
+      boolean _ = tryAwaitRecords(response.getApplied());
       throw new RefusedException(response.getRefusal());
     }
     return response;
@@ -144,12 +147,22 @@ final class OutgoingCall {
     String failure =
         "%s accepted the request, but its result has not reached %s".formatted(callee, site.name());
     try {
-      if (!replyRecords.awaitRecords(callee, projectId, target, connected)) {
+      if (!tryAwaitRecords(target)) {
         throw new OutcomeUnknownException(failure);
       }
     } catch (RefusedException e) {
       throw new OutcomeUnknownException(failure, e);
     }
+  }
+
+  private boolean tryAwaitRecords(VersionVector target) {
+    return replyRecords.awaitRecords(
+        callee,
+        projectId,
+        target,
+        connected,
+        count ->
+            relayProgress.recordStreamProgress(projectId, requestId, Direction.FROM_CALLEE, count));
   }
 
   private CallRequest orderRequest(CallRequest.Builder request) {
@@ -174,8 +187,14 @@ final class OutgoingCall {
 
   /** One large file, such as an LFS object, can take longer than the progress timeout. */
   private void observeStreamProgress(long progressCount) {
-    if (streamProgressCount.getAndSet(progressCount) < progressCount) {
+    long previousCount = streamProgressCount.getAndSet(progressCount);
+    if (previousCount < progressCount) {
       recordProgress();
+      // Most calls end before a second observation, and need no entry.
+      if (previousCount > 0) {
+        relayProgress.recordStreamProgress(
+            projectId, requestId, Direction.TO_CALLEE, progressCount);
+      }
     }
   }
 
@@ -198,14 +217,14 @@ final class OutgoingCall {
     }
   }
 
-  /** The primary passes files on to another replica within the call, which can outlast its RPC. */
+  /** The primary passes the call on to another replica within its RPC, which that can outlast. */
   private void awaitRelay(Route route, List<StoredFile> files) {
     if (site.topology().isPrimary() || !progressDeadline.isExpired()) {
       return;
     }
-    for (long relayedBytes;
-        (relayedBytes = RelayProgress.readRelayedBytes(route, files)) > mostRelayedBytes; ) {
-      mostRelayedBytes = relayedBytes;
+    for (long progress;
+        (progress = RelayProgress.readProgress(route, requestId, files)) > mostRelayProgress; ) {
+      mostRelayProgress = progress;
       recordProgress();
       Blocking.sleep(config.progressTimeout().dividedBy(4));
     }

@@ -17,6 +17,7 @@ import java.time.Duration;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongConsumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -51,12 +52,24 @@ final class ReplyRecords {
   /**
    * Waits for all records of {@code target} for as long as they or their files keep arriving.
    *
+   * @param progressListener gets the count of the callee's stream whenever it has grown
    * @return false if neither did for the progress timeout, or if {@code connected} became false
    */
   boolean awaitRecords(
-      String callee, long projectId, VersionVector target, BooleanSupplier connected) {
+      String callee,
+      long projectId,
+      VersionVector target,
+      BooleanSupplier connected,
+      LongConsumer progressListener) {
     AtomicLong lastProgressCount = new AtomicLong(Long.MAX_VALUE);
     AtomicBoolean hasStreamAdvanced = new AtomicBoolean();
+    LongConsumer observer =
+        count -> {
+          if (lastProgressCount.getAndSet(count) < count) {
+            hasStreamAdvanced.set(true);
+            progressListener.accept(count);
+          }
+        };
     Deadline deadline = Deadline.after(progressTimeout);
     long missingCount = watcher.countMissing(projectId, target);
     while (missingCount > 0) {
@@ -79,24 +92,20 @@ final class ReplyRecords {
       if (missingCount >= previousCount) {
         // In the background, so that a node that does not answer cannot prolong the wait.
         scheduler.start(
-            "read a stream's progress",
-            () -> pollProgress(callee, projectId, lastProgressCount, hasStreamAdvanced));
+            "read a stream's progress", () -> pollProgress(callee, projectId, observer));
       }
     }
     return true;
   }
 
-  private void pollProgress(
-      String callee, long projectId, AtomicLong lastCount, AtomicBoolean hasAdvanced) {
+  private void pollProgress(String callee, long projectId, LongConsumer observer) {
     try {
       long count =
           transport
               .openRoute(callee, projectId)
               .send(READ_PROGRESS, Empty.getDefaultInstance())
               .getValue();
-      if (lastCount.getAndSet(count) < count) {
-        hasAdvanced.set(true);
-      }
+      observer.accept(count);
     } catch (RpcException | RefusedException | OutcomeUnknownException e) {
       logger.debug("{} did not report the stream's progress: projectId={}", callee, projectId, e);
     }

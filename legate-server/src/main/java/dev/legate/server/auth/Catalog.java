@@ -1,6 +1,5 @@
 package dev.legate.server.auth;
 
-import dev.legate.core.CatalogDryRun;
 import static dev.legate.core.ProjectView.CATALOG_ID;
 import static dev.legate.core.RefusedException.requireAccepted;
 
@@ -12,6 +11,7 @@ import dev.legate.cluster.concurrent.Deadline;
 import dev.legate.cluster.concurrent.Parallel;
 import dev.legate.cluster.rpc.RpcException;
 import dev.legate.cluster.rpc.RpcMethod;
+import dev.legate.core.CatalogDryRun;
 import dev.legate.core.LocalView;
 import dev.legate.core.OutcomeUnknownException;
 import dev.legate.core.ProjectView;

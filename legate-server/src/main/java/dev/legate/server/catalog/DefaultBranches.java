@@ -1,6 +1,5 @@
 package dev.legate.server.catalog;
 
-import static dev.legate.core.ProjectView.CATALOG_ID;
 import static dev.legate.core.RefusedException.requireAccepted;
 
 import com.google.common.base.Splitter;
@@ -104,7 +103,8 @@ public final class DefaultBranches {
   }
 
   /** Returns whether it added a rule. It adds none for an update that the catalog would refuse. */
-  private boolean protectBranch(ProjectAccess access, Actor actor, UpdateProject.Builder update, String requestId) {
+  private boolean protectBranch(
+      ProjectAccess access, Actor actor, UpdateProject.Builder update, String requestId) {
     String branch = update.getDefaultBranch();
     checkName(branch);
     catalog.requireAcceptable(actor, CatalogCommand.newBuilder().setUpdateProject(update));

@@ -1,19 +1,19 @@
 package dev.legate.testing.federation;
 
-import dev.legate.testing.cluster.TestProject;
-import dev.legate.testing.client.StockGit;
-import java.time.Duration;
-import java.util.List;
 import static dev.legate.testing.federation.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.legate.cli.client.RestClient;
 import dev.legate.testing.benchmark.federation.TrackedBranch;
+import dev.legate.testing.client.StockGit;
 import dev.legate.testing.cluster.TestCluster;
+import dev.legate.testing.cluster.TestProject;
 import dev.legate.testing.cluster.TestSite;
 import dev.legate.testing.cluster.TestUser;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -99,7 +99,8 @@ class AddedSiteTest {
     cluster.cutLinkAndAwaitDetection();
     try {
       for (String option : List.of("redirect.dismiss", "redirect")) {
-        assertThat(git.tryRun("push", "-o", option, "origin", "HEAD:refs/heads/frankfurt/x").stderr())
+        assertThat(
+                git.tryRun("push", "-o", option, "origin", "HEAD:refs/heads/frankfurt/x").stderr())
             .contains("[remote rejected]", "the branch austin is renamed or deleted")
             .doesNotContain("outcome unknown");
       }
