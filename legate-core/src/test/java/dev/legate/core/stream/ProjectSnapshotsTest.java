@@ -16,6 +16,7 @@ import dev.legate.core.proto.SnapshotEntry;
 import dev.legate.core.proto.VersionVector;
 import java.util.ArrayList;
 import java.util.List;
+import dev.legate.testsupport.ExpectedFailure;
 import org.junit.jupiter.api.Test;
 
 class ProjectSnapshotsTest extends TwoSiteFixture {
@@ -33,6 +34,27 @@ class ProjectSnapshotsTest extends TwoSiteFixture {
     assertThat(new ShardView(bangalore.store).listPendingProjects("frankfurt"))
         .as("projects to send")
         .containsExactly(TestSite.PROJECT_ID);
+  }
+
+  @Test
+  @ExpectedFailure(journal = "bug-stream-continues-into-snapshot.md", message = "before the backup")
+  void peerThatLacksRecordsFromASnapshotNeedsASnapshot() {
+    frankfurt.accept(frankfurt.buildPush("topic", 3));
+    VersionVector afterSnapshot = frankfurt.view().log().getApplied();
+    VersionVector afterBackup = bangalore.view().log().getApplied();
+    // This peer's next record is one that bangalore can stream, and a later one is not.
+    VersionVector lagging = VersionVector.getDefaultInstance();
+    assertThat(bangalore.view().log().needsSnapshot(lagging)).as("without a snapshot").isFalse();
+    List<ProjectSnapshotChunk> chunks = listChunks();
+    ProjectSnapshotChunk lastChunk = chunks.removeLast();
+    chunks.forEach(this::installChunk);
+    assertThat(bangalore.view().log().needsSnapshot(afterBackup)).as("while installing").isFalse();
+
+    installChunk(lastChunk);
+
+    LogView log = bangalore.view().log();
+    assertThat(log.needsSnapshot(lagging)).as("peer from before the backup").isTrue();
+    assertThat(log.needsSnapshot(afterSnapshot)).as("current peer").isFalse();
   }
 
   @Test

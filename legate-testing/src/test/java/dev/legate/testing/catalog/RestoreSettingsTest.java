@@ -15,6 +15,9 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import dev.legate.testsupport.ExpectedFailure;
+import java.util.List;
+import java.util.ArrayList;
 import org.junit.jupiter.api.io.TempDir;
 
 class RestoreSettingsTest {
@@ -30,6 +33,41 @@ class RestoreSettingsTest {
           verifyRecovery(cluster, site, receiver, backlogReceiver, directory.resolve(site.name()));
         }
       }
+    }
+  }
+
+  @Test
+  @ExpectedFailure(journal = "bug-reactivated-hook-skips-events.md", message = "pushes after the restore")
+  void reactivatedHookGetsTheEventsOfEachActivePeriodAgain(@TempDir Path directory)
+      throws IOException {
+    try (TestCluster cluster = TestCluster.builder().nodesPerSite(1).start();
+        WebhookReceiver receiver = new WebhookReceiver()) {
+      TestSite site = cluster.primary();
+      TestUser admin = cluster.admin();
+      TestProject project = cluster.createProject(admin);
+      RestClient api = site.api(admin);
+      StockGit git = StockGit.init(directory.resolve("work"), site.remoteUrl(admin, project));
+      String hooksPath = project.apiPath("/hooks");
+      JsonNode hook = api.post(hooksPath, Map.of("config", Map.of("url", receiver.getUrl())));
+      String hookPath = hooksPath + "/" + hook.path("id");
+      Path backup = directory.resolve("backup");
+      site.runCli(admin, "backup", "create", backup.toString()).requireSuccess();
+      List<String> expectedIds = new ArrayList<>();
+      for (int index = 0; index < 2; index++) {
+        expectedIds.add(pushCommit(git, "active " + index));
+        api.patch(hookPath, Map.of("active", false));
+        pushCommit(git, "inactive " + index);
+        api.patch(hookPath, Map.of("active", true));
+      }
+      expectedIds.add(pushCommit(git, "reactivated"));
+      cluster.awaitConvergence();
+
+      cluster.restoreSite(site, backup);
+      receiver.clearDeliveries();
+      cluster.startSite(site);
+
+      var _ = receiver.awaitBodyContaining(expectedIds.getLast());
+      assertThat(receiver.listPushedIds(REF)).as("pushes after the restore").isEqualTo(expectedIds);
     }
   }
 
