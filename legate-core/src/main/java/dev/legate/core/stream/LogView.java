@@ -183,12 +183,24 @@ public final class LogView {
                             || visitor.test(logged))));
   }
 
-  /** Returns whether a peer at {@code peerVector} lacks records that this log has trimmed. */
+  /** Returns whether a peer at {@code peerVector} lacks records that this log cannot stream. */
   public boolean needsSnapshot(VersionVector peerVector) {
     long trimmedPosition =
         Math.max(state().getPayloadTrimmedPosition(), state().getPurgedPosition());
-    return streamFirstMissingPositions(peerVector)
-        .anyMatch(position -> position <= trimmedPosition);
+    return streamFirstMissingPositions(peerVector).anyMatch(position -> position <= trimmedPosition)
+        || lacksSnapshotHistory(peerVector);
+  }
+
+  /** The records that a snapshot brought are not indexed, and can name purged objects. */
+  private boolean lacksSnapshotHistory(VersionVector peerVector) {
+    return state().getSnapshotHistory().getHeadsMap().entrySet().stream()
+        .anyMatch(head -> {
+          String origin = head.getKey();
+          // The records of an unfinished snapshot are not applied.
+          long sequence = Math.min(head.getValue().getSequence(), getAppliedSequence(origin));
+          return sequence > VersionVectors.getSequence(peerVector, origin)
+              && findIndexEntry(origin, sequence).isEmpty();
+        });
   }
 
   /** Returns the position up to which every peer has acknowledged all entries. */

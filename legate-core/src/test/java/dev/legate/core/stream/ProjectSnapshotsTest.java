@@ -16,7 +16,6 @@ import dev.legate.core.proto.SnapshotEntry;
 import dev.legate.core.proto.VersionVector;
 import java.util.ArrayList;
 import java.util.List;
-import dev.legate.testsupport.ExpectedFailure;
 import org.junit.jupiter.api.Test;
 
 class ProjectSnapshotsTest extends TwoSiteFixture {
@@ -37,7 +36,6 @@ class ProjectSnapshotsTest extends TwoSiteFixture {
   }
 
   @Test
-  @ExpectedFailure(journal = "bug-stream-continues-into-snapshot.md", message = "before the backup")
   void peerThatLacksRecordsFromASnapshotNeedsASnapshot() {
     frankfurt.accept(frankfurt.buildPush("topic", 3));
     VersionVector afterSnapshot = frankfurt.view().log().getApplied();
