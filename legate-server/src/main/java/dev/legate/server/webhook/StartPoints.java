@@ -13,6 +13,7 @@ import dev.legate.core.proto.LocalMutation;
 import dev.legate.core.proto.ProjectRecord;
 import dev.legate.core.stream.EarlyRecords;
 import dev.legate.federation.Federation;
+import dev.legate.server.webhook.proto.ActivePeriod;
 import dev.legate.server.webhook.proto.StartPoint;
 import dev.legate.server.webhook.proto.StartPointMap;
 import dev.legate.server.webhook.proto.Webhook;
@@ -31,6 +32,7 @@ public final class StartPoints {
   public static final String FEATURE = "webhook-start";
 
   private static final int PROJECTS_PER_BUCKET = 5000;
+  private static final int MAX_PERIOD_COUNT = 16;
 
   private StartPoints() {}
 
@@ -47,7 +49,26 @@ public final class StartPoints {
     return point.build();
   }
 
+  /** Stores the period of the activation that ends at the update time of {@code hook}. */
+  static void addEndedPeriod(Webhook.Builder hook) {
+    hook.addEarlierPeriods(
+        ActivePeriod.newBuilder()
+            .setStartMillis(hook.getActivatedAtMillis())
+            .setEndMillis(hook.getUpdatedAtMillis()));
+    if (hook.getEarlierPeriodsCount() > MAX_PERIOD_COUNT) {
+      // A restore then sends additional events, rather than too few.
+      long startMillis = hook.getEarlierPeriods(0).getStartMillis();
+      hook.removeEarlierPeriods(0).getEarlierPeriodsBuilder(0).setStartMillis(startMillis);
+    }
+  }
+
   static boolean coversId(StartPoint point, RecordId id) {
+    if (point.getEarlierPeriodsList().stream()
+        .anyMatch(period ->
+            period.getStartMillis() <= id.timeMillis()
+                && id.timeMillis() <= period.getEndMillis())) {
+      return false;
+    }
     return (point.containsSequences(id.origin())
             && id.sequence() <= point.getSequencesOrThrow(id.origin()))
         || point.getEarlyRecordsList().contains(formatId(id));
@@ -94,7 +115,8 @@ public final class StartPoints {
         .find(formatKey(hook, index))
         .map(value -> Messages.parse(StartPointMap.parser(), value))
         .filter(bucket -> bucket.getActivatedAtMillis() == hook.getActivatedAtMillis())
-        .map(bucket -> bucket.getPointsOrDefault(projectId, StartPoint.getDefaultInstance()));
+        .map(bucket -> bucket.getPointsOrDefault(projectId, StartPoint.getDefaultInstance()))
+        .map(point -> point.toBuilder().addAllEarlierPeriods(hook.getEarlierPeriodsList()).build());
   }
 
   private static void writeSetting(Federation federation, LocalMutation mutation) {

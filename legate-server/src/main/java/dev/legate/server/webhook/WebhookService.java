@@ -199,6 +199,8 @@ public final class WebhookService {
     if (activated) {
       hook.setActivatedAtMillis(clock.millis()).setIncarnation(hooks.getSite().getIncarnation());
       startQueues(hook);
+    } else if (previous.getActive() && !hook.getActive()) {
+      StartPoints.addEndedPeriod(hook);
     }
     hooks.replaceHook(target.actor, previous, hook.build(), requestId);
     if (activated) {
@@ -333,7 +335,7 @@ public final class WebhookService {
         .noneMatch(name -> name.equals("*") || EVENT_NAMES.contains(name))) {
       throw new RefusedException(Code.INVALID, "events must include * or one of " + EVENT_NAMES);
     }
-    if (hook.build().getSerializedSize() > MAX_HOOK_BYTES) {
+    if (hook.clone().clearEarlierPeriods().build().getSerializedSize() > MAX_HOOK_BYTES) {
       throw new RefusedException(
           Code.INVALID, "a webhook's settings are limited to %d bytes".formatted(MAX_HOOK_BYTES));
     }

@@ -13,11 +13,10 @@ import dev.legate.testing.cluster.TestSite;
 import dev.legate.testing.cluster.TestUser;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
-import dev.legate.testsupport.ExpectedFailure;
-import java.util.List;
-import java.util.ArrayList;
 import org.junit.jupiter.api.io.TempDir;
 
 class RestoreSettingsTest {
@@ -37,7 +36,6 @@ class RestoreSettingsTest {
   }
 
   @Test
-  @ExpectedFailure(journal = "bug-reactivated-hook-skips-events.md", message = "pushes after the restore")
   void reactivatedHookGetsTheEventsOfEachActivePeriodAgain(@TempDir Path directory)
       throws IOException {
     try (TestCluster cluster = TestCluster.builder().nodesPerSite(1).start();
