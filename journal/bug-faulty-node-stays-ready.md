@@ -28,3 +28,4 @@ before then still fail. No timeout closes that window, because a node cannot tel
 **Cost.** A stall of the whole site's network for 1.5 s, formerly 5 s, marks all nodes as down until it ends.
 
 **Test.** `UnreachableNodeTest.nodeThatReachesNoPeerIsNotReadyWhileItsCatalogIsValid`, seen to fail.
+`nodeIsNotReadyOnceItReachesNoPeer` is expected to fail.

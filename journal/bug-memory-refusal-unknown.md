@@ -10,6 +10,10 @@
 because some of them write by other paths. A merge removes the mark after it has lent, borrowed or returned its
 review, or lost a compare-and-set.
 
+**Open:** A site administrator's write that gets no memory before its first command is still unknown (read, not reproduced). Its body is
+reserved before the mark, so this takes an exhausted budget while the handler reads rows. Removing the mark was not tried: each route that
+writes by another path would need its own, and an omission would report a refusal after an effect.
+
 **Cost:** None.
 
 **Test:** `MemoryRefusalTest`. Its merge was seen to fail. No test loses a compare-and-set, or covers a site administrator.

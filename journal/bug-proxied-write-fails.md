@@ -21,3 +21,4 @@ A proxied clone fails if its node pauses for five seconds after the response has
 
 **Test:** `ProxiedWriteTest`. The history checker now checks availability in sites of any size. With `--nodes 5 --minutes 4` it found
 no violation in 23,188 operations and 39 faults. No test forces a first attempt to commit before its node fails.
+`ReplayableInputTest` is expected to fail for a body above 256 MiB. The other limits have no test.

@@ -3,6 +3,7 @@ package dev.legate.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatNoException;
 
+import dev.legate.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -60,18 +61,7 @@ class UnreachableNodeTest {
 
   @Test
   void nodeThatReachesNoPeerIsNotReadyWhileItsCatalogIsValid() throws IOException {
-    ClusterConfig defaults = ClusterConfig.defaults();
-    ClusterConfig config =
-        new ClusterConfig(
-            defaults.electionTimeout(),
-            defaults.requestTimeout(),
-            /* maxCatalogStaleness= */ Duration.ofSeconds(30),
-            defaults.maxQueuedBytes(),
-            defaults.raftLogRetentionBytes(),
-            defaults.payloadRetention(),
-            defaults.recordRetention(),
-            defaults.exclusionDelay(),
-            defaults.rebuildDelay());
+    ClusterConfig config = createConfig(/* maxCatalogStaleness= */ Duration.ofSeconds(30));
     try (TestSite site = TestSite.create(directory, config, 1, "a", "b", "c")) {
       site.getNode("a").syncCatalog();
       site.stop("b", "c");
@@ -82,6 +72,34 @@ class UnreachableNodeTest {
       site.start("b", "c");
       site.awaitReady("a");
     }
+  }
+
+  @Test
+  @ExpectedFailure(journal = "bug-faulty-node-stays-ready.md", message = "readiness without peers")
+  void nodeIsNotReadyOnceItReachesNoPeer() throws IOException {
+    // The delay is a tenth of this value plus a second.
+    ClusterConfig config = createConfig(/* maxCatalogStaleness= */ Duration.ofMinutes(20));
+    try (TestSite site = TestSite.create(directory, config, 1, "a", "b", "c")) {
+      site.getNode("a").syncCatalog();
+
+      site.stop("b", "c");
+
+      assertThat(site.getNode("a").isReady()).as("readiness without peers").isFalse();
+    }
+  }
+
+  private static ClusterConfig createConfig(Duration maxCatalogStaleness) {
+    ClusterConfig defaults = ClusterConfig.defaults();
+    return new ClusterConfig(
+        defaults.electionTimeout(),
+        defaults.requestTimeout(),
+        maxCatalogStaleness,
+        defaults.maxQueuedBytes(),
+        defaults.raftLogRetentionBytes(),
+        defaults.payloadRetention(),
+        defaults.recordRetention(),
+        defaults.exclusionDelay(),
+        defaults.rebuildDelay());
   }
 
   private static void assertNodesShareWrites(TestSite site, List<String> nodes) {
