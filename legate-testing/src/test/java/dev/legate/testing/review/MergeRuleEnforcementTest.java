@@ -12,6 +12,7 @@ import dev.legate.testing.client.WebSession;
 import dev.legate.testing.cluster.TestCluster;
 import dev.legate.testing.cluster.TestSite;
 import dev.legate.testing.cluster.TestUser;
+import dev.legate.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -80,6 +81,41 @@ class MergeRuleEnforcementTest {
     tryMerge(parent).requireSuccess();
 
     assertThat(getValidity(child)).isEqualTo("current");
+  }
+
+  @Test
+  @ExpectedFailure(journal = "bug-approval-of-former-contributor.md", message = "\"contributor\"")
+  void squashedPushDoesNotMakeAContributorToALaterReviewOfTheBranch() {
+    int first = fixture.openReview(replica, "work", "a.txt", "a\n");
+    git.commitFile("ben.txt", "text\n", "Add ben.txt");
+    pushAs(fixture.ben, "bangalore/work");
+    fixture.approveReview(replica, fixture.chen, first);
+    fixture.tryMerge(replica, first, Map.of("merge_method", "squash")).requireSuccess();
+    fixture.fetchAndRun("reset", "--hard", "origin/main");
+    git.commitFile("later.txt", "text\n", "Continue");
+    int number = fixture.push(replica, "-o", "review.create", "HEAD").getFirst();
+    fixture.approveReview(replica, fixture.ben, number);
+
+    assertThat(getValidity(number)).isEqualTo("current");
+  }
+
+  @Test
+  @ExpectedFailure(journal = "bug-approval-of-former-contributor.md", message = "\"contributor\"")
+  void cleanRebaseOntoAnAmendedParentDoesNotMakeAContributor() {
+    int parent = fixture.openReview(replica, "parent", "a.txt", "a\n");
+    int child = openChildReview();
+    git.run("switch", "--detach", "main");
+    git.commitFile("a.txt", "amended\n", "Change parent");
+    git.run("push", "--force", replica.remoteUrl(fixture.ben, fixture.project), "HEAD:bangalore/parent");
+    git.run("cherry-pick", "bangalore/child");
+    git.run("push", "--force", replica.remoteUrl(fixture.ben, fixture.project), "HEAD:bangalore/child");
+    assertThat(getValidity(child).equals("carried_over")).as("before the merge").isTrue();
+    fixture.approveReview(replica, fixture.chen, parent);
+
+    tryMerge(parent).requireSuccess();
+    fixture.awaitText(child, "target", "main");
+
+    assertThat(getValidity(child)).isEqualTo("carried_over");
   }
 
   @Test
