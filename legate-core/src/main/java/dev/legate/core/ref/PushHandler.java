@@ -62,13 +62,24 @@ public final class PushHandler {
     push.getUpdatesList().stream()
         .filter(update -> !update.getRenamedTo().isEmpty())
         .forEach(update -> oldNamesByNewName.put(update.getRenamedTo(), update.getName()));
+    List<RefUpdate> deferredUpdates = new ArrayList<>();
     // Deletions go first, so that one push can replace "a" with "a/b".
-    checkEach(
-        push.getUpdatesList().stream()
-            .sorted(Comparator.comparing(update -> !update.getNewId().isEmpty()))
-            .toList(),
-        update ->
-            handleUpdate(context, update, oldNamesByNewName.getOrDefault(update.getName(), "")));
+    List<Refusal> causes =
+        collectRefusals(
+            push.getUpdatesList().stream()
+                .sorted(Comparator.comparing(update -> !update.getNewId().isEmpty()))
+                .toList(),
+            update -> {
+              updateRef(context, update, oldNamesByNewName.getOrDefault(update.getName(), ""));
+              // A revision records its target's tip, which this push may also update.
+              if (context.command().getFormatVersion() >= 5 && !update.getNewId().isEmpty()) {
+                deferredUpdates.add(update);
+              } else {
+                updateReviews(context, update);
+              }
+            });
+    causes.addAll(collectRefusals(deferredUpdates, update -> updateReviews(context, update)));
+    requireNoRefusal(causes);
     // Leases move last, because creating "a" needs the lease of a deleted "a/b".
     for (RefState previous : previousBranches) {
       Handoff.moveLeaseIfDue(context, previous);
@@ -78,10 +89,9 @@ public final class PushHandler {
     }
   }
 
-  private static void handleUpdate(CommandContext context, RefUpdate update, String renamedFrom) {
+  private static void updateRef(CommandContext context, RefUpdate update, String renamedFrom) {
     String name = update.getName();
     if (RefNames.isUpload(name)) {
-      ReviewStateMachine.handleUpload(context, update);
       return;
     }
     Protection.requirePushAllowed(context, update);
@@ -94,7 +104,12 @@ public final class PushHandler {
       change.setRenamedFrom(renamedFrom).setRenamedTo(update.getRenamedTo());
     }
     Refs.update(context, change);
-    if (RefNames.isBranch(name)) {
+  }
+
+  private static void updateReviews(CommandContext context, RefUpdate update) {
+    if (RefNames.isUpload(update.getName())) {
+      ReviewStateMachine.handleUpload(context, update);
+    } else if (RefNames.isBranch(update.getName())) {
       ReviewStateMachine.handleBranchUpdate(context, update);
     }
   }
@@ -217,6 +232,11 @@ public final class PushHandler {
 
   /** Runs {@code action} on every update, then refuses with one cause for each refused ref. */
   private static void checkEach(List<RefUpdate> updates, Consumer<RefUpdate> action) {
+    requireNoRefusal(collectRefusals(updates, action));
+  }
+
+  private static List<Refusal> collectRefusals(
+      List<RefUpdate> updates, Consumer<RefUpdate> action) {
     List<Refusal> causes = new ArrayList<>();
     for (RefUpdate update : updates) {
       try {
@@ -225,6 +245,10 @@ public final class PushHandler {
         causes.add(e.getRefusal().toBuilder().setSubject(update.getName()).build());
       }
     }
+    return causes;
+  }
+
+  private static void requireNoRefusal(List<Refusal> causes) {
     // Borrowing is pointless while another ref is refused for good.
     if (causes.stream().anyMatch(cause -> cause.getCode() != Code.LEASE_REQUIRED)) {
       causes.removeIf(cause -> cause.getCode() == Code.LEASE_REQUIRED);

@@ -3,6 +3,7 @@ package dev.legate.server.merge;
 import dev.legate.core.proto.Command;
 import dev.legate.core.proto.RefHistoryEntry;
 import dev.legate.core.proto.Review;
+import dev.legate.core.proto.WriteStamp;
 import dev.legate.core.ref.RefNames;
 import dev.legate.core.review.Reviews;
 import dev.legate.server.review.NewCommits;
@@ -68,7 +69,8 @@ final class DirectMerges {
           if ((Reviews.isOpen(review) || wasDeletedWithUpdate(review, update))
               && review.getTargetBranch().equals(branch)
               && Reviews.getHeadId(review).equals(commit.name())
-              && !wasUploadedEmpty(snapshot, review, commit)
+              && (wasUploadedWithUpdate(review, update)
+                  || !wasUploadedEmpty(snapshot, review, commit))
               && RevisionRanges.isAncestor(snapshot.reader(), commit, tipId)) {
             reviews.add(review);
           }
@@ -93,6 +95,13 @@ final class DirectMerges {
     return review.getClosedByDeletion()
         && (update.getTimeMillis() <= review.getClosed().getTimeMillis()
             || (!update.getMerge() && update.getUserId() == review.getClosedBy().getId()));
+  }
+
+  /** Such a revision records the target's new tip, although the target lacked it before. */
+  private static boolean wasUploadedWithUpdate(Review review, RefHistoryEntry update) {
+    WriteStamp created = review.getCurrentRevision().getCreated();
+    return created.getSite().equals(update.getSite())
+        && created.getSequence() == update.getSequence();
   }
 
   /** Resetting a source branch to a commit of its target merges nothing. */

@@ -106,9 +106,14 @@ class MergeRuleEnforcementTest {
     int child = openChildReview();
     git.run("switch", "--detach", "main");
     git.commitFile("a.txt", "amended\n", "Change parent");
-    git.run("push", "--force", replica.remoteUrl(fixture.ben, fixture.project), "HEAD:bangalore/parent");
+    git.run(
+        "push",
+        "--force",
+        replica.remoteUrl(fixture.ben, fixture.project),
+        "HEAD:bangalore/parent");
     git.run("cherry-pick", "bangalore/child");
-    git.run("push", "--force", replica.remoteUrl(fixture.ben, fixture.project), "HEAD:bangalore/child");
+    git.run(
+        "push", "--force", replica.remoteUrl(fixture.ben, fixture.project), "HEAD:bangalore/child");
     assertThat(getValidity(child).equals("carried_over")).as("before the merge").isTrue();
     fixture.approveReview(replica, fixture.chen, parent);
 

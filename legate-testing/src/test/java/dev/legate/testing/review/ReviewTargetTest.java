@@ -220,6 +220,32 @@ class ReviewTargetTest {
   }
 
   @Test
+  void onePushOfTargetAndSourceMarksTheReviewAsMerged() {
+    git.run("switch", "--create", "topic");
+    git.commitFile("a.txt", "a\n", "Add a");
+    int number = fixture.push(fixture.primary, "-o", "review.create", "HEAD").getFirst();
+    git.commitFile("b.txt", "b\n", "Add b");
+
+    fixture.push(fixture.primary, "--atomic", "HEAD:main", "HEAD:topic");
+
+    awaitField(number, "state", "merged");
+  }
+
+  @Test
+  void revisionRecordsTheTargetTipOfItsOwnPush() {
+    fixture.openReview(replica, "parent", "a.txt", "a\n");
+    int child = openChildReview(replica, "child", "bangalore/parent");
+    git.run("switch", "bangalore/parent");
+    git.commitFile("secret.txt", "text\n", "Add a secret");
+    git.run("rebase", "bangalore/parent", "bangalore/child");
+    fixture.push(replica, "bangalore/child", "bangalore/parent");
+
+    fixture.push(replica, "bangalore/parent^:refs/heads/bangalore/parent");
+
+    assertRefused(fixture.tryMerge(replica, child, Map.of()), 405, "no longer contains");
+  }
+
+  @Test
   void directPushMergesOnlyTheClosedReviewThatADeletionClosed() {
     int closed = fixture.openReview(replica, "closed", "a.txt", "a\n");
     int deleted = openChildReview(replica, "deleted", "main");
