@@ -50,6 +50,10 @@ A new tester, a model, found the first two of these faults, and the developers r
 | Revocations in a project that the primary had deleted were skipped | The catalog accepts them, so they hold when the project is restored. |
 | The primary's lost purges and deletions of webhooks were discarded | They are repeated, unless the primary has written that setting since the rollback, as it does if it reuses a webhook's ID. |
 
+Another tester, a model, found three regressions in those fixes, which are corrected. A removal ended a grant in a project that the lost
+history had transferred. A departure by an omitted groups claim ended later grants; it still does if the user had kept none, because
+the record then equals a removal's. The transfer of a deleted project took over another project's former name.
+
 **Open.** Revocations are not repeated before the operator's command, or if they are older than `cluster.recordRetention`.
 The primary's lost edits of webhooks, including deactivations, are discarded. An ID that was issued twice stays ambiguous in
 reviews, and in webhooks that a rolled-back replica created (read).

@@ -74,6 +74,10 @@ final class CatalogWriter {
 
   private void recordFormerName(Project project) {
     Optional<Project> previous = catalog.findProject(project.getId());
+    // Other projects can use the names of a deleted one.
+    if (project.getLifecycle() == Project.Lifecycle.DELETED) {
+      return;
+    }
     String fullName = CatalogNames.formatFullName(project);
     if (previous.map(CatalogNames::formatFullName).filter(fullName::equalsIgnoreCase).isEmpty()) {
       context

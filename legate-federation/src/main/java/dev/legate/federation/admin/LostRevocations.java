@@ -145,12 +145,26 @@ final class LostRevocations {
                     member.getUserId(),
                     member.getOrganizationId(),
                     member.getTeamId())
-                .putAllGrantedProjectMillis(getGrantedProjectMillis(member)));
+                .putAllGrantedProjectMillis(getGrantedProjectMillis(member))
+                .setKeptGrants(hasEarlierGrant(member, version)));
   }
 
   private Map<Long, Long> getGrantedProjectMillis(Membership member) {
-    return streamGrantedProjects(catalog, member)
+    return catalog
+        .streamGrantsTo(member.getUserId(), 0)
+        .map(grant -> catalog.requireProject(grant.getProjectId()))
         .collect(Collectors.toMap(Project::getId, Project::getCreatedAtMillis));
+  }
+
+  /** Only a departure by an omitted groups claim leaves a grant from before {@code version}. */
+  private boolean hasEarlierGrant(Membership member, long version) {
+    return catalog
+        .streamGrantsTo(member.getUserId(), 0)
+        .filter(grant -> grant.getCatalogVersion() < version)
+        .map(grant -> catalog.requireProject(grant.getProjectId()))
+        .anyMatch(project ->
+            project.getOwnerId() == member.getOrganizationId()
+                && project.getTransferVersion() < version);
   }
 
   /** Streams the projects, deleted ones too, whose direct grants end with {@code member}. */

@@ -190,6 +190,7 @@ final class RevocationReplayer {
     }
     // The lost history can have kept a grant at the removal, or added one afterwards.
     LostRevocations.streamGrantedProjects(catalog, last)
+        .filter(_ -> !lost.getKeptGrants())
         .filter(project ->
             lost.getGrantedProjectMillisOrDefault(project.getId(), -1)
                 != project.getCreatedAtMillis())

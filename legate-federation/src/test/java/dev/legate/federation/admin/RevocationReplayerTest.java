@@ -205,6 +205,49 @@ class RevocationReplayerTest {
   }
 
   @Test
+  void keepsRenewedGrantInProjectThatTheLostHistoryTransferred() {
+    String membership = "{user_id: %d organization_id: %d}".formatted(userId, organizationId);
+    common.executeText("put_membership %s", membership);
+    putGrant(common, userId, Role.WRITE);
+    lost.executeText("delete_membership %s", membership);
+    putGrant(lost, userId, Role.WRITE);
+    transferProject(lost, adminId);
+
+    replayRevocations();
+
+    assertThat(getKeptRole(userId)).isEqualTo(Role.WRITE);
+  }
+
+  @Test
+  void departureThatKeptGrantsKeepsThoseFromAfterTheRollback() {
+    String membership = "{user_id: %d organization_id: %d}".formatted(userId, organizationId);
+    common.executeText("put_membership %s", membership);
+    putGrant(common, userId, Role.WRITE);
+    lost.executeText("delete_membership %s keep_grants: true", membership);
+    long laterId = kept.executeText("create_project {owner_id: %d name: 'new'}", organizationId);
+    kept.executeText("put_grant {project_id: %d grantee_id: %d role: WRITE}", laterId, userId);
+
+    replayRevocations();
+
+    assertThat(kept.catalog.getGrantedRole(laterId, userId)).isEqualTo(Role.WRITE);
+    assertThat(kept.catalog.listMemberships(userId)).isEmpty();
+  }
+
+  @Test
+  void transferOfDeletedProjectKeepsTheFormerNameOfAnother() {
+    transferProject(lost, adminId);
+    for (String lifecycle : List.of("DELETING", "DELETED")) {
+      kept.executeText("update_project {id: %d lifecycle: %s}", projectId, lifecycle);
+    }
+    long renamedId = kept.executeText("create_project {owner_id: %d name: 'ledger'}", organizationId);
+    kept.executeText("update_project {id: %d name: 'renamed'}", renamedId);
+
+    replayRevocations();
+
+    assertThat(kept.catalog.findProjectByFormerName("bank", "ledger")).map(Project::getId).contains(renamedId);
+  }
+
+  @Test
   void revokesAccessToProjectThatThePrimaryHasDeleted() {
     common.executeText("update_project {id: %d visibility: INTERNAL}", projectId);
     putGrant(common, userId, Role.ADMIN);
