@@ -5,6 +5,7 @@
 - **Cause:** `ObjectValidator` checked only `.gitmodules`.
 - **Fix:** Such objects are refused by the limits of `git fsck`, in every spelling that NTFS or HFS+ treats as equal (`Gitattributes`).
   Stored objects stay and still replicate.
-- **Cost:** A push reads the `.gitattributes` of each tree that it sends. A project that has an invalid one must correct it with its next
-  change of that directory, and a history with one cannot be imported.
+- **Regression:** A second tester, a model, showed that a stored long line then stopped merges. Only objects in the pack are checked now,
+  so renaming a stored file to `.gitattributes` passes, as `acceptsTreeThatKeepsAStoredGitattributes` shows.
+- **Cost:** A history with such an object cannot be imported.
 - **Test:** `refusesDirectoryNamedGitattributes` and `refusesGitattributesLineThatGitRejects` in `IngestTest`, seen to fail.

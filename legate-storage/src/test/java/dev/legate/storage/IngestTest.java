@@ -292,6 +292,16 @@ class IngestTest extends StoreFixture {
   }
 
   @Test
+  void acceptsTreeThatKeepsAStoredGitattributes() throws IOException {
+    byte[] content = "a".repeat(2048).getBytes(UTF_8);
+    node.push(history, "topic", history.commit("stored", content));
+    ObjectId blob = RawPack.computeId(OBJ_BLOB, content);
+    pack.add(OBJ_TREE, RawPack.encodeTree("100644", ".gitattributes", blob));
+
+    assertThatCode(() -> node.ingest(pack.toByteArray())).doesNotThrowAnyException();
+  }
+
+  @Test
   void acceptsGitattributesThatGitAccepts() throws IOException {
     ObjectId valid = pack.add(OBJ_BLOB, ("a".repeat(2047) + "\n").repeat(2).getBytes(UTF_8));
     ObjectId longLine = pack.add(OBJ_BLOB, "a".repeat(2048).getBytes(UTF_8));

@@ -1,5 +1,7 @@
 package dev.legate.storage.ingest;
 
+import com.google.common.collect.Sets;
+import java.util.function.Predicate;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.eclipse.jgit.lib.Constants.OBJECT_ID_LENGTH;
 import static org.eclipse.jgit.lib.Constants.OBJ_BLOB;
@@ -34,6 +36,7 @@ import org.eclipse.jgit.util.RawParseUtils;
  */
 final class ObjectValidator {
   private static final int MAX_GITMODULES_BYTES = 1 << 20;
+  private static final String NOT_A_FILE = ".gitattributes is not a file";
 
   /** Names that NTFS resolves to {@code .git} and that JGit's portable check accepts. */
   private static final Pattern NTFS_DOT_GIT =
@@ -69,10 +72,18 @@ final class ObjectValidator {
     }
   }
 
-  /** Checks the {@code .gitattributes} and {@code .gitmodules} files of all validated trees. */
-  void validateSpecialFiles(ObjectReader reader) throws IOException {
-    for (ObjectId id : gitattributesIds) {
-      Optional<String> danger = Gitattributes.findDanger(reader.open(id));
+  /**
+   * Checks the {@code .gitattributes} and {@code .gitmodules} files of all validated trees.
+   *
+   * @param isNew selects the attribute files to check. A stored one must not block later changes.
+   */
+  void validateSpecialFiles(ObjectReader reader, Predicate<ObjectId> isNew) throws IOException {
+    for (ObjectId id : Sets.filter(gitattributesIds, isNew::test)) {
+      ObjectLoader object = reader.open(id);
+      if (object.getType() != OBJ_BLOB) {
+        throw refuse(object.getType(), id, NOT_A_FILE);
+      }
+      Optional<String> danger = Gitattributes.findDanger(object);
       if (danger.isPresent()) {
         throw refuse(OBJ_BLOB, id, ".gitattributes: " + danger.get());
       }
@@ -127,10 +138,10 @@ final class ObjectValidator {
 
   private void collectGitattributes(int mode, ObjectId id) throws CorruptObjectException {
     switch (mode & FileMode.TYPE_MASK) {
-      case FileMode.TYPE_FILE -> gitattributesIds.add(id);
+      case FileMode.TYPE_FILE, FileMode.TYPE_TREE -> gitattributesIds.add(id);
       // Git neither follows nor rejects it.
       case FileMode.TYPE_SYMLINK -> {}
-      default -> throw new CorruptObjectException(".gitattributes is not a file");
+      default -> throw new CorruptObjectException(NOT_A_FILE);
     }
   }
 
