@@ -3,7 +3,9 @@
 - **Found by:** An independent tester, which was a model.
 - **Symptom:** Two writers applied one suggestion. Both got 200, and the branch had the inserted line twice.
 - **Cause:** Only a change of the commented lines made a suggestion outdated, and this one kept them.
-- **Fix:** A suggestion on an earlier revision is refused with 409 if its lines already stand around the commented ones.
-- **Cost:** A suggestion that is meant to duplicate a neighboring line is refused after a new revision, and must be written again.
-  One whose inserted lines were edited since can still be applied again.
-- **Test:** `CommentTest.suggestionThatKeepsItsLineAppliesOnce`, seen to fail.
+- **Fix:** Once its file has changed, a suggestion gets 409 if its lines have appeared around the commented ones, or if its thread is
+  resolved, which applying does. A second tester, a model, showed that a first version refused a blank line that was meant to be
+  repeated, and let the deletion of one of two equal lines apply twice.
+- **Cost:** A thread that was resolved by hand must be reopened before its suggestion applies to a changed file. After a reply has reopened
+  the thread, a deletion or an edited insertion can still apply again (read).
+- **Test:** `suggestionThatKeepsItsLineAppliesOnce` and `suggestionsAroundEqualLinesApplyExactlyOnce` in `CommentTest`, seen to fail.

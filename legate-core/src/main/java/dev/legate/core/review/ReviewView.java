@@ -342,6 +342,10 @@ public final class ReviewView {
         .orElse(0);
   }
 
+  public boolean isThreadResolved(int number, long threadId) {
+    return ThreadSummaries.isResolved(tables, number, threadId);
+  }
+
   /** Returns the inline threads, oldest first. */
   public List<CommentThread> listThreads(int number) {
 

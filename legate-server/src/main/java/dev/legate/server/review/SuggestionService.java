@@ -1,6 +1,5 @@
 package dev.legate.server.review;
 
-import com.google.common.collect.Lists;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.legate.core.RefusedException;
 import dev.legate.core.proto.AdvanceHead;
@@ -38,9 +37,6 @@ public final class SuggestionService {
   private final ReviewStore store;
   private final ReviewUsers users;
   private final CommentAnchors anchors;
-
-  private record Suggestion(
-      long commentId, boolean isOnEarlierRevision, LineReplacement replacement) {}
 
   public SuggestionService(ReviewStore store, ReviewUsers users, CommentAnchors anchors) {
     this.store = store;
@@ -143,7 +139,7 @@ public final class SuggestionService {
       head = walk.parseCommit(ObjectId.fromString(Reviews.getHeadId(review)));
     }
     TreeEditor tree = new TreeEditor(reader, inserter, head.getTree());
-    for (Map.Entry<String, List<Suggestion>> file :
+    for (Map.Entry<String, List<LineReplacement>> file :
         planReplacements(snapshot, review, comments).entrySet()) {
       tree.putFile(
           TreeEditor.toRawPath(file.getKey()),
@@ -181,29 +177,15 @@ public final class SuggestionService {
       ObjectInserter inserter,
       ObjectId commitId,
       String path,
-      List<Suggestion> suggestions,
+      List<LineReplacement> replacements,
       long maxBytes)
       throws IOException {
-    TreeEditor.Entry file;
-    try (TreeWalk walk = TreeFiles.findEntry(reader, commitId, path)) {
-      file = walk == null ? TreeEditor.Entry.ABSENT : TreeEditor.Entry.read(walk, 0);
-    }
-    if (!file.isRegularFile()) {
-      throw new RefusedException(Code.INVALID, path + " is not a regular file");
-    }
-    byte[] content = reader.open(file.id()).getCachedBytes(DiffService.MAX_FILE_BYTES);
+    TreeEditor.Entry file = getRegularFile(reader, commitId, path);
+    byte[] content = readContent(reader, file);
     if (DiffService.isBinary(content)) {
       throw new RefusedException(Code.INVALID, path + " is a binary file");
     }
-    for (Suggestion suggestion : suggestions) {
-      if (suggestion.isOnEarlierRevision() && suggestion.replacement().isPresentIn(content)) {
-        throw new RefusedException(
-            Code.CONFLICT,
-            "the suggestion in comment %d is already applied".formatted(suggestion.commentId()));
-      }
-    }
-    byte[] edited =
-        LineReplacement.applyAll(content, Lists.transform(suggestions, Suggestion::replacement));
+    byte[] edited = LineReplacement.applyAll(content, replacements);
     if (maxBytes > 0 && edited.length > maxBytes) {
       throw new RefusedException(
           Code.INVALID,
@@ -212,9 +194,9 @@ public final class SuggestionService {
     return new TreeEditor.Entry(file.mode(), inserter.insert(Constants.OBJ_BLOB, edited));
   }
 
-  private Map<String, List<Suggestion>> planReplacements(
+  private Map<String, List<LineReplacement>> planReplacements(
       ReviewSnapshot snapshot, Review review, List<Comment> comments) throws IOException {
-    Map<String, List<Suggestion>> byPath = new TreeMap<>();
+    Map<String, List<LineReplacement>> byPath = new TreeMap<>();
     for (Comment comment : comments) {
       List<List<String>> suggestions = Markdown.listSuggestions(comment.getBody());
       CommentAnchor anchor = comment.getAnchor();
@@ -234,16 +216,56 @@ public final class SuggestionService {
             "the suggestion in comment %d is outdated: its lines changed after revision %d"
                 .formatted(comment.getId(), anchor.getRevision()));
       }
-      byPath
-          .computeIfAbsent(location.path(), _ -> new ArrayList<>())
-          .add(
-              new Suggestion(
-                  comment.getId(),
-                  anchor.getRevision() < review.getCurrentRevision().getNumber(),
-                  new LineReplacement(
-                      location.startLine(), location.line(), suggestions.getFirst())));
+      var replacement =
+          new LineReplacement(location.startLine(), location.line(), suggestions.getFirst());
+      requireUnapplied(snapshot, review, comment, location.path(), replacement);
+      byPath.computeIfAbsent(location.path(), _ -> new ArrayList<>()).add(replacement);
     }
     return byPath;
+  }
+
+  /** A suggestion that keeps its lines, or deletes one of two equal ones, is never outdated. */
+  private static void requireUnapplied(
+      ReviewSnapshot snapshot, Review review, Comment comment, String path, LineReplacement replacement)
+      throws IOException {
+    ObjectReader reader = snapshot.reader();
+    CommentAnchor anchor = comment.getAnchor();
+    String originalHeadId = snapshot.reviews().getRevision(review, anchor.getRevision()).getHeadId();
+    TreeEditor.Entry original =
+        getRegularFile(reader, ObjectId.fromString(originalHeadId), anchor.getPath());
+    TreeEditor.Entry current =
+        getRegularFile(reader, ObjectId.fromString(Reviews.getHeadId(review)), path);
+    if (current.id().equals(original.id())) {
+      return;
+    }
+    if (replacement.isPresentIn(readContent(reader, current))
+        && !new LineReplacement(anchor.getStartLine(), anchor.getLine(), replacement.lines())
+            .isPresentIn(readContent(reader, original))) {
+      throw new RefusedException(
+          Code.CONFLICT, "the suggestion in comment %d is already applied".formatted(comment.getId()));
+    }
+    if (snapshot.reviews().isThreadResolved(review.getNumber(), comment.getThreadId())) {
+      throw new RefusedException(
+          Code.CONFLICT,
+          "the suggestion in comment %d may already be applied, because its thread is resolved and %s has changed; reopen the thread to apply it"
+              .formatted(comment.getId(), path));
+    }
+  }
+
+  private static TreeEditor.Entry getRegularFile(ObjectReader reader, ObjectId commitId, String path)
+      throws IOException {
+    TreeEditor.Entry file;
+    try (TreeWalk walk = TreeFiles.findEntry(reader, commitId, path)) {
+      file = walk == null ? TreeEditor.Entry.ABSENT : TreeEditor.Entry.read(walk, 0);
+    }
+    if (!file.isRegularFile()) {
+      throw new RefusedException(Code.INVALID, path + " is not a regular file");
+    }
+    return file;
+  }
+
+  private static byte[] readContent(ObjectReader reader, TreeEditor.Entry file) throws IOException {
+    return reader.open(file.id()).getCachedBytes(DiffService.MAX_FILE_BYTES);
   }
 
   private String formatMessage(

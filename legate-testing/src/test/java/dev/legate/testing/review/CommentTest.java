@@ -150,6 +150,23 @@ class CommentTest {
   }
 
   @Test
+  void suggestionsAroundEqualLinesApplyExactlyOnce() {
+    fixture.git.commitFile("app.txt", "a\nb\nb\nc\n\nd\n", "Repeat lines");
+    fixture.push(fixture.replica, "HEAD");
+    String path = fixture.formatReviewPath(number, "/suggestions");
+    long deletion = fixture.commentOnLine(fixture.replica, number, 2, "```suggestion\n```");
+    long insertion = fixture.commentOnLine(fixture.replica, number, 4, "```suggestion\nc\n\n```");
+    asha.post(path, Map.of("comment_ids", List.of(deletion)));
+
+    assertThat(ben.send("POST", path, Map.of("comment_ids", List.of(deletion))).status())
+        .isEqualTo(409);
+    asha.post(path, Map.of("comment_ids", List.of(insertion)));
+
+    fixture.git.run("pull", "--ff-only", "origin", "bangalore/login");
+    assertThat(fixture.git.directory().resolve("app.txt")).content(UTF_8).isEqualTo("a\nb\nc\n\n\nd\n");
+  }
+
+  @Test
   void suggestionsBecomeOneCommitEvenFromTheOtherSite() {
     long first =
         fixture.commentOnLine(fixture.replica, number, 2, "```suggestion\r\nzwei\r\n二\r\n```");
