@@ -48,11 +48,13 @@ final class AttentionSet {
     }
   }
 
-  /** Removes the entries that {@code closing} hides, which would return without its stamp. */
+  /** Removes the entries that {@code closing} hides, as of that time, so later additions stay. */
   void removeUpTo(WriteStamp closing) {
     context.view().tables().list(ReviewTables.ATTENTION, Key.of(number)).stream()
-        .filter(entry -> entry.getStamp().getLogicalTime() <= closing.getLogicalTime())
-        .forEach(entry -> remove(entry.getUser()));
+        .filter(entry ->
+            entry.getRequired() && entry.getStamp().getLogicalTime() <= closing.getLogicalTime())
+        .map(entry -> createEntry(entry.getUser()).setStamp(closing).build())
+        .forEach(removal -> changesByUserId.put(removal.getUser().getId(), removal));
   }
 
   void emitChanges() {

@@ -20,6 +20,7 @@ import dev.legate.core.proto.Revision;
 import dev.legate.core.proto.SiteState;
 import dev.legate.core.proto.Verdict;
 import dev.legate.core.proto.Vote;
+import dev.legate.core.proto.WriteStamp;
 import dev.legate.core.stream.VersionVectors;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -284,13 +285,18 @@ public final class ReviewView {
    * user's vote. A later vote neither dismisses it nor undoes its dismissal, as on GitHub.
    */
   public boolean isVoteDismissed(Review review, Comment summary) {
-    int order =
-        Reviews.findVote(review, summary.getAuthor().getId())
+    long userId = summary.getAuthor().getId();
+    Optional<Vote> counted = Reviews.findVote(review, userId);
+    WriteStamp latest =
+        counted
             .map(vote -> QueuedVotes.getSummaryStamp(tables, review.getNumber(), vote))
-            .map(counted -> StampOrder.ASCENDING.compare(counted, summary.getCreated()))
-            .orElse(-1);
+            .orElseGet(() ->
+                findLastVote(review.getNumber(), header -> header.getAuthor().getId() == userId)
+                    .orElse(summary)
+                    .getCreated());
+    int order = StampOrder.ASCENDING.compare(latest, summary.getCreated());
     if (order <= 0) {
-      return order < 0;
+      return order < 0 || counted.isEmpty();
     }
     return streamEvents(review.getNumber())
         .filter(event ->
@@ -305,11 +311,16 @@ public final class ReviewView {
 
   /** Returns the header of the last vote before {@code dismissal} of the user that it names. */
   public Optional<Comment> findDismissedSummary(int number, ReviewEvent dismissal) {
+    return findLastVote(
+        number,
+        header ->
+            header.getAuthor().getLogin().equals(dismissal.getDetail())
+                && StampOrder.ASCENDING.compare(header.getCreated(), dismissal.getStamp()) < 0);
+  }
+
+  private Optional<Comment> findLastVote(int number, Predicate<Comment> filter) {
     return listCommentHeaders(number).reversed().stream()
-        .filter(header ->
-            header.getVerdict() != Verdict.NO_VERDICT
-                && header.getAuthor().getLogin().equals(dismissal.getDetail())
-                && StampOrder.ASCENDING.compare(header.getCreated(), dismissal.getStamp()) < 0)
+        .filter(header -> header.getVerdict() != Verdict.NO_VERDICT && filter.test(header))
         .findFirst();
   }
 

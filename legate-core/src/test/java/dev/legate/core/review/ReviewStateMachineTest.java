@@ -236,6 +236,36 @@ class ReviewStateMachineTest extends TwoSiteFixture {
   }
 
   @Test
+  void reopeningKeepsAnUnseenEntryFromAfterTheClosing() {
+    int number = openReview();
+    Attention.Builder entry = Attention.newBuilder().setUser(CHEN).setRequired(true);
+    bangalore.accept(buildCommand(ASHA, number, command -> command.setSetAttention(entry)));
+    bangalore.accept(buildEdit(number, ReviewEdit.newBuilder().setClosed(true)));
+    exchangeRecords();
+    frankfurt.accept(buildCommand(BEN, number, command -> command.setSetAttention(entry)));
+
+    bangalore.timeMillis += 5000;
+    bangalore.accept(buildEdit(number, ReviewEdit.newBuilder().setClosed(false)));
+    exchangeRecords();
+
+    assertThat(listAttention(number)).containsExactly(CHEN);
+  }
+
+  @Test
+  void dismissalLeavesReplacedVotesAsTheyWere() {
+    int number = openReview();
+    bangalore.accept(buildVote(BEN, number, Verdict.APPROVE));
+    bangalore.accept(buildVote(BEN, number, Verdict.REQUEST_CHANGES));
+
+    bangalore.accept(buildEdit(number, ReviewEdit.newBuilder().setDismissedVoterId(BEN.getId())));
+
+    ReviewView reviews = viewReviews(bangalore);
+    assertThat(reviews.listCommentHeaders(number))
+        .map(summary -> reviews.isVoteDismissed(reviews.getReview(number), summary))
+        .containsExactly(false, true);
+  }
+
+  @Test
   void voteOnEarlierRevisionLeavesItsVoterInTheAttentionSet() {
     int number = openReview();
     bangalore.accept(buildEdit(number, ReviewEdit.newBuilder().addAddedReviewers(BEN)));

@@ -239,12 +239,15 @@ class RevocationReplayerTest {
     for (String lifecycle : List.of("DELETING", "DELETED")) {
       kept.executeText("update_project {id: %d lifecycle: %s}", projectId, lifecycle);
     }
-    long renamedId = kept.executeText("create_project {owner_id: %d name: 'ledger'}", organizationId);
+    long renamedId =
+        kept.executeText("create_project {owner_id: %d name: 'ledger'}", organizationId);
     kept.executeText("update_project {id: %d name: 'renamed'}", renamedId);
 
     replayRevocations();
 
-    assertThat(kept.catalog.findProjectByFormerName("bank", "ledger")).map(Project::getId).contains(renamedId);
+    assertThat(kept.catalog.findProjectByFormerName("bank", "ledger"))
+        .map(Project::getId)
+        .contains(renamedId);
   }
 
   @Test

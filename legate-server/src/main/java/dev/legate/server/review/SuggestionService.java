@@ -226,11 +226,16 @@ public final class SuggestionService {
 
   /** A suggestion that keeps its lines, or deletes one of two equal ones, is never outdated. */
   private static void requireUnapplied(
-      ReviewSnapshot snapshot, Review review, Comment comment, String path, LineReplacement replacement)
+      ReviewSnapshot snapshot,
+      Review review,
+      Comment comment,
+      String path,
+      LineReplacement replacement)
       throws IOException {
     ObjectReader reader = snapshot.reader();
     CommentAnchor anchor = comment.getAnchor();
-    String originalHeadId = snapshot.reviews().getRevision(review, anchor.getRevision()).getHeadId();
+    String originalHeadId =
+        snapshot.reviews().getRevision(review, anchor.getRevision()).getHeadId();
     TreeEditor.Entry original =
         getRegularFile(reader, ObjectId.fromString(originalHeadId), anchor.getPath());
     TreeEditor.Entry current =
@@ -242,7 +247,8 @@ public final class SuggestionService {
         && !new LineReplacement(anchor.getStartLine(), anchor.getLine(), replacement.lines())
             .isPresentIn(readContent(reader, original))) {
       throw new RefusedException(
-          Code.CONFLICT, "the suggestion in comment %d is already applied".formatted(comment.getId()));
+          Code.CONFLICT,
+          "the suggestion in comment %d is already applied".formatted(comment.getId()));
     }
     if (snapshot.reviews().isThreadResolved(review.getNumber(), comment.getThreadId())) {
       throw new RefusedException(
@@ -252,8 +258,8 @@ public final class SuggestionService {
     }
   }
 
-  private static TreeEditor.Entry getRegularFile(ObjectReader reader, ObjectId commitId, String path)
-      throws IOException {
+  private static TreeEditor.Entry getRegularFile(
+      ObjectReader reader, ObjectId commitId, String path) throws IOException {
     TreeEditor.Entry file;
     try (TreeWalk walk = TreeFiles.findEntry(reader, commitId, path)) {
       file = walk == null ? TreeEditor.Entry.ABSENT : TreeEditor.Entry.read(walk, 0);

@@ -120,7 +120,8 @@ public final class ConnectivityCheck implements PackReceiver.ObjectListener, Aut
               .formatted(requiredCount, MAX_REQUIRED_ID_COUNT));
     }
     try (ObjectReader reader = source.newReader(pack)) {
-      validator.validateSpecialFiles(reader, id -> pack.findType(id) != OBJ_BAD && !pack.getStoredBases().contains(id));
+      validator.validateSpecialFiles(
+          reader, id -> pack.findType(id) != OBJ_BAD && !pack.getStoredBases().contains(id));
     }
     return requiredIds;
   }

@@ -163,7 +163,9 @@ class CommentTest {
     asha.post(path, Map.of("comment_ids", List.of(insertion)));
 
     fixture.git.run("pull", "--ff-only", "origin", "bangalore/login");
-    assertThat(fixture.git.directory().resolve("app.txt")).content(UTF_8).isEqualTo("a\nb\nc\n\n\nd\n");
+    assertThat(fixture.git.directory().resolve("app.txt"))
+        .content(UTF_8)
+        .isEqualTo("a\nb\nc\n\n\nd\n");
   }
 
   @Test
