@@ -1,11 +1,13 @@
 package dev.legate.cluster.health;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import dev.legate.cluster.NodeAddress;
 import dev.legate.cluster.proto.NodeHealth;
 import dev.legate.storage.scheduler.Scheduler;
+import dev.legate.testsupport.ExpectedFailure;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -35,6 +37,39 @@ class HealthMonitorTest {
       await()
           .atMost(Duration.ofSeconds(30))
           .until(() -> monitor.getMajorityTime().equals(peerTime));
+    }
+  }
+
+  @Test
+  @ExpectedFailure(journal = "bug-paused-site-stamps-early.md", message = "upper bound after the pause")
+  void timesAdvanceWhileNoPingIsSent(@TempDir Path directory) {
+    List<NodeAddress> nodes =
+        Stream.of("a", "b", "c").map(name -> new NodeAddress(name, "localhost", 1, 2)).toList();
+    try (Scheduler scheduler = Scheduler.withSystemClock()) {
+      HealthMonitor monitor =
+          new HealthMonitor(
+              "a",
+              directory.resolve("probe"),
+              () -> nodes,
+              _ ->
+                  completedFuture(
+                      NodeHealth.newBuilder().setWallClockMillis(System.currentTimeMillis()).build()),
+              () -> {},
+              scheduler);
+      try (monitor) {
+        monitor.start(() -> true, List::of, _ -> {});
+        await()
+            .atMost(Duration.ofSeconds(30))
+            .until(() -> monitor.isConnected("b") && monitor.isConnected("c"));
+      }
+      Instant resumeTime = Instant.now().plusSeconds(1);
+
+      await("upper bound after the pause")
+          .atMost(Duration.ofSeconds(10))
+          .until(() -> monitor.getMajorityUpperBound().isAfter(resumeTime));
+      assertThat(monitor.getOwnHealth().getWallClockMillis())
+          .as("time in the reply to a ping")
+          .isGreaterThanOrEqualTo(resumeTime.toEpochMilli());
     }
   }
 }

@@ -19,6 +19,7 @@ import java.io.File;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
@@ -114,6 +115,50 @@ class ReplacedSiteTest {
       assertThat(Polling.waitUntil(Duration.ofSeconds(30), founder::isReady))
           .as("readiness of the restored node")
           .isTrue();
+    }
+  }
+
+  @Test
+  @ExpectedFailure(
+      journal = "bug-removed-node-stops-primary.md",
+      message = "replacement of the live primary by the removed node")
+  void removedNodeCannotReplacePrimaryAfterReplicaRestart() {
+    try (TestCluster cluster = TestCluster.builder().nodesPerSite(3).start()) {
+      TestSite primary = cluster.primary();
+      List<TestNode> liveNodes = List.of(primary.node(0), primary.node(1));
+      TestNode liveNode = liveNodes.getFirst();
+      TestNode removedNode = primary.node(2);
+      TestUser admin = cluster.admin();
+      cluster.awaitConvergence();
+      cluster.process(removedNode).kill();
+      waitUntil("a leader", () -> liveNode.api(admin).isAvailable("/api/legate/v1/nodes"));
+      liveNode.runCli(admin, "node", "remove", removedNode.name(), "--force").requireSuccess();
+      waitUntil("the removal", () -> liveNode.api(admin).get("/api/legate/v1/nodes").size() == 2);
+      removedNode
+          .runCli(
+              admin,
+              "node",
+              "force-recovery",
+              "--config=" + cluster.local().getDirectory().configFile(removedNode.name()),
+              "--lost=frankfurt-1,frankfurt-2",
+              "--accept-data-loss")
+          .requireSuccess();
+
+      liveNodes.forEach(node -> cluster.process(node).kill());
+      cluster.killSite(cluster.replica());
+      cluster.startNode(removedNode);
+      cluster.startSite(cluster.replica());
+      // A replica that refuses the removed node lets this wait time out.
+      var _ = Polling.waitUntil(TestCluster.TIMEOUT, removedNode::isReady);
+      liveNodes.forEach(cluster::startNode);
+      waitUntil("the start", () -> liveNode.anonymousApi().isAvailable("/healthz"));
+
+      assertThat(
+              Polling.waitUntil(
+                  TestCluster.TIMEOUT,
+                  () -> liveNode.api(admin).send("GET", "/api/v3/user/repos", null).toString().contains(REFUSAL)))
+          .as("replacement of the live primary by the removed node")
+          .isFalse();
     }
   }
 

@@ -7,6 +7,7 @@ import com.google.common.base.Splitter;
 import dev.legate.testing.client.StockGit;
 import dev.legate.testing.cluster.TestCluster;
 import dev.legate.testing.cluster.TestUser;
+import dev.legate.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -81,6 +82,30 @@ class UploadPackComparisonTest {
             detailed + "|shallow <main~1>|0000|have <main~1>|done"));
   }
 
+  /** Git applies the boundary of the first response to the pack of the last one. */
+  @Test
+  @ExpectedFailure(
+      journal = "bug-deepen-races-with-deletion.md",
+      message = "parent of the unshallowed commit in the pack")
+  void deepeningSendsTheAnnouncedHistoryOfADeletedBranch() throws IOException {
+    git.run("switch", "--create", "topic");
+    String parentId = git.commitFile("file", "first", "First");
+    String tipId = git.commitFile("file", "second", "Second");
+    git.run("push", "origin", "topic");
+    String request =
+        "want <main> side-band-64k no-progress multi_ack_detailed deepen-relative"
+            + "|shallow <main>|shallow <topic>|deepen 1|0000";
+    writeRequest(request);
+    assertThat(readPackets(formatPostCommand(0))).contains("unshallow " + tipId);
+
+    git.run("push", "origin", ":topic");
+    writeRequest(request + "|have <main>|have <topic>|done");
+    List<String> packets = readPackets(formatPostCommand(0));
+
+    assertThat(packets).contains(git.resolveRevision("main~1"));
+    assertThat(packets).as("parent of the unshallowed commit in the pack").contains(parentId);
+  }
+
   @Test
   void answersVersion2Requests() throws IOException {
     String fetch = "command=fetch|0001|no-progress|want <main>|";
@@ -119,20 +144,25 @@ class UploadPackComparisonTest {
 
   /** In a request, a bar separates packets and a revision in angle brackets stands for its ID. */
   private void compareResponses(int version, List<String> requests) throws IOException {
-    String legate =
-        ("curl -fsS -H 'Git-Protocol: version=%d' --data-binary @request"
-                + " -H 'Content-Type: application/x-git-upload-pack-request' %s/git-upload-pack")
-            .formatted(version, url);
+    String legate = formatPostCommand(version);
     String stockGit =
         "GIT_PROTOCOL=version=%d git upload-pack --stateless-rpc . < request".formatted(version);
     try (var softly = new AutoCloseableSoftAssertions()) {
       for (String request : requests) {
-        Files.writeString(
-            git.directory().resolve("request"),
-            encodeRequest(version == 2 ? request + "|0000" : request));
+        writeRequest(version == 2 ? request + "|0000" : request);
         softly.assertThat(readPackets(legate)).as(() -> request).isEqualTo(readPackets(stockGit));
       }
     }
+  }
+
+  private String formatPostCommand(int version) {
+    return ("curl -fsS -H 'Git-Protocol: version=%d' --data-binary @request"
+            + " -H 'Content-Type: application/x-git-upload-pack-request' %s/git-upload-pack")
+        .formatted(version, url);
+  }
+
+  private void writeRequest(String request) throws IOException {
+    Files.writeString(git.directory().resolve("request"), encodeRequest(request));
   }
 
   private String encodeRequest(String request) {

@@ -13,6 +13,7 @@ import dev.legate.testing.client.WebSession;
 import dev.legate.testing.cluster.TestCluster;
 import dev.legate.testing.cluster.TestNode;
 import dev.legate.testing.cluster.TestSite;
+import dev.legate.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
@@ -103,6 +104,37 @@ class SecretPurgeTest {
     fixture.primary.api(fixture.asha).delete(purgesPath + "/" + blobId);
     fixture.cluster.awaitConvergence();
     fixture.push(fixture.replica, refspec);
+  }
+
+  @Test
+  @ExpectedFailure(journal = "bug-archiving-blocks-purge.md", message = "purge states")
+  void purgeCompletesInAProjectThatWasArchivedInTheSameCut() {
+    int number = fixture.openReview(fixture.replica, "leak", "app.txt", SECRET + "\n");
+    String leakId = fixture.git.resolveRevision("HEAD");
+    String blobId = fixture.git.resolveRevision("HEAD:app.txt");
+    fixture.push(fixture.replica, ":refs/heads/bangalore/leak");
+    fixture.cluster.awaitConvergence();
+    var api = fixture.primary.api(fixture.asha);
+    String projectPath = fixture.project.apiPath("");
+
+    fixture.cluster.cutLinkAndAwaitDetection();
+    tryPurge(fixture.primary, blobId).requireSuccess();
+    api.send("PATCH", projectPath, Map.of("archived", true)).requireSuccess();
+    fixture.cluster.healLink();
+
+    await("purge states")
+        .atMost(TestCluster.TIMEOUT)
+        .untilAsserted(() ->
+            assertThat(ReviewFixture.listValues(api.get(purgesPath).at("/0/sites"), ""))
+                .containsExactly("removed", "removed"));
+    await().atMost(TestCluster.TIMEOUT).until(() -> api.get(projectPath).path("archived").asBoolean());
+    assertFetchable(false, leakId, blobId);
+
+    api.send("PATCH", projectPath, Map.of("archived", false)).requireSuccess();
+    fixture.cluster.awaitConvergence();
+    for (TestSite site : fixture.cluster.sites()) {
+      assertThat(readPages(site, number, leakId)).contains("purged revision").doesNotContain(SECRET);
+    }
   }
 
   @Test
