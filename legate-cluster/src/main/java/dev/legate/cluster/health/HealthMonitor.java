@@ -98,6 +98,13 @@ public final class HealthMonitor implements AutoCloseable {
     return own;
   }
 
+  /**
+   * Returns the reply to a ping. It has the current time, as the last round can precede a pause.
+   */
+  public NodeHealth createReport() {
+    return own.toBuilder().setWallClockMillis(System.currentTimeMillis()).build();
+  }
+
   /** Returns whether {@code node} is this node, or answers it directly. */
   public boolean isConnected(String node) {
     return findHealth(node).isPresent();
@@ -149,22 +156,22 @@ public final class HealthMonitor implements AutoCloseable {
 
   /** Returns the latest time that the clocks of most connected nodes have reached. */
   public Instant getMajorityTime() {
-    long[] times = listSortedTimes();
+    long[] times = listSortedTimes(link -> link.findReport().map(NodeHealth::getWallClockMillis));
     return Instant.ofEpochMilli(times[(times.length - 1) / 2]);
   }
 
   /** Returns the earliest time that the clocks of most connected nodes have not passed. */
   public Instant getMajorityUpperBound() {
-    long[] times = listSortedTimes();
+    long[] times = listSortedTimes(PeerLink::findClockUpperBoundMillis);
     return Instant.ofEpochMilli(times[times.length / 2]);
   }
 
-  private long[] listSortedTimes() {
+  private long[] listSortedTimes(Function<PeerLink, Optional<Long>> findPeerMillis) {
     return LongStream.concat(
             LongStream.of(System.currentTimeMillis()),
             links.values().stream()
-                .flatMap(link -> link.findReport().stream())
-                .mapToLong(NodeHealth::getWallClockMillis))
+                .flatMap(link -> findPeerMillis.apply(link).stream())
+                .mapToLong(Long::longValue))
         .filter(millis -> millis != 0)
         .sorted()
         .toArray();
@@ -228,7 +235,6 @@ public final class HealthMonitor implements AutoCloseable {
     NodeHealth.Builder health =
         own.toBuilder()
             .setReady(readiness.getAsBoolean())
-            .setWallClockMillis(System.currentTimeMillis())
             .setDiskLatencyMicros(disk.computeLatencyMicros())
             .clearRpcUnreachablePeers()
             .addAllRpcUnreachablePeers(rpcUnreachablePeers)

@@ -10,6 +10,8 @@ import java.util.function.Supplier;
 
 /** What pings show about the direct connection to one peer. */
 final class PeerLink {
+  private record Report(NodeHealth health, Stopwatch sincePing) {}
+
   /**
    * Counting pings, unlike reading a clock, does not blame the peer for a pause of this process.
    */
@@ -29,7 +31,7 @@ final class PeerLink {
   private final AtomicInteger unansweredCount = new AtomicInteger();
   private final Supplier<CompletableFuture<NodeHealth>> ping;
   private final Runnable outageListener;
-  private volatile Optional<NodeHealth> report = Optional.empty();
+  private volatile Optional<Report> report = Optional.empty();
   private volatile Duration silence = Duration.ZERO;
 
   /** Calls {@code outageListener} at the end of each long outage. */
@@ -58,14 +60,24 @@ final class PeerLink {
                 median.addSample(roundTrip.elapsed());
                 tail.addSample(roundTrip.elapsed());
               }
-              report = Optional.of(health);
+              report = Optional.of(new Report(health, roundTrip));
             })
             .whenComplete((_, _) -> pendingCount.decrementAndGet());
   }
 
   /** Returns the peer's latest answer, or empty if it has stopped answering. */
   Optional<NodeHealth> findReport() {
-    return unansweredCount.get() > MAX_UNANSWERED_PINGS ? Optional.empty() : report;
+    return findCurrentReport().map(Report::health);
+  }
+
+  /**
+   * Returns a wall time that the peer's clock has not passed. The age counts from the ping, because
+   * a pause of this process can also delay the reply.
+   */
+  Optional<Long> findClockUpperBoundMillis() {
+    return findCurrentReport()
+        .filter(last -> last.health().getWallClockMillis() != 0)
+        .map(last -> last.health().getWallClockMillis() + last.sincePing().elapsed().toMillis());
   }
 
   long computeLatencyMicros() {
@@ -78,5 +90,9 @@ final class PeerLink {
 
   void setSilence(Duration silence) {
     this.silence = silence;
+  }
+
+  private Optional<Report> findCurrentReport() {
+    return unansweredCount.get() > MAX_UNANSWERED_PINGS ? Optional.empty() : report;
   }
 }

@@ -347,7 +347,7 @@ public final class ConsensusNode implements AutoCloseable {
       case PING -> {
         NodePing ping = NodePing.parseFrom(content);
         peers.addReportedNodes(ping.getNodesList());
-        yield encodeReply(heartbeats.answerPing(ping, health.getOwnHealth()));
+        yield encodeReply(heartbeats.answerPing(ping, health.createReport()));
       }
       case RELAY -> router.relayRequest(request);
       case PROPOSE ->

@@ -7,7 +7,6 @@ import static org.awaitility.Awaitility.await;
 import dev.legate.cluster.NodeAddress;
 import dev.legate.cluster.proto.NodeHealth;
 import dev.legate.storage.scheduler.Scheduler;
-import dev.legate.testsupport.ExpectedFailure;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -41,7 +40,6 @@ class HealthMonitorTest {
   }
 
   @Test
-  @ExpectedFailure(journal = "bug-paused-site-stamps-early.md", message = "upper bound after the pause")
   void timesAdvanceWhileNoPingIsSent(@TempDir Path directory) {
     List<NodeAddress> nodes =
         Stream.of("a", "b", "c").map(name -> new NodeAddress(name, "localhost", 1, 2)).toList();
@@ -53,7 +51,9 @@ class HealthMonitorTest {
               () -> nodes,
               _ ->
                   completedFuture(
-                      NodeHealth.newBuilder().setWallClockMillis(System.currentTimeMillis()).build()),
+                      NodeHealth.newBuilder()
+                          .setWallClockMillis(System.currentTimeMillis())
+                          .build()),
               () -> {},
               scheduler);
       try (monitor) {
@@ -67,7 +67,7 @@ class HealthMonitorTest {
       await("upper bound after the pause")
           .atMost(Duration.ofSeconds(10))
           .until(() -> monitor.getMajorityUpperBound().isAfter(resumeTime));
-      assertThat(monitor.getOwnHealth().getWallClockMillis())
+      assertThat(monitor.createReport().getWallClockMillis())
           .as("time in the reply to a ping")
           .isGreaterThanOrEqualTo(resumeTime.toEpochMilli());
     }
