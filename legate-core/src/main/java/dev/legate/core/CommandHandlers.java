@@ -34,7 +34,9 @@ final class CommandHandlers {
     Membership.adoptIncarnation(context);
     switch (command.getKindCase()) {
       case PUSH -> PushHandler.handle(requireOpen(context), command.getPush());
-      case REVIEW -> ReviewStateMachine.handle(requireOpen(context), command.getReview());
+      case REVIEW ->
+          ReviewStateMachine.handle(
+              isPurge(command) ? context : requireOpen(context), command.getReview());
       case CATALOG -> {
         context.requirePrimary("the catalog");
         CatalogStateMachine.handle(context, command.getCatalog());
@@ -108,6 +110,11 @@ final class CommandHandlers {
           Code.STREAM_FAULT,
           "the project is stopped at %s: %s".formatted(view.site(), log.getStreamFault()));
     }
+  }
+
+  /** A purge that was accepted before the project's closing must still complete. */
+  private static boolean isPurge(Command command) {
+    return command.getReview().hasPurgeRevision() && command.getFormatVersion() >= 5;
   }
 
   private static CommandContext requireOpen(CommandContext context) {

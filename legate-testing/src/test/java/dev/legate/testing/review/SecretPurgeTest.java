@@ -13,7 +13,6 @@ import dev.legate.testing.client.WebSession;
 import dev.legate.testing.cluster.TestCluster;
 import dev.legate.testing.cluster.TestNode;
 import dev.legate.testing.cluster.TestSite;
-import dev.legate.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
@@ -107,7 +106,6 @@ class SecretPurgeTest {
   }
 
   @Test
-  @ExpectedFailure(journal = "bug-archiving-blocks-purge.md", message = "purge states")
   void purgeCompletesInAProjectThatWasArchivedInTheSameCut() {
     int number = fixture.openReview(fixture.replica, "leak", "app.txt", SECRET + "\n");
     String leakId = fixture.git.resolveRevision("HEAD");
@@ -127,13 +125,17 @@ class SecretPurgeTest {
         .untilAsserted(() ->
             assertThat(ReviewFixture.listValues(api.get(purgesPath).at("/0/sites"), ""))
                 .containsExactly("removed", "removed"));
-    await().atMost(TestCluster.TIMEOUT).until(() -> api.get(projectPath).path("archived").asBoolean());
+    await()
+        .atMost(TestCluster.TIMEOUT)
+        .until(() -> api.get(projectPath).path("archived").asBoolean());
     assertFetchable(false, leakId, blobId);
 
     api.send("PATCH", projectPath, Map.of("archived", false)).requireSuccess();
     fixture.cluster.awaitConvergence();
     for (TestSite site : fixture.cluster.sites()) {
-      assertThat(readPages(site, number, leakId)).contains("purged revision").doesNotContain(SECRET);
+      assertThat(readPages(site, number, leakId))
+          .contains("purged revision")
+          .doesNotContain(SECRET);
     }
   }
 
