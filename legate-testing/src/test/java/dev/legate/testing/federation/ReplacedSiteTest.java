@@ -144,19 +144,23 @@ class ReplacedSiteTest {
               "--accept-data-loss")
           .requireSuccess();
 
-      liveNodes.forEach(node -> cluster.process(node).kill());
+      liveNodes.forEach(node -> cluster.process(node).pause());
       cluster.killSite(cluster.replica());
       cluster.startNode(removedNode);
       cluster.startSite(cluster.replica());
       // A replica that refuses the removed node lets this wait time out.
       var _ = Polling.waitUntil(TestCluster.TIMEOUT, removedNode::isReady);
-      liveNodes.forEach(cluster::startNode);
-      waitUntil("the start", () -> liveNode.anonymousApi().isAvailable("/healthz"));
+      liveNodes.forEach(node -> cluster.process(node).resume());
 
       assertThat(
               Polling.waitUntil(
                   TestCluster.TIMEOUT,
-                  () -> liveNode.api(admin).send("GET", "/api/v3/user/repos", null).toString().contains(REFUSAL)))
+                  () ->
+                      liveNode
+                          .api(admin)
+                          .send("GET", "/api/v3/user/repos", null)
+                          .toString()
+                          .contains(REFUSAL)))
           .as("replacement of the live primary by the removed node")
           .isFalse();
     }
