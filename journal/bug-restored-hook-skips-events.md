@@ -11,3 +11,6 @@
 - **Test:** The hook of the lagging project in `RestoreSettingsTest`, which got no event before the fix.
 - **Open:** A hook without start points still skips such a push, because nothing recorded which records preceded its activation. Deactivating
   and activating it stores them. `LegacySettingsTest.restoredHookWithoutStartPointsGetsPushFromBacklog` is expected to fail.
+- **Open, without a test:** A tester, a model, showed that an organization's hook skips the backlog of a project that was created in a cut, if the restore
+  needs a snapshot. That project's start point is empty, so `EventEnqueuer` rebuilds only from the activation's time. An attempt rebuilt everything for an
+  empty point. In its one test run, with a retention of 1 s, the restored hook did not even get a later push. That is undiagnosed, so the attempt was dropped.
