@@ -13,6 +13,7 @@
   pending review that does not exist. One optional field in the draft.
 - **Regression:** The first fix ignored `commit_id` if there was no draft and it named the current head, so a concurrent push got the
   approval. A new tester showed this. It is corrected; only that tester's script covers the race.
+  A later fix refused the submission of a draft of only comments: `ReviewTargetTest.draftOfOnlyCommentsIsAPendingReview`.
 - **Undone attempt:** It deferred the whole check to the submission. A tester passed it with a push and a reset, and with a separate review
   that cleared the draft. The first also worked for a direct approval, because the check asked whether the approval would count at that
   time. It now compares only the two revisions.

@@ -5,6 +5,6 @@
   block the merge, which brought the dropped commit back. If the target came first and gained the head, the review stayed open.
 - **Cause:** `PushHandler` updated reviews after each ref. `DirectMerges` took a head in the recorded tip for an empty upload.
 - **Fix:** Revisions are added after all refs of the record. A revision in the same record as the target's update is no empty upload.
-- **Test:** `ReviewTargetTest.revisionRecordsTheTargetTipOfItsOwnPush` and `onePushOfTargetAndSourceMarksTheReviewAsMerged`.
+- **Test:** `ReviewTargetTest.revisionRecordsTheTargetTipOfItsOwnPush` and `onePushOfTargetAndSourceMarksTheReviewAsMerged`, both seen to fail.
 - **Cost:** None. Commands of format 4 keep their order.
 - **Limit:** Refs with different owners are separate records unless the push is atomic, so they behave like two pushes (read).

@@ -9,6 +9,9 @@
   revision of a merged review is outdated too.
 - **Test:** `StackUploadTest.refusesStackThatWouldDropAChangeThatAColleagueMovedUp` and `refusesAmendedTipThatWouldDropAMovedChange`, both
   seen to fail, and `refusesAmendedTipThatWouldDropAMovedLine`.
+- **Regressions:** A tester, also a model, showed two wrong refusals. An equal line in both commits counted as moved; it no longer does if the
+  current revision is based on the outdated commit. A split above a merged parent failed the replay, which now needs an open one.
+  `acceptsRemovalOfALineThatAnOutdatedParentAlsoAdded` and `acceptsSplitAboveAParentThatMergedAfterARebase` test them.
 - **Cost:** Up to two merges in memory for each such commit, and the diffs of the outdated commits. It is also refused if the target has
   gained a part of it, or if the pusher and the colleague each removed an equal line from their change of one file.
 - **Limit:** If the colleague also rewrote every moved line or renamed its file, an amended tip replaces that edit, as it does any other.

@@ -225,7 +225,10 @@ public final class VoteRoutes {
                     draft.setRevision(
                         resolveRevision(request, snapshot, input, approves).getNumber());
                   } else if (draft.getRevision() == 0) {
-                    if (requiresPending && approves && !isRepeat(request, snapshot)) {
+                    if (requiresPending
+                        && approves
+                        && draft.getCommentsCount() == 0
+                        && !isRepeat(request, snapshot)) {
                       throw HttpError.invalid(
                           "You have no pending review of #%d; set commit_id or revision"
                               .formatted(number));

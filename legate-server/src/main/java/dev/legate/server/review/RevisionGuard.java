@@ -30,7 +30,7 @@ import org.eclipse.jgit.revwalk.RevWalk;
  */
 record RevisionGuard(ReviewView reviews, ObjectReader reader, DiffService diffs, long pusherId) {
   /** An uploaded commit in whose place its review merges, or has merged, {@code headId}. */
-  private record OutdatedCommit(String id, String headId) {}
+  private record OutdatedCommit(String id, String headId, boolean open) {}
 
   /** Checks the commits of {@code upload}, and adds the heads with which it compared them. */
   void checkUpload(ReviewUpload.Builder upload) throws IOException {
@@ -52,7 +52,7 @@ record RevisionGuard(ReviewView reviews, ObjectReader reader, DiffService diffs,
         if (commit.getId().equals(headId)) {
           uploadedNumbers.add(review.getNumber());
         } else if (commit.getOutdated() || reviews.listByHead(commit.getId()).contains(review)) {
-          outdatedCommits.add(new OutdatedCommit(commit.getId(), headId));
+          outdatedCommits.add(new OutdatedCommit(commit.getId(), headId, Reviews.isOpen(review)));
         } else if (Reviews.isOpen(review)) {
           requireWholeChange(review, commit.getId(), outdatedAncestors);
           uploadedNumbers.add(review.getNumber());
@@ -69,9 +69,10 @@ record RevisionGuard(ReviewView reviews, ObjectReader reader, DiffService diffs,
       Review review, String commitId, List<OutdatedCommit> outdatedAncestors) throws IOException {
     String headId = Reviews.getHeadId(review);
     // A replay follows renames, and the comparison of edits also covers an amended commit.
-    if (!outdatedAncestors.isEmpty()
-        && ((isReplay(headId, commitId) && !isReplay(commitId, headId))
-            || omitsMovedEdit(headId, commitId, outdatedAncestors))) {
+    if ((outdatedAncestors.stream().anyMatch(OutdatedCommit::open)
+            && isReplay(headId, commitId)
+            && !isReplay(commitId, headId))
+        || omitsMovedEdit(review.getCurrentRevision(), commitId, outdatedAncestors)) {
       throw new RefusedException(
           Code.CONFLICT,
           "commit %.10s would drop a part of revision %d of review #%d, because a commit below it is outdated; continue from %s"
@@ -85,14 +86,28 @@ record RevisionGuard(ReviewView reviews, ObjectReader reader, DiffService diffs,
 
   /** Returns whether {@code commitId} lacks an edit that has moved from an ancestor to the head. */
   private boolean omitsMovedEdit(
-      String headId, String commitId, List<OutdatedCommit> outdatedAncestors) throws IOException {
-    OmittedEdits omitted = compareEdits(headId, commitId);
+      Revision current, String commitId, List<OutdatedCommit> outdatedAncestors)
+      throws IOException {
+    if (outdatedAncestors.isEmpty()) {
+      return false;
+    }
+    OmittedEdits omitted = compareEdits(current.getHeadId(), commitId);
     for (OutdatedCommit ancestor : outdatedAncestors) {
-      if (omitted.hasCommonEdit(compareEdits(ancestor.id(), ancestor.headId()))) {
+      if (omitted.hasCommonEdit(compareEdits(ancestor.id(), ancestor.headId()))
+          && !isBasedOn(current, ancestor.id())) {
         return true;
       }
     }
     return false;
+  }
+
+  /** A revision above {@code commitId}, or directly above its rebase, has none of its edits. */
+  private boolean isBasedOn(Revision revision, String commitId) throws IOException {
+    String parentId = revision.getParentId();
+    return !parentId.isEmpty()
+        && (RevisionRanges.isAncestor(
+                reader, ObjectId.fromString(commitId), ObjectId.fromString(parentId))
+            || isSameChange(parentId, commitId));
   }
 
   private OmittedEdits compareEdits(String originalId, String replacementId) throws IOException {

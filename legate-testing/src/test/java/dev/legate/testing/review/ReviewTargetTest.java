@@ -326,6 +326,23 @@ class ReviewTargetTest {
   }
 
   @Test
+  void draftOfOnlyCommentsIsAPendingReview() {
+    int number = fixture.openReview(replica, "work", "a.txt", "a\n");
+    RestClient chen = replica.api(fixture.chen);
+    chen.post(
+        fixture.formatReviewPath(number, "/draft/comments"),
+        Map.of("path", "a.txt", "line", 1, "body", "Fine"));
+    String pendingId = chen.get(fixture.formatPullPath(number, "")).path("id").asText();
+
+    chen.post(
+        fixture.formatPullPath(number, "/reviews/" + pendingId + "/events"),
+        Map.of("event", "APPROVE"));
+
+    assertThat(fixture.getReview(number, "").findValuesAsText("validity"))
+        .containsExactly("current");
+  }
+
+  @Test
   void refusesAmbiguousApprovalWhileALaterPushOutdatesItsCommit() {
     int child = openRetargetedReview();
     Map<String, ?> approval = Map.of("event", "APPROVE", "commit_id", git.resolveRevision("HEAD"));

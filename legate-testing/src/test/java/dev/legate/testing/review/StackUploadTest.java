@@ -235,6 +235,39 @@ class StackUploadTest {
   }
 
   @Test
+  void acceptsRemovalOfALineThatAnOutdatedParentAlsoAdded() {
+    String firstText = replaceLine(ReviewFixture.INITIAL_TEXT, 5, "first\nprint(state)");
+    uploadStack("work", firstText, replaceLine(firstText, 20, "second\nprint(state)"));
+    git.run("switch", "--detach", "HEAD^");
+    amendFile("app.txt", replaceLine(ReviewFixture.INITIAL_TEXT, 5, "first"));
+    pushAsBen();
+
+    git.run("switch", "work");
+    amendFile("app.txt", replaceLine(firstText, 20, "second"));
+
+    assertThat(pushAsBen()).hasSize(2);
+  }
+
+  @Test
+  void acceptsSplitAboveAParentThatMergedAfterARebase() {
+    git.run("switch", "--create", "work");
+    git.commitFile("a.txt", "a\n", "Parent\n\nChange-Id: Ia");
+    git.commitFile("b.txt", "b\n", "Child\n\nChange-Id: Ib");
+    amendFile("part.txt", "part\n");
+    int parent = fixture.push(replica, "HEAD:refs/for/main").getFirst();
+    fixture.advanceMain("c.txt", "c\n");
+    api.put(fixture.formatPullPath(parent, "/update-branch"), Map.of());
+    fixture.approveReview(replica, fixture.ben, parent);
+    fixture.tryMerge(replica, parent, Map.of()).requireSuccess();
+
+    git.run("reset", "--hard", "HEAD^");
+    git.commitFile("part.txt", "part\n", "Part\n\nChange-Id: Ic");
+    git.commitFile("b.txt", "b\n", "Child\n\nChange-Id: Ib");
+
+    assertThat(fixture.push(replica, "HEAD:refs/for/main")).hasSize(3);
+  }
+
+  @Test
   void acceptsAmendedTipAboveAColleaguesEditOfTheSameFile() {
     String firstText = replaceLine(ReviewFixture.INITIAL_TEXT, 5, "bug\n}");
     String fixedText = replaceLine(ReviewFixture.INITIAL_TEXT, 5, "fixed");
