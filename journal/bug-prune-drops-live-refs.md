@@ -13,6 +13,7 @@
   A copy that has one, lacks a pack or does not answer still stops the job.
 - **Cost:** in such a project, each prune, purge and repack of pruned objects needs every node of the shard. A prune can drop ancestors of
   the lost commit that nothing else reaches. Other sites are not asked, and their copies are not affected.
+- **Consequence:** a purge in such a project made a restored site need a [snapshot, which stalled](bug-snapshot-meets-lost-revision.md).
 - **Not undone:** the revision stays unreadable, and `legate site verify` names it. A branch or tag with a lost commit stops prunes until it
   is repaired or deleted.
 - **Tests:** `LostRevisionTest`, whose prune was seen to fail, and `LostRevisionLookupTest`.

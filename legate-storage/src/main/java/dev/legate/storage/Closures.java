@@ -1,8 +1,11 @@
 package dev.legate.storage;
 
 import com.google.protobuf.ByteString;
+import dev.legate.core.ProjectView;
 import dev.legate.core.kv.Tables;
+import dev.legate.core.proto.LogState;
 import dev.legate.core.proto.ObjectPayload;
+import dev.legate.core.proto.RefState;
 import dev.legate.core.proto.StoredFile;
 import dev.legate.core.ref.RefNames;
 import dev.legate.core.ref.RefView;
@@ -20,6 +23,8 @@ import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BiConsumer;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import org.eclipse.jgit.errors.MissingObjectException;
 import org.eclipse.jgit.lib.ObjectId;
@@ -66,6 +71,45 @@ public final class Closures {
       }
     }
     return payload.build();
+  }
+
+  /**
+   * Returns the tips of the refs of {@code view}, except the commits of revisions that every copy in
+   * the shard has lost. The ref of such a revision cannot be deleted.
+   */
+  public static Set<ObjectId> listRefTips(ProjectObjects project, ProjectView view)
+      throws IOException {
+    Set<ObjectId> tips = collectTips(view.refs()::scan);
+    Set<ObjectId> revisionIds = collectTips(view.refs()::scanReviewRefs);
+    Set<ObjectId> missingIds =
+        Set.copyOf(project.findMissing(revisionIds.stream().map(RawIds::encode).toList()));
+    if (!missingIds.isEmpty()) {
+      if (isLost(project, view.log().state(), missingIds)) {
+        revisionIds.removeAll(missingIds);
+      } else {
+        project.reportMissingObjects();
+      }
+    }
+    tips.addAll(revisionIds);
+    return tips;
+  }
+
+  /** Objects are also absent during a project snapshot, and after a move to another shard. */
+  private static boolean isLost(ProjectObjects project, LogState log, Set<ObjectId> ids) {
+    return log.getNextSnapshotChunk() == 0
+        && project.getShard().getMaintenance().getScrubber().isMissingInAllCopies(project, ids)
+        && project.readLogState().getPosition() >= log.getPosition();
+  }
+
+  private static Set<ObjectId> collectTips(BiConsumer<String, Predicate<RefState>> scanner) {
+    Set<ObjectId> tips = new LinkedHashSet<>();
+    scanner.accept(
+        "",
+        ref -> {
+          tips.add(ObjectId.fromString(ref.getObjectId()));
+          return true;
+        });
+    return tips;
   }
 
   /** Packs everything that {@code tips} reach. A small closure has no blob packs. */

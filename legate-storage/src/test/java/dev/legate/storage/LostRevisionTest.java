@@ -10,7 +10,9 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Set;
+import org.eclipse.jgit.errors.MissingObjectException;
 import org.eclipse.jgit.lib.ObjectId;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -82,6 +84,42 @@ class LostRevisionTest extends StoreFixture {
     addRevisionWithoutObjects(LOST_ID);
 
     assertThatThrownBy(node.objects::planPrune).hasMessageContaining("incomplete");
+  }
+
+  @Test
+  void snapshotOmitsALostRevision() throws IOException {
+    addRevisionWithoutObjects(LOST_ID);
+
+    assertThat(listSnapshotObjectIds()).contains(kept);
+  }
+
+  @Test
+  void snapshotIncludesARevisionThatOnlyAPeerHas() throws IOException {
+    try (TestNode peer = new TestNode(directory.resolve("peer"))) {
+      ObjectId revision = history.commitEdit();
+      peer.push(history, "topic", revision);
+      node.store.setRepairSource(new PeerSource(peer.objects));
+      addRevisionWithoutObjects(revision.name());
+
+      assertThat(Closures.listRefTips(node.objects, node.getView())).contains(revision);
+
+      await().atMost(Duration.ofMinutes(1)).until(() -> node.has(revision));
+      assertThat(listSnapshotObjectIds()).contains(kept, revision);
+    }
+  }
+
+  @Test
+  void snapshotFailsWhileABranchLacksItsTip() {
+    node.updateBranch("incomplete", LOST_ID, ObjectPayload.getDefaultInstance());
+    addRevisionWithoutObjects(LOST_ID);
+
+    assertThatThrownBy(this::listSnapshotObjectIds).isInstanceOf(MissingObjectException.class);
+  }
+
+  private List<ObjectId> listSnapshotObjectIds() throws IOException {
+    Closures.Parts parts =
+        Closures.buildParts(node.objects, Closures.listRefTips(node.objects, node.getView()));
+    return Closures.listIds(node.objects, parts.remainder().getFiles(0));
   }
 
   private void addRevisionWithoutObjects(String commitId) {

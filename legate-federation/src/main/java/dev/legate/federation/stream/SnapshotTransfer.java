@@ -7,7 +7,6 @@ import dev.legate.core.ProjectView;
 import dev.legate.core.RefusedException;
 import dev.legate.core.proto.ObjectPayload;
 import dev.legate.core.proto.ProjectSnapshotChunk;
-import dev.legate.core.proto.RefState;
 import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.proto.RowRange;
 import dev.legate.core.proto.SnapshotEntry;
@@ -24,6 +23,7 @@ import dev.legate.federation.proto.DeliveryResult;
 import dev.legate.federation.proto.RowRanges;
 import dev.legate.federation.proto.SnapshotDelivery;
 import dev.legate.federation.site.Blocking;
+import dev.legate.storage.Closures;
 import dev.legate.storage.FileStore;
 import dev.legate.storage.pack.RawIds;
 import dev.legate.storage.scheduler.Scheduler;
@@ -35,7 +35,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.LongFunction;
-import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.eclipse.jgit.lib.ObjectId;
@@ -196,16 +195,13 @@ final class SnapshotTransfer implements AutoCloseable {
   }
 
   private SnapshotPacks buildClosure() {
-    Set<ObjectId> tips = new LinkedHashSet<>();
-    Predicate<RefState> collector =
-        ref -> {
-          tips.add(ObjectId.fromString(ref.getObjectId()));
-          return true;
-        };
-    project.view().refs().scan("", collector);
-    project.view().refs().scanReviewRefs("", collector);
-    tips.addAll(listHistoryTips());
-    return new SnapshotPacks(project.objects(), tips);
+    try {
+      Set<ObjectId> tips = Closures.listRefTips(project.objects(), project.view());
+      tips.addAll(listHistoryTips());
+      return new SnapshotPacks(project.objects(), tips);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   /**
