@@ -69,8 +69,7 @@ final class DeltaResolver {
           resolveFrom(
               whole.id(),
               whole.type(),
-              entry.header().inflatedSize(),
-              entry.inflate(inflater),
+              spool(entry.inflate(inflater), entry.header().inflatedSize()),
               deltas);
         }
       }
@@ -78,8 +77,9 @@ final class DeltaResolver {
         ObjectId baseId = baseIds.next();
         if (store.has(baseId)) {
           pack.addStoredBase(baseId);
+          Iterator<EntryRange> deltas = pending.takeDeltas(baseId);
           try (ObjectStream base = store.open(baseId).openStream()) {
-            resolveFrom(baseId, base.getType(), base.getSize(), base, pending.takeDeltas(baseId));
+            resolveFrom(baseId, base.getType(), spoolStoredBase(baseId, base), deltas);
           }
         }
       }
@@ -92,10 +92,18 @@ final class DeltaResolver {
     }
   }
 
-  private void resolveFrom(
-      ObjectId id, int type, long size, InputStream content, Iterator<EntryRange> deltas)
+  /** The caller reports a {@link CorruptDataException} as a defect of the received pack. */
+  private Spool spoolStoredBase(ObjectId id, ObjectStream base) throws IOException {
+    try {
+      return spool(base, base.getSize());
+    } catch (CorruptDataException e) {
+      throw new IOException("this node's copy of the delta base " + id.name() + " is damaged", e);
+    }
+  }
+
+  private void resolveFrom(ObjectId id, int type, Spool content, Iterator<EntryRange> deltas)
       throws IOException {
-    push(new Base(id, type, spool(content, size), 0, deltas));
+    push(new Base(id, type, content, 0, deltas));
     while (!bases.isEmpty()) {
       Base base = bases.getFirst();
       if (base.deltas().hasNext()) {
