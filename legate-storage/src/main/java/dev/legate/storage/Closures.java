@@ -74,8 +74,8 @@ public final class Closures {
   }
 
   /**
-   * Returns the tips of the refs of {@code view}, except the commits of revisions that every copy in
-   * the shard has lost. The ref of such a revision cannot be deleted.
+   * Returns the tips of the refs of {@code view}, except the commits of revisions that every copy
+   * in the shard has lost. The ref of such a revision cannot be deleted.
    */
   public static Set<ObjectId> listRefTips(ProjectObjects project, ProjectView view)
       throws IOException {

@@ -16,6 +16,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Collection;
+import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -198,8 +199,11 @@ final class Maintenance implements AutoCloseable {
   }
 
   private void scrubProject(ProjectObjects project) throws IOException {
-    if (!scrubber.findDamagedFiles(project).isEmpty()) {
+    List<StoredFile> damaged = scrubber.findDamagedFiles(project);
+    if (!damaged.isEmpty()) {
       scheduleRepair(project);
+    }
+    if (!Scrubber.selectPacks(damaged).isEmpty()) {
       return;
     }
     FileCleanup.deleteOrphans(project, Instant.now().minus(resources.config().orphanGracePeriod()));
@@ -218,27 +222,7 @@ final class Maintenance implements AutoCloseable {
   }
 
   private void maintain(ProjectObjects project) {
-    boolean succeeded =
-        tryRun(
-            "maintenance of " + project,
-            () -> {
-              if (damagedProjects.contains(project)) {
-                try (var _ = resources.startTransfer()) {
-                  scrubber.repair(project);
-                }
-                damagedProjects.remove(project);
-              }
-              if (deferral.isDeferred(
-                  project.getSource().tables().getManifest(), System.nanoTime())) {
-                return;
-              }
-              try (var _ = resources.startMaintenance()) {
-                repacker.repack(project, projectsNeedingBitmaps.contains(project));
-              }
-              if (!hasOutdatedBitmaps(project)) {
-                projectsNeedingBitmaps.remove(project);
-              }
-            });
+    boolean succeeded = tryRun("maintenance of " + project, () -> repairAndRepack(project));
     if (!succeeded) {
       submit(project, RETRY_DELAY);
       return;
@@ -250,6 +234,28 @@ final class Maintenance implements AutoCloseable {
     }
     scheduleRepackIfNeeded(project, project.getSource().tables().getManifest());
     resources.meters().pendingProjects().decrementAndGet();
+  }
+
+  /** A repack reads no LFS object, so a lost one fails the task only after the repack. */
+  private void repairAndRepack(ProjectObjects project) throws IOException {
+    List<StoredFile> lostLfsObjects = List.of();
+    if (damagedProjects.contains(project)) {
+      try (var _ = resources.startTransfer()) {
+        lostLfsObjects = scrubber.repair(project);
+      }
+      if (lostLfsObjects.isEmpty()) {
+        damagedProjects.remove(project);
+      }
+    }
+    if (!deferral.isDeferred(project.getSource().tables().getManifest(), System.nanoTime())) {
+      try (var _ = resources.startMaintenance()) {
+        repacker.repack(project, projectsNeedingBitmaps.contains(project));
+      }
+      if (!hasOutdatedBitmaps(project)) {
+        projectsNeedingBitmaps.remove(project);
+      }
+    }
+    Scrubber.requireRepaired(lostLfsObjects);
   }
 
   @CanIgnoreReturnValue

@@ -2,6 +2,7 @@ package dev.legate.storage;
 
 import com.google.common.hash.Hashing;
 import com.google.common.io.MoreFiles;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.legate.core.proto.StoredFile;
 import dev.legate.storage.ingest.PackReceiver;
 import dev.legate.storage.ingest.StagedPack;
@@ -99,8 +100,13 @@ final class Scrubber {
     return damaged;
   }
 
-  /** Repairs all damage, or throws after repairing as much as it can. */
-  void repair(ProjectObjects project) throws IOException {
+  /**
+   * Repairs as much damage as it can, and returns the LFS objects that remain damaged.
+   *
+   * @throws IOException if a pack remains damaged
+   */
+  @CanIgnoreReturnValue
+  List<StoredFile> repair(ProjectObjects project) throws IOException {
     List<StoredFile> unavailable = new ArrayList<>();
     for (StoredFile file : findDamagedFiles(project)) {
       if (!copyFile(project, file)) {
@@ -120,6 +126,15 @@ final class Scrubber {
     }
     deletePayloadPacks(project, unavailable);
     unavailable.retainAll(listReferencedFiles(project));
+    requireRepaired(selectPacks(unavailable));
+    return unavailable;
+  }
+
+  static List<StoredFile> selectPacks(List<StoredFile> files) {
+    return files.stream().filter(file -> file.getKind() == StoredFile.Kind.PACK).toList();
+  }
+
+  static void requireRepaired(List<StoredFile> unavailable) throws IOException {
     if (!unavailable.isEmpty()) {
       throw new IOException(
           "No node supplied an intact copy of " + unavailable.getFirst().getSha256());
