@@ -11,6 +11,8 @@
 - **Test:** The hook of the lagging project in `RestoreSettingsTest`, which got no event before the fix.
 - **Open:** A hook without start points still skips such a push, because nothing recorded which records preceded its activation. Deactivating
   and activating it stores them. `LegacySettingsTest.restoredHookWithoutStartPointsGetsPushFromBacklog` is expected to fail.
-- **Open, without a test:** A tester, a model, showed that an organization's hook skips the backlog of a project that was created in a cut, if the restore
-  needs a snapshot. That project's start point is empty, so `EventEnqueuer` rebuilds only from the activation's time. An attempt rebuilt everything for an
-  empty point. In its one test run, with a retention of 1 s, the restored hook did not even get a later push. That is undiagnosed, so the attempt was dropped.
+- **A project that was created in a cut** has an empty point for its organization's hook. A tester, a model, showed that a restore through a snapshot
+  then rebuilt only the events after the activation's time. It now rebuilds all, unless the project was transferred. That includes the old events of a
+  project that was deleted at the activation. The test is `organizationHookRebuildsTheBacklogOfAProjectCreatedInACut`.
+- **Open, without a test:** With a `recordRetention` of 1 s at the restored site, that hook got neither the backlog nor a push directly after the recovery.
+  Probably its cursor started after the log was trimmed, and took the trimmed records as processed (read).

@@ -88,10 +88,13 @@ final class EventEnqueuer {
         cursor.setTransferVersion(project.getTransferVersion());
       }
       if (!cursor.hasProcessed()) {
+        // An empty point precedes all records, unless the project came from another owner.
+        boolean hasExactStart =
+            cursor.getStartPoint().getSequencesCount() > 0
+                || (cursor.hasStartPoint() && project.getTransferVersion() == 0);
         cursor
             .setProcessed(log.computeLoggedThrough(cursor.getLogPosition()))
-            .setRebuildFromMillis(
-                cursor.getStartPoint().getSequencesCount() > 0 ? 0 : hook.getActivatedAtMillis());
+            .setRebuildFromMillis(hasExactStart ? 0 : hook.getActivatedAtMillis());
       }
       Batch batch = new Batch(project, hook, handle, cursor);
       reader.readBatch(project, handle.view(), queue.order(), cursor, batch);

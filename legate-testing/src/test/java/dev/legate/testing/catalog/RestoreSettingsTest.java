@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.fasterxml.jackson.dataformat.yaml.YAMLMapper;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.legate.cli.client.RestClient;
 import dev.legate.testing.client.StockGit;
@@ -11,6 +13,7 @@ import dev.legate.testing.cluster.TestCluster;
 import dev.legate.testing.cluster.TestProject;
 import dev.legate.testing.cluster.TestSite;
 import dev.legate.testing.cluster.TestUser;
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -66,6 +69,55 @@ class RestoreSettingsTest {
 
       var _ = receiver.awaitBodyContaining(expectedIds.getLast());
       assertThat(receiver.listPushedIds(REF)).as("pushes after the restore").isEqualTo(expectedIds);
+    }
+  }
+
+  @Test
+  void organizationHookRebuildsTheBacklogOfAProjectCreatedInACut(@TempDir Path directory)
+      throws IOException {
+    try (TestCluster cluster =
+            TestCluster.builder()
+                .nodesPerSite(1)
+                .config("cluster.payloadRetention", "1s")
+                .config("cluster.recordRetention", "1s")
+                .start();
+        WebhookReceiver receiver = new WebhookReceiver()) {
+      TestSite site = cluster.replica();
+      TestUser admin = cluster.admin();
+      RestClient primaryApi = cluster.primary().api(admin);
+      primaryApi.post(
+          "/api/v3/admin/organizations", Map.of("login", "acme", "admin", admin.login()));
+      cluster.awaitConvergence();
+      Path backup = directory.resolve("backup");
+      site.runCli(admin, "backup", "create", backup.toString()).requireSuccess();
+      cluster.cutLinkAndAwaitDetection();
+      primaryApi.post("/api/v3/orgs/acme/repos", Map.of("name", "app"));
+      TestProject project = new TestProject("acme", "app");
+      StockGit git =
+          StockGit.init(directory.resolve("work"), cluster.primary().remoteUrl(admin, project));
+      String backlogId = pushCommit(git, "in the cut");
+      site.api(admin)
+          .post("/api/v3/orgs/acme/hooks", Map.of("config", Map.of("url", receiver.getUrl())));
+      cluster.healLink();
+      cluster.awaitConvergence();
+      String outboxPath = project.legateApiPath("/outbox");
+      await("trimming of the log")
+          .atMost(TestCluster.TIMEOUT)
+          .until(() -> primaryApi.get(outboxPath).path("retainedRecords").asLong(-1) == 0);
+
+      cluster.restoreSite(site, backup);
+      receiver.clearDeliveries();
+      // Only the sender must have trimmed its log. The hook's cursor can take seconds to start.
+      File configFile = cluster.local().getDirectory().configFile(site.node(0).name()).toFile();
+      YAMLMapper yaml = new YAMLMapper();
+      ObjectNode config = yaml.readValue(configFile, ObjectNode.class);
+      config.withObject("/cluster").remove(List.of("payloadRetention", "recordRetention"));
+      yaml.writeValue(configFile, config);
+      cluster.startSite(site);
+
+      String laterId = pushCommit(git, "after the restore");
+      var _ = receiver.awaitBodyContaining(laterId);
+      assertThat(receiver.listPushedIds(REF)).containsExactly(backlogId, laterId);
     }
   }
 
