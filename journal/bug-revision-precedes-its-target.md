@@ -6,5 +6,8 @@
 - **Cause:** `PushHandler` updated reviews after each ref. `DirectMerges` took a head in the recorded tip for an empty upload.
 - **Fix:** Revisions are added after all refs of the record. A revision in the same record as the target's update is no empty upload.
 - **Test:** `ReviewTargetTest.revisionRecordsTheTargetTipOfItsOwnPush` and `onePushOfTargetAndSourceMarksTheReviewAsMerged`, both seen to fail.
+- **Regression:** A tester, also a model, showed that a push which reset the source to an unrelated new commit of the target then merged the
+  review. The target's update must now change a file of the previous revision: `onePushMergesARebasedReviewButNotOneThatItResets`.
+  A reset to an unrelated commit that changes such a file still counts as a merge (read).
 - **Cost:** None. Commands of format 4 keep their order.
 - **Limit:** Refs with different owners are separate records unless the push is atomic, so they behave like two pushes (read).

@@ -3,9 +3,12 @@ package dev.legate.server.merge;
 import dev.legate.core.proto.Command;
 import dev.legate.core.proto.RefHistoryEntry;
 import dev.legate.core.proto.Review;
+import dev.legate.core.proto.Revision;
 import dev.legate.core.proto.WriteStamp;
 import dev.legate.core.ref.RefNames;
 import dev.legate.core.review.Reviews;
+import dev.legate.server.diff.CommitRange;
+import dev.legate.server.review.ChangedPaths;
 import dev.legate.server.review.NewCommits;
 import dev.legate.server.review.ReviewSnapshot;
 import dev.legate.server.review.RevisionRanges;
@@ -69,7 +72,7 @@ final class DirectMerges {
           if ((Reviews.isOpen(review) || wasDeletedWithUpdate(review, update))
               && review.getTargetBranch().equals(branch)
               && Reviews.getHeadId(review).equals(commit.name())
-              && (wasUploadedWithUpdate(review, update)
+              && (wasUploadedWithUpdate(snapshot, review, update)
                   || !wasUploadedEmpty(snapshot, review, commit))
               && RevisionRanges.isAncestor(snapshot.reader(), commit, tipId)) {
             reviews.add(review);
@@ -97,11 +100,31 @@ final class DirectMerges {
             || (!update.getMerge() && update.getUserId() == review.getClosedBy().getId()));
   }
 
-  /** Such a revision records the target's new tip, although the target lacked it before. */
-  private static boolean wasUploadedWithUpdate(Review review, RefHistoryEntry update) {
-    WriteStamp created = review.getCurrentRevision().getCreated();
-    return created.getSite().equals(update.getSite())
-        && created.getSequence() == update.getSequence();
+  /**
+   * Such a revision records the target's new tip, although the target lacked it before. It counts
+   * if {@code update} changes a file of the previous revision, as a rebase does and a reset need
+   * not.
+   */
+  private static boolean wasUploadedWithUpdate(
+      ReviewSnapshot snapshot, Review review, RefHistoryEntry update) throws IOException {
+    Revision current = review.getCurrentRevision();
+    WriteStamp created = current.getCreated();
+    if (!created.getSite().equals(update.getSite())
+        || created.getSequence() != update.getSequence()) {
+      return false;
+    }
+    String previousId =
+        snapshot.reviews().getRevision(review, Math.max(1, current.getNumber() - 1)).getHeadId();
+    if (!hasCommit(snapshot, previousId)) {
+      return false;
+    }
+    ObjectId previousHead = ObjectId.fromString(previousId);
+    ObjectId oldTip = ObjectId.fromString(update.getOldId());
+    List<ObjectId> bases = RevisionRanges.listMergeBases(snapshot.reader(), previousHead, oldTip);
+    return ChangedPaths.hasCommonPath(
+        snapshot.reader(),
+        new CommitRange(bases.isEmpty() ? null : bases.getFirst(), previousHead),
+        new CommitRange(oldTip, ObjectId.fromString(update.getNewId())));
   }
 
   /** Resetting a source branch to a commit of its target merges nothing. */

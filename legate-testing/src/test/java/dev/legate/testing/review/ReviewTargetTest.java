@@ -232,6 +232,25 @@ class ReviewTargetTest {
   }
 
   @Test
+  void onePushMergesARebasedReviewButNotOneThatItResets() {
+    git.run("switch", "--create", "reset");
+    git.commitFile("a.txt", "a\n", "Add a");
+    int reset = fixture.push(fixture.primary, "-o", "review.create", "HEAD").getFirst();
+    git.run("switch", "--create", "topic", "main");
+    git.commitFile("b.txt", "b\n", "Add b");
+    int rebased = fixture.push(fixture.primary, "-o", "review.create", "HEAD").getFirst();
+    git.run("switch", "main");
+    git.commitFile("c.txt", "c\n", "Add c");
+    git.run("rebase", "main", "topic");
+
+    fixture.push(fixture.primary, "--atomic", "topic:main", "topic", "main:reset");
+
+    awaitField(rebased, "state", "merged");
+    fixture.cluster.awaitConvergence();
+    assertThat(fixture.getReview(reset, "").path("state").asText()).isEqualTo("open");
+  }
+
+  @Test
   void revisionRecordsTheTargetTipOfItsOwnPush() {
     fixture.openReview(replica, "parent", "a.txt", "a\n");
     int child = openChildReview(replica, "child", "bangalore/parent");
