@@ -2,9 +2,7 @@ package dev.legate.server.cluster;
 
 import static dev.legate.server.http.AccessRule.SITE_ADMIN;
 
-import com.google.common.io.ByteStreams;
 import com.google.common.primitives.Ints;
-import com.google.protobuf.ByteString;
 import dev.legate.cluster.backup.BackupSource;
 import dev.legate.cluster.backup.KnownChunks;
 import dev.legate.core.RefusedException;
@@ -15,7 +13,6 @@ import dev.legate.server.http.Parameters;
 import dev.legate.server.http.RequestContext;
 import dev.legate.server.http.Routes;
 import dev.legate.storage.FileStore;
-import dev.legate.storage.admission.Reservation;
 import dev.legate.storage.proto.SnapshotFrame;
 import java.io.IOException;
 import java.io.InputStream;
@@ -55,17 +52,8 @@ final class BackupRoutes {
   private void sendState(RequestContext request) throws IOException {
     int shardId = readShardId(request);
     logger.info("{} is backing up shard {}", request.principal().login(), shardId);
-    try (Reservation memory = request.task().newReservation()) {
-      ByteString hashes =
-          ByteString.readFrom(
-              ByteStreams.limit(
-                  memory.meterInput(request.openBody(), 2), KnownChunks.MAX_BYTES + 1));
-      if (hashes.size() > KnownChunks.MAX_BYTES) {
-        throw HttpError.invalid("the body exceeds %d bytes".formatted(KnownChunks.MAX_BYTES));
-      }
-      sendContent(
-          request, source.openState(shardId, request.pathParam("node"), new KnownChunks(hashes)));
-    }
+    var known = new KnownChunks(request.readBodyBytes());
+    sendContent(request, source.openState(shardId, request.pathParam("node"), known));
   }
 
   private void sendFile(RequestContext request) throws IOException {

@@ -58,6 +58,10 @@ final class RequestBody {
     return new RequestBody(content.toByteString());
   }
 
+  ByteString getContent() {
+    return content;
+  }
+
   InputStream openContent() {
     return content.newInput();
   }

@@ -11,6 +11,7 @@ import com.google.common.collect.Iterators;
 import com.google.common.primitives.Ints;
 import com.google.common.primitives.Longs;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import com.google.protobuf.ByteString;
 import dev.legate.core.OutcomeUnknownException;
 import dev.legate.core.RefusedException;
 import dev.legate.core.request.RepeatableIds;
@@ -191,6 +192,11 @@ public final class RequestContext {
   public InputStream openBody() {
     InputStream input = task.watchInput(http.bodyInputStream());
     return revalidator == null ? input : revalidator.wrapInput(input);
+  }
+
+  /** Returns the body of a route that is not a Git route, unparsed. */
+  public ByteString readBodyBytes() {
+    return receiveBody().getContent();
   }
 
   /** Returns the fields of a form body. */

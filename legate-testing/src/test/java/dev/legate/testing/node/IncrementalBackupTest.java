@@ -9,7 +9,6 @@ import dev.legate.cluster.backup.BackupSource;
 import dev.legate.cluster.backup.KnownChunks;
 import dev.legate.cluster.proto.BackupChunk;
 import dev.legate.testing.cluster.TestCluster;
-import dev.legate.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.ArrayList;
@@ -18,7 +17,6 @@ import org.junit.jupiter.api.Test;
 
 class IncrementalBackupTest {
   @Test
-  @ExpectedFailure(journal = "bug-backup-repeats-rows.md", message = "chunks without content")
   void routeOmitsTheChunksThatTheClientHas() throws IOException {
     try (TestCluster cluster = TestCluster.builder().sites("frankfurt").nodesPerSite(1).start()) {
       BackupSource source = new RestBackupSource(cluster.primary().api(cluster.admin()));
@@ -27,12 +25,15 @@ class IncrementalBackupTest {
       // A write between the two downloads changes a chunk.
       await("chunks without content")
           .atMost(TestCluster.TIMEOUT)
-          .until(() -> listChunks(source, shard, listChunks(source, shard, List.of())).stream().noneMatch(BackupChunk::hasContent));
+          .until(() ->
+              listChunks(source, shard, listChunks(source, shard, List.of())).stream()
+                  .noneMatch(BackupChunk::hasContent));
     }
   }
 
   private static List<BackupChunk> listChunks(
-      BackupSource source, BackupSource.ShardNodes shard, List<BackupChunk> knownChunks) throws IOException {
+      BackupSource source, BackupSource.ShardNodes shard, List<BackupChunk> knownChunks)
+      throws IOException {
     ByteString hashes =
         ByteString.copyFrom(
             knownChunks.stream()
@@ -40,7 +41,8 @@ class IncrementalBackupTest {
                 .sorted(ByteString.unsignedLexicographicalComparator())
                 .toList());
     List<BackupChunk> chunks = new ArrayList<>();
-    try (InputStream state = source.openState(shard.id(), shard.nodes().getFirst(), new KnownChunks(hashes))) {
+    try (InputStream state =
+        source.openState(shard.id(), shard.nodes().getFirst(), new KnownChunks(hashes))) {
       for (BackupChunk chunk; (chunk = BackupChunk.parseDelimitedFrom(state)) != null; ) {
         chunks.add(chunk);
       }
