@@ -41,12 +41,16 @@ record AuditEntries(CatalogView catalog, ProjectView project) {
     List<String> flags = listFlags(record, missed);
     flags.forEach(entry.putArray("flags")::add);
     AuditEvents describer = new AuditEvents(catalog);
+    boolean omitsSideEffects =
+        changes.stream().anyMatch(change -> change.hasReview() && !isSideEffect(change));
     for (Change change : changes) {
       List<ObjectNode> described = describer.describeChange(change).toList();
       events.addAll(described);
       // A flagged write is listed completely. An early record has an entry of its own.
       if (described.isEmpty() && !flags.isEmpty() && !change.hasEarlyRecord()) {
-        events.add(describeKind(change));
+        if (!omitsSideEffects || !isSideEffect(change)) {
+          events.add(describeKind(change));
+        }
       }
     }
     return entry;
@@ -58,5 +62,10 @@ record AuditEntries(CatalogView catalog, ProjectView project) {
             .put("action", "review." + Ascii.toLowerCase(change.getReview().getKindCase().name()))
             .put("number", change.getReview().getNumber())
         : Json.object().put("action", Ascii.toLowerCase(change.getKindCase().name()));
+  }
+
+  /** Such changes accompany votes, comments and edits. */
+  private static boolean isSideEffect(Change change) {
+    return change.getReview().hasLatestVote() || change.getReview().hasAttention();
   }
 }
