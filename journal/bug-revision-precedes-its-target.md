@@ -7,7 +7,8 @@
 - **Fix:** Revisions are added after all refs of the record. A revision in the same record as the target's update is no empty upload.
 - **Test:** `ReviewTargetTest.revisionRecordsTheTargetTipOfItsOwnPush` and `onePushOfTargetAndSourceMarksTheReviewAsMerged`, both seen to fail.
 - **Regression:** A tester, also a model, showed that a push which reset the source to an unrelated new commit of the target then merged the
-  review. The target's update must now change a file of the previous revision: `onePushMergesARebasedReviewButNotOneThatItResets`.
-  A reset to an unrelated commit that changes such a file still counts as a merge (read).
+  review. Requiring a change of one of its files was not enough, as another tester showed. The push must now bring a commit with
+  the previous head's author, date and message: `onePushMergesARebasedReviewButNotOneThatItResets`.
+  A review stays open if that push also rewords or squashes the commit.
 - **Cost:** None. Commands of format 4 keep their order.
 - **Limit:** Refs with different owners are separate records unless the push is atomic, so they behave like two pushes (read).

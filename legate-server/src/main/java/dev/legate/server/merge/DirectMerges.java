@@ -7,8 +7,6 @@ import dev.legate.core.proto.Revision;
 import dev.legate.core.proto.WriteStamp;
 import dev.legate.core.ref.RefNames;
 import dev.legate.core.review.Reviews;
-import dev.legate.server.diff.CommitRange;
-import dev.legate.server.review.ChangedPaths;
 import dev.legate.server.review.NewCommits;
 import dev.legate.server.review.ReviewSnapshot;
 import dev.legate.server.review.RevisionRanges;
@@ -17,8 +15,10 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import org.eclipse.jgit.lib.ObjectId;
+import org.eclipse.jgit.lib.PersonIdent;
 import org.eclipse.jgit.revwalk.RevCommit;
 import org.eclipse.jgit.revwalk.RevWalk;
 
@@ -102,8 +102,7 @@ final class DirectMerges {
 
   /**
    * Such a revision records the target's new tip, although the target lacked it before. It counts
-   * if {@code update} changes a file of the previous revision, as a rebase does and a reset need
-   * not.
+   * if it brings the previous head or a copy of it, as a rebase does and a reset does not.
    */
   private static boolean wasUploadedWithUpdate(
       ReviewSnapshot snapshot, Review review, RefHistoryEntry update) throws IOException {
@@ -118,13 +117,21 @@ final class DirectMerges {
     if (!hasCommit(snapshot, previousId)) {
       return false;
     }
-    ObjectId previousHead = ObjectId.fromString(previousId);
-    ObjectId oldTip = ObjectId.fromString(update.getOldId());
-    List<ObjectId> bases = RevisionRanges.listMergeBases(snapshot.reader(), previousHead, oldTip);
-    return ChangedPaths.hasCommonPath(
-        snapshot.reader(),
-        new CommitRange(bases.isEmpty() ? null : bases.getFirst(), previousHead),
-        new CommitRange(oldTip, ObjectId.fromString(update.getNewId())));
+    try (RevWalk walk = new RevWalk(snapshot.reader())) {
+      RevCommit previous = walk.parseCommit(ObjectId.fromString(previousId));
+      PersonIdent author = previous.getAuthorIdent();
+      String message = previous.getFullMessage();
+      walk.markStart(walk.parseCommit(ObjectId.fromString(current.getHeadId())));
+      walk.markUninteresting(walk.parseCommit(ObjectId.fromString(update.getOldId())));
+      for (RevCommit commit = walk.next(); commit != null; commit = walk.next()) {
+        if (Objects.equals(commit.getAuthorIdent(), author)
+            && commit.getFullMessage().equals(message)) {
+          return true;
+        }
+        commit.disposeBody();
+      }
+      return false;
+    }
   }
 
   /** Resetting a source branch to a commit of its target merges nothing. */

@@ -241,6 +241,7 @@ class ReviewTargetTest {
     int rebased = fixture.push(fixture.primary, "-o", "review.create", "HEAD").getFirst();
     git.run("switch", "main");
     git.commitFile("c.txt", "c\n", "Add c");
+    git.commitFile("a.txt", "other\n", "Add another a");
     git.run("rebase", "main", "topic");
 
     fixture.push(fixture.primary, "--atomic", "topic:main", "topic", "main:reset");
