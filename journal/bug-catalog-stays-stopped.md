@@ -55,7 +55,8 @@ history had transferred. A departure by an omitted groups claim ended later gran
 the record then equals a removal's. The transfer of a deleted project took over another project's former name.
 
 **Open.** Revocations are not repeated before the operator's command, or if they are older than `cluster.recordRetention`.
-The primary's lost edits of webhooks, including deactivations, are discarded. An ID that was issued twice stays ambiguous in
+The primary's lost edits of webhooks, including deactivations, are discarded, so a deactivated hook sends events again.
+`LostRevocations` lists only deletions of webhooks; no fix was tried, and `RevocationReplayerTest.repeatsEditOfWebhook` is expected to fail. An ID that was issued twice stays ambiguous in
 reviews, and in webhooks that a rolled-back replica created (read).
 
 **Cost.** One incarnation of each replica that differs, which is unavailable meanwhile. The primary writes one empty record for each catalog version that it lost.

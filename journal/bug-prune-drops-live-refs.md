@@ -17,3 +17,6 @@
 - **Not undone:** the revision stays unreadable, and `legate site verify` names it. A branch or tag with a lost commit stops prunes until it
   is repaired or deleted.
 - **Tests:** `LostRevisionTest`, whose prune was seen to fail, and `LostRevisionLookupTest`.
+- **Open:** a tester, a model, found that a purge stays `pending` at a site that has a revision which the review's owner lost. That site keeps
+  serving the object, and a repeated `PUT` names no ref. Only the owner runs `PurgeWorker.replaceRevisions` for a review, and its missing commit
+  reaches no purged object. No fix was tried. `LostRevisionPurgeTest` is expected to fail.

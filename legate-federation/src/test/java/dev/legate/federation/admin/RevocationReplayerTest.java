@@ -23,6 +23,7 @@ import dev.legate.core.proto.Command;
 import dev.legate.core.proto.Grant.Role;
 import dev.legate.core.proto.JoinSites;
 import dev.legate.core.proto.Project;
+import dev.legate.testsupport.ExpectedFailure;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -303,6 +304,18 @@ class RevocationReplayerTest {
     replayRevocations();
 
     assertThat(listKeptSettings(prefix)).as("settings").containsExactly("unchanged", "reused");
+  }
+
+  @Test
+  @ExpectedFailure(journal = "bug-catalog-stays-stopped.md", message = "webhook after the replay")
+  void repeatsEditOfWebhook() {
+    String prefix = "webhook/" + projectId + "/";
+    common.writeSetting(prefix + 1, "active");
+    lost.writeSetting(prefix + 1, "inactive");
+
+    replayRevocations();
+
+    assertThat(listKeptSettings(prefix)).as("webhook after the replay").containsExactly("inactive");
   }
 
   private List<String> listKeptSettings(String prefix) {

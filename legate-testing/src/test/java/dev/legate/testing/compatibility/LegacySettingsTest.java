@@ -14,14 +14,7 @@ import dev.legate.core.proto.Command;
 import dev.legate.core.proto.LocalWrite;
 import dev.legate.federation.proto.LeaseDefault;
 import dev.legate.federation.proto.SiteAddresses;
-import dev.legate.server.config.NodeConfig;
 import dev.legate.server.webhook.proto.Webhook;
-import dev.legate.storage.NodeStore;
-import dev.legate.storage.ShardStore;
-import dev.legate.storage.StorageConfig;
-import dev.legate.storage.admission.Admission;
-import dev.legate.storage.admission.AdmissionConfig;
-import dev.legate.storage.scheduler.Scheduler;
 import dev.legate.testing.catalog.WebhookReceiver;
 import dev.legate.testing.client.StockGit;
 import dev.legate.testing.cluster.TestCluster;
@@ -30,7 +23,6 @@ import dev.legate.testing.cluster.TestProject;
 import dev.legate.testing.cluster.TestSite;
 import dev.legate.testing.cluster.TestUser;
 import dev.legate.testsupport.ExpectedFailure;
-import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -220,24 +212,17 @@ class LegacySettingsTest {
       TestCluster cluster, TestNode node, Map<String, ByteString> entries) throws IOException {
     LocalWrite.Builder write = LocalWrite.newBuilder();
     entries.forEach((key, value) -> write.addMutations(LocalEntries.putValue(key, value)));
-    NodeConfig config = NodeConfig.load(cluster.local().getDirectory().configFile(node.name()));
-    SimpleMeterRegistry meters = new SimpleMeterRegistry();
-    try (Scheduler scheduler = Scheduler.withSystemClock();
-        NodeStore store =
-            NodeStore.open(
-                config.toNodeSettings().storeDirectory(),
-                StorageConfig.defaults(),
-                new Admission(AdmissionConfig.defaults(), meters),
-                scheduler,
-                meters)) {
-      ShardStore shard = store.openShard(SiteCluster.METADATA_SHARD_ID);
-      WriteBuffer buffer = new WriteBuffer(shard.reader());
-      RefusedException.requireAccepted(
-          new ShardStateMachine(node.site(), SiteCluster.METADATA_SHARD_ID)
-              .apply(buffer, Command.newBuilder().setLocalWrite(write).build())
-              .result());
-      shard.commit(buffer, List.of(), shard.getAppliedPosition());
-      shard.flush();
-    }
+    StoppedNodeStore.editShard(
+        cluster,
+        node,
+        SiteCluster.METADATA_SHARD_ID,
+        shard -> {
+          WriteBuffer buffer = new WriteBuffer(shard.reader());
+          RefusedException.requireAccepted(
+              new ShardStateMachine(node.site(), SiteCluster.METADATA_SHARD_ID)
+                  .apply(buffer, Command.newBuilder().setLocalWrite(write).build())
+                  .result());
+          shard.commit(buffer, List.of(), shard.getAppliedPosition());
+        });
   }
 }

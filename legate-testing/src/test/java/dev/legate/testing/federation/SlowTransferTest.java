@@ -13,6 +13,7 @@ import dev.legate.testing.cluster.TestCluster;
 import dev.legate.testing.cluster.TestProject;
 import dev.legate.testing.cluster.TestSite;
 import dev.legate.testing.cluster.TestUser;
+import dev.legate.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -64,6 +65,36 @@ class SlowTransferTest {
       git.run("lfs", "push", cluster.primary().remoteUrl(user, branch.project()), "main");
       branch.push(cluster.replica());
       branch.verifyHistory(cluster.replica());
+    }
+  }
+
+  @Test
+  @ExpectedFailure(
+      journal = "bug-forward-result-times-out.md",
+      message = "ref history at the replica after the refusal")
+  void refusalDoesNotWaitForAnUnrelatedFile(@TempDir Path directory) {
+    try (TestCluster cluster =
+        TestCluster.builder().nodesPerSite(1).config("federation.progressTimeout", "8s").start()) {
+      TestUser user = cluster.admin();
+      TrackedBranch branch = new TrackedBranch(user, cluster.createProject(user), "frankfurt/data");
+      branch.push(cluster.primary());
+      TrackedBranch conflicting = branch.fork("frankfurt/data");
+      StockGit git = StockGit.init(directory, cluster.primary().remoteUrl(user, branch.project()));
+      git.run("lfs", "install", "--local");
+      git.commitFile(".gitattributes", "*.bin filter=lfs -text\n", "Track binaries");
+      git.commitFile("model.bin", new byte[36_000_000], "Add a model");
+      cluster.awaitConvergence();
+      // The next push cannot overtake the LFS object, whose transfer takes twelve seconds.
+      cluster.setBandwidth(24_000_000);
+      git.run("lfs", "push", "origin", "main");
+      branch.push(cluster.primary());
+
+      PushReport report = conflicting.tryPush(cluster.replica(), TrackedBranch.SMALL_PUSH_BYTES);
+
+      assertThat(report.isAcknowledged() || report.isOutcomeUnknown()).as("%s", report).isFalse();
+      assertThat(branch.readHistory(cluster.replica()))
+          .as("ref history at the replica after the refusal")
+          .hasSize(1);
     }
   }
 

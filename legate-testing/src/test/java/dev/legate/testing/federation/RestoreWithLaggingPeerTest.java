@@ -1,0 +1,76 @@
+package dev.legate.testing.federation;
+
+import static dev.legate.testing.federation.Conditions.waitUntil;
+import static org.awaitility.Awaitility.await;
+
+import dev.legate.testing.benchmark.federation.TrackedBranch;
+import dev.legate.testing.cluster.TestCluster;
+import dev.legate.testing.cluster.TestProject;
+import dev.legate.testing.cluster.TestSite;
+import dev.legate.testing.cluster.TestUser;
+import dev.legate.testsupport.ExpectedFailure;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class RestoreWithLaggingPeerTest {
+  @Test
+  @ExpectedFailure(
+      journal = "bug-third-site-delays-restore.md",
+      message = "readiness of the restored primary")
+  void primaryRecoversFromSnapshotThatLacksARecordOfAThirdSite(@TempDir Path backup) {
+    try (TestCluster cluster =
+        TestCluster.builder()
+            .sites("frankfurt", "bangalore", "austin")
+            .nodesPerSite(1)
+            .partitionable()
+            .config("bangalore:cluster.payloadRetention", "1s")
+            .config("bangalore:cluster.recordRetention", "1s")
+            .start()) {
+      TestSite primary = cluster.primary();
+      TestSite sender = cluster.site("bangalore");
+      TestSite writer = cluster.site("austin");
+      TestUser admin = cluster.admin();
+      TestProject project = cluster.createProjectWithMain(admin);
+      String outboxPath = project.legateApiPath("/outbox");
+      cluster.awaitConvergence();
+      cluster.cutLink(sender.node(0));
+      new TrackedBranch(admin, project, "austin/data")
+          .tryPush(writer, 24 << 20)
+          .requireAcknowledged();
+      waitUntil(
+          "delivery of the writer's push",
+          () -> writer.api(admin).get(outboxPath).at("/peers/0/pendingRecords").asLong(-1) == 0);
+      primary.runCli(admin, "backup", "create", backup.toString()).requireSuccess();
+      // Otherwise the writer would receive the sender's push, and supply it from its own log.
+      cluster.killSite(writer);
+      // The pack needs 400 s to reach the sender, which thus lags as under continuous writes.
+      cluster.setBandwidth(500_000);
+      cluster.healLink(sender.node(0));
+      TrackedBranch branch = new TrackedBranch(admin, project, "bangalore/topic");
+      branch.push(sender);
+      waitUntil(
+          "trimming of the sender's log",
+          () -> sender.api(admin).get(outboxPath).path("retainedRecords").asLong(-1) == 0);
+
+      cluster.restoreSite(primary, backup);
+      cluster.startNode(writer.node(0));
+      cluster.startNode(primary.node(0));
+      waitUntil(
+          "the primary's links",
+          () ->
+              primary
+                  .api(admin)
+                  .get(Conditions.STATUS_PATH)
+                  .findValuesAsText("connected")
+                  .equals(List.of("true", "true")));
+
+      await("readiness of the restored primary")
+          .atMost(Duration.ofSeconds(10))
+          .until(primary.node(0)::isReady);
+      branch.verifyHistory(primary);
+    }
+  }
+}
