@@ -19,4 +19,7 @@ tester found that. The primary now also reports, by request ID, the progress of 
 **Cost.** One new method between sites. The answer can come up to half of the progress timeout after the transfer has ended.
 
 **Tests.** `TwoReplicaPushTest.relayedPushOutlastsTheProgressTimeoutWhileItsPackAdvances` and
-`relayedPushOutlastsTheProgressTimeoutWhileTheBacklogBeforeItAdvances`, which was seen to fail.
+`RelayedBacklogTest.relayedPushOutlastsTheProgressTimeoutWhileTheBacklogBeforeItAdvances`.
+The latter replaces a test with a `federation.progressTimeout` of 6 s, which failed twice under load: a healthy stream at its bandwidth
+reports no progress for up to 4.5 s. With 12 s and the same 16 s hops, it failed with `outcome unknown` when
+`RelayProgress.recordStreamProgress` was disabled, and passed three times in a row with the fix.

@@ -45,20 +45,6 @@ class TwoReplicaPushTest {
   }
 
   @Test
-  void relayedPushOutlastsTheProgressTimeoutWhileTheBacklogBeforeItAdvances() {
-    TrackedBranch base = new TrackedBranch(user, project, "bangalore/data");
-    cluster.awaitConvergence();
-    // Each hop needs sixteen seconds.
-    cluster.setBandwidth(PACK_BYTES / 2);
-    base.tryPush(bangalore, PACK_BYTES).requireAcknowledged();
-    TrackedBranch branch = base.fork("austin/data");
-
-    branch.push(bangalore);
-
-    branch.verifyContent(austin);
-  }
-
-  @Test
   void redirectsWhileTheOwnerRecovers(@TempDir Path directory) {
     cluster.awaitConvergence();
     StockGit git = StockGit.clone(directory.resolve("work"), bangalore.remoteUrl(user, project));
