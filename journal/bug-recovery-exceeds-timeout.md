@@ -26,5 +26,6 @@ A resumed transfer takes one more round trip.
 
 **Limit.** The checker's three minutes include the time in which the link is cut or throttled, or the other site is down.
 
-**Open.** Four of the seven recoveries in a one-hour run on `3f8ef8a9` took 229 to 374 s. No run of that length has followed the last fix.
+**Open.** Four of the seven recoveries in a one-hour run on `3f8ef8a9` took 229 to 374 s. After the last fix, two of eight took 376 and 472 s
+in an hour on `e34bc77f`. The first of them met 26 faults of the link and 18 of the other site's nodes.
 Each attempt also waits for the projects that were created since the recovery began (read).

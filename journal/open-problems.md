@@ -7,77 +7,86 @@ models. Each `bug-*.md` file here gives one bug's state.
 
 ### With a test that is expected to fail
 
+A fix was tried and failed, or the bug's file argues that none exists:
+
 - [A site that is rolled back during a cut reuses numbers](bug-rollback-reuses-numbers.md), and so does
   [an exact restore count after an excessive one](bug-true-restore-count-reuses-ids.md)
 - [A restore loses an undelivered queued vote](bug-restore-loses-drafts.md)
 - [A restored replica serves a history that it had discarded](bug-restore-revives-discarded-history.md); two attempts failed
-- [A restore brings back a setting that format 3 deleted](bug-restore-loses-legacy-settings.md)
 - [A retired site counts as a restored primary's peer](bug-recovery-from-retired-site.md) if no other site has the retirement
 - [Old nodes that reach nobody serve beside the restored site](bug-old-nodes-serve-after-restore.md)
 - [A peer refuses a restored node whose name was once removed](bug-peer-refuses-restored-node.md) until it restarts; a fix was undone
 - [A survivor that knows no other survivor plans a forced recovery alone](bug-survivors-plan-alone.md)
-- [A stacked branch that edited a file from its target shows its squashed parent](bug-squashed-parent-with-two-bases.md), and loses approvals
-- [An upload undoes a colleague's split of a commit](bug-upload-undoes-split.md); a fix was undone
-- [After a retarget, a pending review that names only a commit is refused](bug-approval-after-unseen-retarget.md); a fix was undone
-- [An amended tip of an old stack drops a change that moved up](bug-upload-drops-moved-change.md); no fix was tried
+- [An approval counts as a contributor's for code that the review lacks](bug-approval-of-former-contributor.md); a fix was unsafe
 - [Inexact upgrades](bug-inexact-upgrade.md)
-- Earlier damage that the upgrade does not undo: [a lost revision blocks prunes](bug-prune-drops-live-refs.md), and a review can
-  [merge into a branch that took its target's name](bug-target-name-is-reused.md); no fix was tried
 - [Two equal creations are both acknowledged, and a late copy of a push applies](bug-push-copies.md)
 - [An equal push that is run again can fail once](bug-reruns-never-succeed.md)
 - [Wrong clocks at most nodes can hide an audit flag](bug-fast-clock-drops-events.md)
-- [`/commits/SHA/pulls` can miss a review](bug-commit-pulls-misses-review.md) if two committers' clocks were a week ahead; no fix was tried
-- [Archives leave some keywords unexpanded](bug-archive-has-ignored-files.md)
-- [Search omits the text after a review's first MiB](bug-search-omits-text.md); no fix was tried
 - [The boundary of a shallow fetch can differ from Git's](bug-shallow-boundary-differs.md)
+- [An isolated node passes `/readyz` for 1.5 s](bug-faulty-node-stays-ready.md)
+
+The remainder of a partial fix:
+
+- [A review with several merge bases shows files that its target has](bug-squashed-parent-with-two-bases.md), and loses approvals
+- [A restore brings back a suspension that format 3 ended](bug-restore-loses-legacy-settings.md)
+- [A restored hook that format 4 activated restarts by its time](bug-restored-hook-skips-events.md)
+- [A stale survivor report from a fast clock passes in a new directory](bug-stale-survivor-reports.md)
+- [A purge can empty a review that merged before the upgrade](bug-pruning-changes-reviews.md)
+- [`/commits/SHA/pulls` can miss a review](bug-commit-pulls-misses-review.md) if a commit and 1,000 ancestors are dated a week ahead
+- Archives leave [some keywords](bug-archive-has-ignored-files.md) and [encodings](bug-archive-encoding-differs.md) unconverted
+- [Blame differs from Git's](bug-blame-misses-rename.md) in very large files
+- [The hook adds no Change-Id to a message of only `#` lines](bug-change-id-is-not-read.md)
+- [A release's `draft: false` can lose to an earlier edit](bug-release-edit-lost.md)
+- [A proxied body above 256 MiB gets no second attempt](bug-proxied-write-fails.md)
+
+No fix was tried:
+
+- [A removed node can stop the live primary](bug-removed-node-stops-primary.md) after a forced recovery on its disk
+- [A branch's deletion can corrupt a clone that protocol 0 is deepening](bug-deepen-races-with-deletion.md), as with Git's own server
+- [A draft that is published again during a cut sends two `created` events](bug-republished-draft-sends-two-events.md)
+- [`recover-admin` fails after the 21st restore](bug-recover-admin-beyond-restore-limit.md)
+- [`gh release upload --clobber` fails for a name with a space](bug-asset-name-keeps-spaces.md)
+- [A restored primary stays unavailable while a lagging third site keeps writing](bug-third-site-delays-restore.md)
+- [A purge stays pending at a site that has a revision which its owner lost](bug-prune-drops-live-refs.md)
+- [Replacing a catalog discards the primary's lost edits of webhooks](bug-catalog-stays-stopped.md)
+- Two regressions, kept because the bugs that their fixes ended were worse:
+  [a refused forwarded push waits for an unrelated pack](bug-forward-result-times-out.md), and
+  [a restored, reactivated hook gets an event from while it was inactive](bug-reactivated-hook-skips-events.md)
 
 ### Without a test
 
-- [Replacing a catalog](bug-catalog-stays-stopped.md), each seen once: a member whose removal the primary lost keeps the grants from after the
-  rollback. A lost transfer there and back reverts a later, acknowledged transfer, which is probably a regression.
-- [Omitted groups claims](bug-omitted-claim-keeps-grants.md), each seen once: in a cut, an omitted claim replaces a pending complete one,
-  so grants stay. A deleted project that is brought back can revive a retained grant. A sign-in can delete a grant that was repeated, or
-  that followed a second departure; those two are probably regressions.
-- [A paused node of a peer prolongs a recovery](bug-lost-lfs-object-blocks-copies.md) by 5 s for each LFS object that both sites lost.
-  This is a regression.
-- [An edit of a project during its deletion can drop the notices of late pushes](bug-push-before-closing-gets-no-notice.md).
-- After a replica's restore, the audit log listed a flagged resolution only as `site.restore` (seen once).
-- A forwarded push is unknown if its result waits for 20 s behind a pack. In a test, a leader's move preceded that, and probably repeated chunks.
 - Under repeated cuts, [a recovery can exceed three minutes](bug-recovery-exceeds-timeout.md).
   [A large push timed out](bug-large-push-times-out.md).
-- [Replacing a catalog](bug-catalog-stays-stopped.md) does not repeat lost purges, deletions of webhooks, or revocations in a project that
-  the primary has deleted (read).
-- [A project that is created and deleted during a backup](bug-deletions-prolong-backup.md) is writable if it is brought back after the
-  restore. The first update of a project with another default branch than `main` repeats a backup's pass.
-- With four nodes or more, a push that a healthy node passes to a leader with a damaged pack gets 500, and no second attempt.
-- `recover-admin` fails after the 21st restore.
-- [A stale survivor report in a new directory](bug-stale-survivor-reports.md) is detected only by clocks (read).
+- [A suggestion can apply twice](bug-suggestion-applies-twice.md) after a reply has reopened its thread.
+- With a retention of 1 s, [a restored hook got no events](bug-restored-hook-skips-events.md) directly after the recovery.
+- [An amended tip drops moved lines](bug-upload-drops-moved-change.md) that a colleague wholly rewrote, or whose file was renamed.
+- With a [lost revision](bug-snapshot-meets-lost-revision.md), `git clone --mirror` fails. A snapshot omits the unreachable commits of a
+  ref's history that only the sending node lacks (read).
+- [A branch with an added site's name](bug-site-name-branch-hangs-push.md) keeps its project from using that site's prefix.
+- [`site verify` refuses a token that a rolled-back primary lost](bug-read-after-revocation.md).
+- The first update of a project with another default branch than `main` [repeats a backup's pass](bug-deletions-prolong-backup.md).
 - [A snapshot's pack of commits and trees can start again](bug-snapshot-restarts.md) after an election.
-  [An undelivered record waits for an altered LFS object](bug-lost-lfs-object-blocks-copies.md), a project with a lost one cannot move,
-  and a recovery skips one that only a stopped node of its peer has (read).
-- [A restored hook that format 4 activated restarts by its time](bug-restored-hook-skips-events.md) (read).
-- [Grants that an omitted groups claim kept](bug-omitted-claim-keeps-grants.md) stay if the catalog's log has trimmed the departure (read).
-- [Two changes of the default branch with different keys](bug-unchanged-write-applies-later.md) can remove each other's rule (read).
-- While the catalog has two histories, [a removed reviewer's event can be truncated](bug-review-webhook-omissions.md) (read).
-- Some [proxied writes](bug-proxied-write-fails.md) get no second attempt. A site administrator's write that gets no memory
-  [is unknown](bug-memory-refusal-unknown.md).
-- [An isolated node passes `/readyz` for 1.5 s](bug-faulty-node-stays-ready.md), and the writes that reach it meanwhile fail.
-- [Blame differs from Git's](bug-blame-misses-rename.md) in very large files, and in 4 of 59,662 compared lines after merges (undiagnosed).
-- A purge can [empty a review that merged before the upgrade](bug-pruning-changes-reviews.md).
+  A recovery [skips an LFS object](bug-lost-lfs-object-blocks-copies.md) that only a stopped node of its peer has (read).
+- [Grants that an omitted groups claim kept in format 4](bug-omitted-claim-keeps-grants.md) stay if the log has trimmed the departure.
+- [A repeated change of the default branch](bug-unchanged-write-applies-later.md) can be refused although its rule stays (read).
+- [A relayed push](bug-relayed-push-times-out.md) sees no progress of records that overtake the backlog (read).
+- A site administrator's write that gets no memory [is unknown](bug-memory-refusal-unknown.md) (read).
+- [Blame differed from Git's](bug-blame-misses-rename.md) in 4 of 59,662 compared lines after merges (undiagnosed).
 
 ### Leads
 
-- Read: at a replaced site, `recover-admin --restores-since-backup` starts the recovery before it checks the login.
-- Seen ten times in random stacks: `update-branch` ended an approval. Undiagnosed.
-- Seen: a hook that a removed user creates during a cut is flagged, but keeps receiving events.
-- Seen once: publishing a draft again after a 504 sent two `created` webhooks for one comment.
-- Seen once: a forwarded push that waited longer than `orphanGracePeriod` (40 s) lost its pack and got 500. At a round trip of 1.2 s,
-  reconnecting took 22 s.
+- [A hook keeps firing after its creator loses access](bug-hook-outlives-creator.md), as the manual says.
+- Read: the message of a dismissal is dropped, any new revision clears the blocker of a lost base, a hook's activation takes the
+  node's uncapped clock, and a lagging second replica could repeat a withdrawn purge.
+- Seen: `gh repo create`, `gh repo archive` and `gh pr revert` fail on missing mutations. After a restore, replaying events for purged
+  commits logs `Consumer failed`.
+- Seen once: the server ignores a Change-Id above a scissors line that has text after it. Two moves of projects with a damaged LFS object
+  took over 12 s. With one node paused, purges took 9 s instead of 0.6 s. At a round trip of 1.2 s, reconnecting took 22 s.
 - Seen once, with sites on different versions: an atomic push took 46 s to end as unknown, and revoking all of a user's tokens at the
   upgraded replica answered 422.
 - Seen once: a purge was still `pending` after 45 s under load.
 - Seen once, and not in a second run: a primary that was restored from before a third site joined was not ready after 90 s.
-- Seen once: a reused project ID logged an internal error. An approval ended when a branch that its review contains merged.
+- Seen once: a reused project ID logged an internal error.
 - The handshake at a site's start took 6.4 s for 3,000 projects, and its pages are sequential. Requests get 503 after 20 s.
 - Not tested: a forced recovery of seven nodes, the faults of twelve alerts, project snapshots with large records, and a proxied write
   whose first attempt is forced to commit.
@@ -90,8 +99,8 @@ models. Each `bug-*.md` file here gives one bug's state.
 - With 120 readers of a 7 MiB file on a 160 MiB heap, a busy machine refused six after `git.queueTimeout`. `NodeLifecycleTest` therefore
   requires success only of 24, and of 120 that none is refused earlier.
 - The cost of all fixes together, from `scripts/benchmark latency --cores 3 --servers legate --warm-up 1000 --pushes 150 --link-pushes 10`
-  in three alternating runs: a push's median was 59.7, 50.1 and 51.4 ms on `9007554f`, against 52.5, 48.8 and 49.1 ms on `9f4fdfa5`.
-  With the link, of ten pushes each, it was 137, 81 and 100 ms against 113, 83 and 91.
+  in three alternating runs: a push's median was 61.4, 40.6 and 41.7 ms on `820cfae4`, against 50.9, 43.8 and 38.5 ms on `9f4fdfa5`.
+  With the link, of ten pushes each, it was 114, 60 and 64 ms against 114, 76 and 55.
 - **No run of the history checker longer than 25 minutes has passed.** Apart from two missing notices, each violation concerned
   availability or the time of a recovery;
   aborted runs had no final comparison. The runs shared the machine, at load averages of up to 450.
@@ -112,11 +121,15 @@ models. Each `bug-*.md` file here gives one bug's state.
   | `ea3c80e2` with more logging | Short retention | 20 | 60,864 | 190 | 2: a recovery of 310 s, and a large push that was unknown while a node was delayed |
   | `6331c947` | Three sites | 20 | 76,427 | 306 | 0 |
   | `69216333` | Five nodes | 10, stopped unchecked | | | |
+  | `e34bc77f` | Only separated nodes and moves | 6 | 29,418 | 104 | 0 |
+  | `e34bc77f` | Default | 60 | 294,590 | 707 | 2: recoveries of 376 and 472 s |
+  | `e44c6e7f` | Five nodes | 20 | 98,455 | 161 | 0 |
 
 - Testers' own checkers found no violation in 69,121 pushes under 103 faults inside a site, or in 15,774 ref updates under 58 faults
   and cuts with pruning confirmed on every node. Both ran on `827079dc`. On `fcd0a4cf`, another found none in 27,154 pushes under 56
   faults, with pruning, emulated power losses and up to seven nodes a site. All 96 final clones passed `git fsck`. On `3f8ef8a9`, so did
-  117 clones after 12,322 pushes under 37 faults with short retention.
+  117 clones after 12,322 pushes under 37 faults with short retention. On `e34bc77f`, a checker of refs found none in 29,180 operations,
+  and one of all features only the repeated `created` event in 9,365. None of its atomic pushes was accepted, so that check was vacuous.
 - Many tests of the fixes for restores, clients and merge rules were written with their fixes, and never seen to fail.
 - A test that a second reader found weaker: `SimulatedPush.isMistakenFor`
   accepts [a rerun that fails once](bug-reruns-never-succeed.md).
@@ -124,7 +137,9 @@ models. Each `bug-*.md` file here gives one bug's state.
   retention after it is added, upgraded or restored, a restore's rehearsal can stop the live site, and a forced recovery needs every survivor's report.
 - A stream now continues without an LFS object that every node of its sender has lost, which narrows the promise that objects arrive first.
 - `OverloadTest` has no check of `RetainedGrants`, which reads only the catalog's log. The test of a branch that overtakes `main` now has
-  one node a site. No second reader has checked either change.
+  one node a site. A second reader found both as strict, and `ReplacedSiteTest` weaker after a fix was undone.
+- Since search covers all comments, no test expects `incomplete_results` to be true. No test restores a backup
+  whose only hook format 3 had deleted.
 - The cluster test of a refused atomic push has no cut.
 - Other statements became narrower: the bound on a request excludes its wait for memory, a rollback is detected only through a peer that
   has a lost write, `status_missed` omits merges that arrive in a snapshot, a delegation precedes a pin during a cut, and

@@ -104,7 +104,7 @@ public final class ReviewCommand {
       options
           .getErr()
           .println(
-              "warning: reviews may be missing, because a shard did not answer or a review is too long");
+              "warning: reviews may be missing, because a shard did not answer or a review is not indexed");
     }
   }
 
