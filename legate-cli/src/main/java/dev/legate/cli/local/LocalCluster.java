@@ -200,6 +200,11 @@ public final class LocalCluster {
     return Route.between(layout.listSites(), layout.listSites());
   }
 
+  /** Lets other clusters use the ports of this one, which must not start again. */
+  public void releasePorts() {
+    PortAllocator.releaseRange(layout.basePort());
+  }
+
   private static void requireFreePorts(ClusterLayout layout) {
     int lastPort = layout.basePort() + layout.portCount() - 1;
     String requirement = "The cluster needs ports %d to %d".formatted(layout.basePort(), lastPort);

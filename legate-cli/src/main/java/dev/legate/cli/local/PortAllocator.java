@@ -1,5 +1,7 @@
 package dev.legate.cli.local;
 
+import java.util.HashMap;
+import java.util.Map;
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
@@ -19,8 +21,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Reserves port ranges for clusters that start at the same time.
  *
- * <p>A reservation is a byte-range lock on a shared file, held until this JVM exits. By then, the
- * cluster's own listeners show that the range is in use.
+ * <p>A reservation is a byte-range lock on a shared file, held until its release or this JVM's
+ * exit. By then, the listeners of a cluster that still runs show that the range is in use.
  */
 public final class PortAllocator {
   // Ephemeral ranges start as low as 16384, and a client socket must not take a killed node's port.
@@ -28,6 +30,7 @@ public final class PortAllocator {
   private static final int BLOCK_SIZE = 50;
   private static final int BLOCK_COUNT = 120;
 
+  private static final Map<Integer, FileLock> locksByBasePort = new HashMap<>();
   private static @Nullable FileChannel lockChannel;
 
   private PortAllocator() {}
@@ -41,6 +44,18 @@ public final class PortAllocator {
       }
     }
     throw new CommandException("No %d consecutive ports are free".formatted(portCount));
+  }
+
+  /** Ends this JVM's reservation at {@code basePort}, if it has one. */
+  static synchronized void releaseRange(int basePort) {
+    FileLock lock = locksByBasePort.remove(basePort);
+    try {
+      if (lock != null) {
+        lock.release();
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   static OptionalInt findUsedPort(int basePort, int portCount) {
@@ -57,11 +72,15 @@ public final class PortAllocator {
         lockChannel = FileChannel.open(file, CREATE, WRITE, NOFOLLOW_LINKS);
       }
       FileLock lock = lockChannel.tryLock(basePort, portCount, /* shared= */ false);
-      if (lock != null && findUsedPort(basePort, portCount).isPresent()) {
+      if (lock == null) {
+        return false;
+      }
+      if (findUsedPort(basePort, portCount).isPresent()) {
         lock.release();
         return false;
       }
-      return lock != null;
+      locksByBasePort.put(basePort, lock);
+      return true;
     } catch (OverlappingFileLockException e) {
       return false;
     } catch (IOException e) {

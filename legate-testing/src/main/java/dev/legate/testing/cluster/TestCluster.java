@@ -212,6 +212,7 @@ public final class TestCluster extends ClusterClient implements AutoCloseable {
   @Override
   public void close() {
     local.kill();
+    local.releasePorts();
     for (TestNode node : nodes()) {
       LocalFiles.deleteRecursively(node.dataDirectory());
       LocalFiles.deleteRecursively(getSavedDisk(node));
