@@ -7,11 +7,12 @@ import org.junit.jupiter.api.Test;
 class PortAllocatorTest {
   @Test
   void releasedRangesCanBeReservedAgain() {
-    assertThatCode(() -> {
-          for (int index = 0; index < 200; index++) {
-            PortAllocator.releaseRange(PortAllocator.reserveRange(15, /* seed= */ index));
-          }
-        })
+    assertThatCode(
+            () -> {
+              for (int index = 0; index < 200; index++) {
+                PortAllocator.releaseRange(PortAllocator.reserveRange(15, /* seed= */ index));
+              }
+            })
         .doesNotThrowAnyException();
   }
 }
