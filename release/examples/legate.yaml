@@ -21,5 +21,8 @@ ssh:
 catalog:
   firstAdmin: {login: admin, tokenFile: admin-token}
   webhookAllowList: [jenkins-fra.example.com]
+cluster:
+  # Shared by the nodes of this site, and in no snapshot of their disks.
+  witnessDirectory: /mnt/legate-witness
 federation:
   sites: [frankfurt]

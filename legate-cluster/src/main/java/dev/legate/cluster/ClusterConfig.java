@@ -2,7 +2,9 @@ package dev.legate.cluster;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import java.nio.file.Path;
 import java.time.Duration;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Tunables of replication inside a site.
@@ -18,6 +20,8 @@ import java.time.Duration;
  * @param recordRetention how long a delivered record stays in its project's log
  * @param exclusionDelay silence of a member after which the others can restart without it
  * @param rebuildDelay silence of a node after which its copies are rebuilt on spare nodes
+ * @param witnessDirectory shared by the site's nodes, outside their disks and the snapshots of those;
+ *     absent only at a site without peers
  */
 public record ClusterConfig(
     Duration electionTimeout,
@@ -28,7 +32,8 @@ public record ClusterConfig(
     Duration payloadRetention,
     Duration recordRetention,
     Duration exclusionDelay,
-    Duration rebuildDelay) {
+    Duration rebuildDelay,
+    @Nullable Path witnessDirectory) {
   public ClusterConfig {
     checkAtLeast("electionTimeout", electionTimeout, Duration.ofMillis(50));
     checkAtLeast("requestTimeout", requestTimeout, electionTimeout.multipliedBy(4));
@@ -51,7 +56,8 @@ public record ClusterConfig(
         Duration.ofDays(7),
         Duration.ofDays(180),
         Duration.ofSeconds(30),
-        Duration.ofMinutes(10));
+        Duration.ofMinutes(10),
+        /* witnessDirectory= */ null);
   }
 
   private static <T extends Comparable<T>> void checkAtLeast(String name, T value, T minimum) {

@@ -3,6 +3,7 @@ package dev.legate.cluster;
 import com.google.common.base.Ticker;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.legate.cluster.admin.DataLossMarker;
+import dev.legate.cluster.witness.SiteWitness;
 import dev.legate.cluster.admin.NodeAdministration;
 import dev.legate.cluster.backup.BackupSource;
 import dev.legate.cluster.backup.SiteBackupSource;
@@ -65,6 +66,7 @@ public final class ClusterNode implements SiteCluster, AutoCloseable {
   private final NodeAdministration administration;
   private final DataLossMarker dataLossMarker;
   private final PurgedObjectEraser eraser;
+  private final SiteWitness witness;
   private final ClusterTasks tasks;
   private final NodeReadiness readiness;
   private final RetentionClock retentionClock;
@@ -119,6 +121,7 @@ public final class ClusterNode implements SiteCluster, AutoCloseable {
     eraser = new PurgedObjectEraser(context, shards);
     eraser.register(rpcServer);
     tasks.addTask("purge-erasure", Duration.ofSeconds(1), eraser::advanceErasures);
+    witness = new SiteWitness(this, context, shards);
   }
 
   /** Creates the node. Register RPC methods and listeners, then call {@link #start}. */
@@ -172,6 +175,7 @@ public final class ClusterNode implements SiteCluster, AutoCloseable {
     shards.start();
     rpcServer.start();
     tasks.start();
+    witness.start();
   }
 
   /** Hands the shards that this node leads to other nodes, ahead of a planned stop. */
@@ -186,6 +190,7 @@ public final class ClusterNode implements SiteCluster, AutoCloseable {
     rpcServer.close();
     context.rpcClient().close();
     context.consensus().close();
+    witness.close();
     tasks.close();
     shards.close();
   }
@@ -370,6 +375,11 @@ public final class ClusterNode implements SiteCluster, AutoCloseable {
   @Override
   public DataLossMarker dataLossMarker() {
     return dataLossMarker;
+  }
+
+  @Override
+  public SiteWitness witness() {
+    return witness;
   }
 
   @Override

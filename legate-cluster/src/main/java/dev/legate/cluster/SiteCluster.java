@@ -1,6 +1,7 @@
 package dev.legate.cluster;
 
 import dev.legate.cluster.admin.DataLossMarker;
+import dev.legate.cluster.witness.SiteWitness;
 import dev.legate.core.stream.RecordParts;
 import java.time.Duration;
 import java.time.Instant;
@@ -30,6 +31,8 @@ public interface SiteCluster extends SiteLog, SitePlacement, SiteRpc {
   boolean isDiskBehind();
 
   DataLossMarker dataLossMarker();
+
+  SiteWitness witness();
 
   /**
    * Returns whether the bytes of a purged object have left the disks of all nodes. Each call

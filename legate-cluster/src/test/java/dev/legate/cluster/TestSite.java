@@ -110,7 +110,23 @@ final class TestSite implements AutoCloseable {
         defaults.payloadRetention(),
         defaults.recordRetention(),
         exclusionDelay,
-        rebuildDelay);
+        rebuildDelay,
+        /* witnessDirectory= */ null);
+  }
+
+  static ClusterConfig createConfig(Path witnessDirectory) {
+    ClusterConfig defaults = ClusterConfig.defaults();
+    return new ClusterConfig(
+        defaults.electionTimeout(),
+        defaults.requestTimeout(),
+        defaults.maxCatalogStaleness(),
+        defaults.maxQueuedBytes(),
+        defaults.raftLogRetentionBytes(),
+        defaults.payloadRetention(),
+        defaults.recordRetention(),
+        defaults.exclusionDelay(),
+        defaults.rebuildDelay(),
+        witnessDirectory);
   }
 
   static Command createWrite(long projectId, String key, String value) {
@@ -269,6 +285,14 @@ final class TestSite implements AutoCloseable {
 
   void wipeDisk(String node) throws IOException {
     Disk.deleteRecursively(getDataDirectory(node));
+  }
+
+  /** Replaces the disks of the stopped founders with those of a new site. */
+  void bootstrapAgain(int shardCount) throws IOException {
+    for (NodeAddress founder : founders) {
+      wipeDisk(founder.name());
+      SiteBootstrap.prepare(getDataDirectory(founder.name()), SITE, founders, shardCount);
+    }
   }
 
   void saveDisk(String node) throws IOException {

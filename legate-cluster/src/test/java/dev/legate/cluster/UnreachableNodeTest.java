@@ -99,7 +99,8 @@ class UnreachableNodeTest {
         defaults.payloadRetention(),
         defaults.recordRetention(),
         defaults.exclusionDelay(),
-        defaults.rebuildDelay());
+        defaults.rebuildDelay(),
+        defaults.witnessDirectory());
   }
 
   private static void assertNodesShareWrites(TestSite site, List<String> nodes) {

@@ -1,5 +1,7 @@
 package dev.legate.cli.cluster;
 
+import java.nio.file.Path;
+import dev.legate.cluster.witness.WitnessDirectory;
 import static java.util.Objects.requireNonNull;
 
 import dev.legate.cli.CommandException;
@@ -20,7 +22,7 @@ import picocli.CommandLine.Spec;
     name = "bootstrap",
     description = {
       "Prepare a founding node of a new site.",
-      "Run it once on each node that the configuration lists, before their first start, and never for a node that joins or rejoins an existing site."
+      "Run it once on each node that the configuration lists, before their first start, also if the whole site returns with empty disks. Never run it for a node that joins a running site."
     })
 final class BootstrapCommand implements Callable<Integer> {
   @Spec private @Nullable CommandSpec spec;
@@ -36,6 +38,10 @@ final class BootstrapCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     NodeConfig config = configOption.load();
+    Path witness = config.cluster().witnessDirectory();
+    if (witness != null) {
+      new WitnessDirectory(witness, config.site()).requireWritable();
+    }
     int count =
         Objects.requireNonNullElse(
             shardCount, SiteBootstrap.getDefaultShardCount(config.nodes().size()));

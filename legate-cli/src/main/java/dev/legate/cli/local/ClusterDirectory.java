@@ -35,6 +35,10 @@ public record ClusterDirectory(Path root) {
     return root.resolve("authority");
   }
 
+  public Path witnessDirectory(String site) {
+    return root.resolve("witnesses").resolve(site);
+  }
+
   public Path adminTokenFile() {
     return root.resolve("admin-token");
   }

@@ -16,6 +16,7 @@ import dev.legate.server.config.ConfigException;
 import dev.legate.server.config.NodeConfig;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.HexFormat;
@@ -66,6 +67,27 @@ final class ClusterProvisioner {
     if (layout.spec().isPartitionable()) {
       LocalFiles.writeText(directory.hostsFile(node.name()), formatHostsFile(node));
     }
+    bootstrapNode(node);
+  }
+
+  /** Gives each node of a cluster from before format 6 the witness that it now needs. */
+  void addMissingWitnesses() {
+    try {
+      for (Node node : layout.listNodes()) {
+        Path configFile = directory.configFile(node.name());
+        ObjectNode config = (ObjectNode) YAML.readTree(configFile.toFile());
+        if (!config.path("cluster").has("witnessDirectory")) {
+          configureWitness(config, node);
+          LocalFiles.writeText(configFile, YAML.writeValueAsString(config));
+        }
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Does what {@code legate node bootstrap} does, if {@code node} founds its site. */
+  void bootstrapNode(Node node) throws IOException {
     int founderCount = layout.spec().nodeCount();
     if (node.index() < founderCount) {
       SiteBootstrap.prepare(
@@ -76,7 +98,7 @@ final class ClusterProvisioner {
     }
   }
 
-  private ObjectNode createConfig(Node node) {
+  private ObjectNode createConfig(Node node) throws IOException {
     ObjectNode config = YAML.createObjectNode().put("site", node.site()).put("node", node.name());
     config.putPOJO(
         "nodes", listAddresses(node.site(), Math.max(node.index() + 1, layout.spec().nodeCount())));
@@ -98,11 +120,17 @@ final class ClusterProvisioner {
           .put("tokenFile", directory.adminTokenFile().toString());
     }
     configureFederation(config.putObject("federation"), node.site());
+    configureWitness(config, node);
     layout
         .spec()
         .configOverrides()
         .forEach((key, value) -> applyOverride(config, node, key, value));
     return config;
+  }
+
+  private void configureWitness(ObjectNode config, Node node) throws IOException {
+    Path witness = Files.createDirectories(directory.witnessDirectory(node.site()));
+    config.withObjectProperty("cluster").put("witnessDirectory", witness.toString());
   }
 
   private void configureFederation(ObjectNode federation, String site) {
@@ -111,7 +139,7 @@ final class ClusterProvisioner {
     federation.putPOJO("sites", founders.contains(site) ? founders : List.of(primary, site));
     ObjectNode addresses = federation.putObject("addresses");
     for (Node peer : layout.listNodes()) {
-      if (site.equals(primary) != peer.site().equals(primary)) {
+      if (!peer.site().equals(site)) {
         addresses
             .withObjectProperty(peer.site())
             .put(peer.name(), toNodeAddress(peer).host() + ":" + layout.linkPort(site, peer));

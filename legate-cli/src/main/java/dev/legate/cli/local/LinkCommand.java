@@ -1,19 +1,31 @@
 package dev.legate.cli.local;
 
+import java.util.ArrayList;
+import java.util.List;
+import picocli.CommandLine.Option;
 import java.util.function.Consumer;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 
 @Command(name = "link", description = "Cut, heal or reshape the link between the sites.")
 final class LinkCommand extends LocalSubcommand {
+  static final class SitesOption {
+    @Option(
+        names = "--between",
+        paramLabel = "SITE",
+        split = ",",
+        description = "Change only the link between these sites. Default: all links.")
+    private List<String> sites = new ArrayList<>();
+  }
+
   @Command(name = "cut", description = "Silently stop all traffic between the sites.")
-  void cutLink() {
-    changeLink(LocalCluster::cutLink);
+  void cutLink(@Mixin SitesOption option) {
+    changeLink(option.sites.isEmpty() ? LocalCluster::cutLink : cluster -> cluster.cutLink(option.sites));
   }
 
   @Command(name = "heal", description = "End a cut.")
-  void healLink() {
-    changeLink(LocalCluster::healLink);
+  void healLink(@Mixin SitesOption option) {
+    changeLink(option.sites.isEmpty() ? LocalCluster::healLink : cluster -> cluster.healLink(option.sites));
   }
 
   @Command(name = "set", description = "Change the delay or the bandwidth.")

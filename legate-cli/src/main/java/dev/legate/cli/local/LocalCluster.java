@@ -6,6 +6,8 @@ import dev.legate.cli.client.RestClient;
 import dev.legate.cli.local.ClusterLayout.Node;
 import dev.legate.cli.local.network.NetworkConditions;
 import dev.legate.cli.local.network.Route;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -95,6 +97,7 @@ public final class LocalCluster {
       requireFreePorts(layout);
       recordClassPath(lifetime);
     }
+    new ClusterProvisioner(directory, layout).addMissingWitnesses();
     List<String> networkArguments = new ArrayList<>(List.of(directory.root().toString()));
     if (lifetime == Lifetime.ATTACHED) {
       networkArguments.add(String.valueOf(ProcessHandle.current().pid()));
@@ -166,6 +169,35 @@ public final class LocalCluster {
     LocalFiles.deleteRecursively(directory.dataDirectory(name));
   }
 
+  /** Sends SIGKILL to all nodes of {@code site} at once. */
+  public void killSite(String site) {
+    ManagedProcess.forEachConcurrently(
+        listNodes(site).stream().map(node -> getNodeProcess(node.name())).toList(),
+        ManagedProcess::kill);
+  }
+
+  /** Returns once the processes of {@code site} are running, without waiting for a quorum. */
+  public void startSite(String site) {
+    listNodes(site).stream()
+        .filter(node ->
+            node.index() < layout.spec().nodeCount() || getNodeProcess(node.name()).hasEverStarted())
+        .forEach(node -> startNode(node.name()));
+  }
+
+  /** Kills a site and bootstraps it again on empty disks. Its witness stays. */
+  public void wipeSite(String site) {
+    killSite(site);
+    ClusterProvisioner provisioner = new ClusterProvisioner(directory, layout);
+    for (Node node : listNodes(site)) {
+      wipeNode(node.name());
+      try {
+        provisioner.bootstrapNode(node);
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+    }
+  }
+
   public NetworkConditions getNetworkConditions() {
     return LocalFiles.readJson(directory.conditionsFile(), NetworkConditions.class);
   }
@@ -188,6 +220,15 @@ public final class LocalCluster {
     updateNetwork(conditions -> conditions.unblock(listLinkRoutes()));
   }
 
+  /** Cuts only the links among {@code sites}. */
+  public void cutLink(List<String> sites) {
+    updateNetwork(conditions -> conditions.block(listLinkRoutes(sites)));
+  }
+
+  public void healLink(List<String> sites) {
+    updateNetwork(conditions -> conditions.unblock(listLinkRoutes(sites)));
+  }
+
   ManagedProcess getNetworkProcess() {
     return new ManagedProcess(directory.networkDirectory());
   }
@@ -198,6 +239,26 @@ public final class LocalCluster {
 
   private Set<Route> listLinkRoutes() {
     return Route.between(layout.listSites(), layout.listSites());
+  }
+
+  private Set<Route> listLinkRoutes(List<String> sites) {
+    sites.forEach(this::requireSite);
+    if (Set.copyOf(sites).size() < 2) {
+      throw new CommandException("--between needs two different sites, but is " + sites);
+    }
+    return Route.between(sites, sites);
+  }
+
+  private List<Node> listNodes(String site) {
+    requireSite(site);
+    return layout.listNodes(site);
+  }
+
+  private void requireSite(String site) {
+    if (!layout.listSites().contains(site)) {
+      throw new CommandException(
+          "No site is named '%s'. The sites are %s.".formatted(site, layout.listSites()));
+    }
   }
 
   /** Lets other clusters use the ports of this one, which must not start again. */

@@ -10,6 +10,8 @@ import dev.legate.cluster.backup.Backup;
 import dev.legate.cluster.concurrent.Parallel;
 import dev.legate.cluster.proto.CommandBatch;
 import dev.legate.cluster.proto.ShardPlacement;
+import dev.legate.cluster.proto.DiskIdentity;
+import dev.legate.cluster.witness.DiskIdentities;
 import dev.legate.cluster.proto.Topology;
 import dev.legate.cluster.topology.PlacementPlanner;
 import dev.legate.cluster.topology.SiteTopology;
@@ -45,6 +47,7 @@ public final class BackupRestorer {
     OfflineNode node = new OfflineNode(settings, store);
     importShard(backup, store, SiteCluster.METADATA_SHARD_ID);
     Topology previous = node.readTopology();
+    DiskIdentity identity = DiskIdentities.read(node.readCatalog());
     Topology topology = planTopology(backup, previous, settings);
     List<ShardPlacement> held =
         topology.getShardsList().stream()
@@ -57,6 +60,9 @@ public final class BackupRestorer {
             .setSession(backup.manifest().getBackupId())
             .addCommands(SiteTopology.createUpdate(previous, topology))
             .addCommands(createMarker(markerKey))
+            .addCommands(
+                DiskIdentities.createUpdate(
+                    identity, identity.toBuilder().setOutdatedReason("it was restored from a backup")))
             .build();
     node.beginLineage(
         SiteCluster.METADATA_SHARD_ID,

@@ -102,8 +102,12 @@ final class OfflineNode {
   }
 
   Topology readTopology() {
+    return SiteTopology.read(readCatalog());
+  }
+
+  ProjectView readCatalog() {
     KeyValueReader reader = store.openShard(SiteCluster.METADATA_SHARD_ID).reader();
-    return SiteTopology.read(new ProjectView(reader, settings.site(), ProjectView.CATALOG_ID));
+    return new ProjectView(reader, settings.site(), ProjectView.CATALOG_ID);
   }
 
   GroupDirectory getDirectory(int shardId) {

@@ -54,6 +54,15 @@ public record NodeConfig(
     checkArgument(names.contains(node), "nodes must include node %s, but has %s", node, names);
     checkArgument(
         names.stream().distinct().count() == names.size(), "nodes has a duplicate name: %s", names);
+    Path witness = cluster.witnessDirectory();
+    checkArgument(
+        witness != null || (federation.sites().size() < 2 && federation.addresses().isEmpty()),
+        "a site with peers needs cluster.witnessDirectory, a directory that its nodes share outside their data disks");
+    checkArgument(
+        witness == null || !witness.startsWith(dataDirectory),
+        "cluster.witnessDirectory=%s must be outside dataDirectory=%s",
+        witness,
+        dataDirectory);
   }
 
   public static NodeConfig load(Path file) throws ConfigException {

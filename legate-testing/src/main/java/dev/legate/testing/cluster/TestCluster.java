@@ -134,8 +134,7 @@ public final class TestCluster extends ClusterClient implements AutoCloseable {
 
   /** Sends SIGKILL to all nodes of {@code site} at once. */
   public void killSite(TestSite site) {
-    ManagedProcess.forEachConcurrently(
-        site.nodes().stream().map(this::process).toList(), ManagedProcess::kill);
+    local.killSite(site.name());
   }
 
   /** Starts all nodes of {@code site} and waits until they are ready. */

@@ -1,0 +1,243 @@
+package dev.legate.cluster.witness;
+
+import java.util.List;
+import java.util.function.IntFunction;
+import dev.legate.core.proto.Command;
+import dev.legate.core.proto.LocalMutation;
+import static dev.legate.core.RefusedException.requireAccepted;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import dev.legate.cluster.SiteCluster;
+import dev.legate.cluster.proto.DiskIdentity;
+import dev.legate.cluster.shard.NodeContext;
+import dev.legate.cluster.shard.ShardRegistry;
+import dev.legate.cluster.witness.DiskStatus.State;
+import dev.legate.core.RefusedException;
+import dev.legate.core.proto.Refusal;
+import dev.legate.storage.scheduler.PeriodicTask;
+import io.micrometer.core.instrument.Gauge;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.OptionalInt;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A site's witness, as one node sees it: it allocates the ordinals of incarnations, and tells
+ * whether the site's disks may continue their streams. No write of a user waits for it.
+ */
+public final class SiteWitness implements AutoCloseable {
+  private static final Logger logger = LoggerFactory.getLogger(SiteWitness.class);
+
+  /** A rollback of less than this before a crash of the whole site can remain undetected. */
+  private static final Duration MIN_INTERVAL = Duration.ofMillis(200);
+
+  /** Bounds the delay for a seal, and for commits that append no record. */
+  private static final Duration MAX_INTERVAL = Duration.ofSeconds(1);
+
+  private final SiteCluster cluster;
+  private final WitnessClient client;
+  private final PositionRecorder recorder;
+  private final DiskConfirmation confirmation;
+  private final PeriodicTask worker;
+  private final PeriodicTask ticker;
+  private volatile String failure = "";
+
+  /** Must run before the node opens its logs. */
+  public SiteWitness(SiteCluster cluster, NodeContext context, ShardRegistry shards)
+      throws IOException {
+    this.cluster = cluster;
+    client =
+        new WitnessClient(
+            Optional.ofNullable(context.config().witnessDirectory())
+                .map(path -> new WitnessDirectory(path, context.settings().site())));
+    recorder = new PositionRecorder(context, shards, client);
+    confirmation = new DiskConfirmation(cluster, context, client, recorder);
+    worker = context.scheduler().createWorker("witness", MIN_INTERVAL, this::advance);
+    ticker = context.scheduler().createTask("witness-tick", MAX_INTERVAL, worker::signal);
+    cluster.addRecordListener((_, _, _) -> worker.signal());
+    Gauge.builder("legate.witness.failing", () -> failure.isEmpty() ? 0 : 1)
+        .register(context.meters());
+    for (State state : State.values()) {
+      Gauge.builder("legate.site.disks", () -> getDiskStatus().state() == state ? 1 : 0)
+          .tag("state", state.name().toLowerCase(Locale.ROOT))
+          .register(context.meters());
+    }
+  }
+
+  public void start() {
+    worker.start();
+    ticker.start();
+  }
+
+  @Override
+  public void close() {
+    ticker.close();
+    worker.close();
+    client.close();
+  }
+
+  public boolean isConfigured() {
+    return client.isConfigured();
+  }
+
+  /** Returns why this node's last access to the witness failed, if it did. */
+  public Optional<String> findFailure() {
+    return Optional.of(failure).filter(message -> !message.isEmpty());
+  }
+
+  /** Reads this node's copy of the catalog, and never blocks. */
+  public DiskStatus getDiskStatus() {
+    // The check stores an outdated result in the catalog, so the catalog is read second.
+    DiskStatus checked = confirmation.getStatus();
+    String reason = readIdentity().getOutdatedReason();
+    return reason.isEmpty() ? checked : new DiskStatus(State.OUTDATED, reason);
+  }
+
+  /** Like {@link #getDiskStatus}, after waiting up to {@code timeout} for the first result. */
+  @CanIgnoreReturnValue
+  public DiskStatus awaitDiskStatus(Duration timeout) {
+    DiskStatus status = getDiskStatus();
+    if (status.state() != State.CHECKING) {
+      return status;
+    }
+    confirmation.awaitResult(timeout);
+    return getDiskStatus();
+  }
+
+  /** Returns the last result of {@link #beginIncarnation} that these disks have stored. */
+  public OptionalInt getOrdinal() {
+    DiskIdentity identity = readIdentity();
+    return identity.hasOrdinal() ? OptionalInt.of(identity.getOrdinal()) : OptionalInt.empty();
+  }
+
+  /** Keeps the witness from allocating an ordinal that the site took before it had a witness. */
+  public void reserveOrdinal(int ordinal) {
+    recorder.reserveOrdinal(ordinal);
+  }
+
+  /**
+   * Gives these disks an unused ordinal above {@code above}, which ends {@link State#OUTDATED}. The
+   * earlier incarnation keeps running until {@link #sealEarlierIncarnations}.
+   *
+   * @param otherMutations returns, for the ordinal, what the same commit writes to the catalog
+   */
+  public int beginIncarnation(int above, IntFunction<List<LocalMutation>> otherMutations) {
+    DiskIdentity identity = DiskIdentities.read(cluster.syncCatalog());
+    int ordinal =
+        client.query(witness -> witness.allocateOrdinal(Math.max(above, identity.getOrdinal())));
+    Command.Builder update =
+        DiskIdentities.createUpdate(
+                identity, DiskIdentity.newBuilder().setOrdinal(ordinal).setWitnessed(true))
+            .toBuilder();
+    update.getLocalWriteBuilder().addAllMutations(otherMutations.apply(ordinal));
+    requireAccepted(cluster.submit(update.build()));
+    cluster.syncCatalog();
+    logger.info("Site {} has taken the ordinal {}", cluster.site(), ordinal);
+    worker.signal();
+    return ordinal;
+  }
+
+  /** Stops the nodes of all earlier incarnations that reach the witness, now or later. */
+  public void sealEarlierIncarnations() {
+    int ordinal = DiskIdentities.read(cluster.syncCatalog()).getOrdinal();
+    client.update(witness -> witness.sealBelow(ordinal));
+  }
+
+  /** Stores that these disks must not continue their streams. The first reason stays. */
+  public void markOutdated(String reason) {
+    markOutdated(DiskIdentities.read(cluster.syncCatalog()), reason);
+  }
+
+  /**
+   * Accepts an operator's statement that the disks of the running nodes are current, and starts
+   * using a witness that lacks this site's files. Refuses if anything proves the opposite.
+   */
+  public void confirmDisks() {
+    DiskIdentity identity = DiskIdentities.read(cluster.syncCatalog());
+    if (!identity.getOutdatedReason().isEmpty()) {
+      throw new RefusedException(
+          Refusal.Code.CONFLICT,
+          "the disks of %s are not current: %s"
+              .formatted(cluster.site(), identity.getOutdatedReason()));
+    }
+    confirmation.confirmOnAllNodes();
+    try {
+      client.update(witness -> witness.initialize(identity.getOrdinal()));
+    } catch (RefusedException e) {
+      logger.warn("The disks are confirmed, but {}", e.getMessage());
+    }
+    worker.signal();
+  }
+
+  private boolean advance() throws IOException {
+    if (!confirmation.getStatus().isCurrent()) {
+      checkDisks();
+      return true;
+    }
+    if (isConfigured() && readIdentity().getOutdatedReason().isEmpty()) {
+      int admittedOrdinal;
+      try {
+        admittedOrdinal = recorder.recordPositions(readIdentity());
+        setFailure("");
+      } catch (RefusedException e) {
+        setFailure(e.getMessage());
+        return false;
+      }
+      followWitness(admittedOrdinal);
+    }
+    return false;
+  }
+
+  private void checkDisks() throws IOException {
+    DiskIdentity identity = DiskIdentities.read(cluster.syncCatalog());
+    if (identity.getOutdatedReason().isEmpty()) {
+      DiskStatus result = confirmation.check(identity);
+      if (result.state() == State.OUTDATED) {
+        markOutdated(identity, result.reason());
+      }
+    }
+  }
+
+  private void followWitness(int admittedOrdinal) {
+    if (readIdentity().getWitnessed() && readIdentity().getOrdinal() >= admittedOrdinal) {
+      return;
+    }
+    // This node's copy may lack the commit in which the site took that ordinal.
+    DiskIdentity identity = DiskIdentities.read(cluster.syncCatalog());
+    if (identity.getOrdinal() < admittedOrdinal) {
+      markOutdated(identity, DiskConfirmation.describeSeal(admittedOrdinal));
+    } else if (!identity.getWitnessed()) {
+      // A refusal means that another node has changed the identity first.
+      var _ =
+          cluster.submit(
+              DiskIdentities.createUpdate(identity, identity.toBuilder().setWitnessed(true)));
+    }
+  }
+
+  private void markOutdated(DiskIdentity identity, String reason) {
+    if (identity.getOutdatedReason().isEmpty()) {
+      var result =
+          cluster.submit(
+              DiskIdentities.createUpdate(identity, identity.toBuilder().setOutdatedReason(reason)));
+      // All nodes of a site can find the same rollback at once.
+      if (DiskIdentities.read(cluster.syncCatalog()).getOutdatedReason().isEmpty()) {
+        requireAccepted(result);
+      }
+      logger.error("Site {} serves no users, because {}", cluster.site(), reason);
+    }
+  }
+
+  private void setFailure(String message) {
+    if (failure.isEmpty() && !message.isEmpty()) {
+      logger.warn("A rollback to this time could remain undetected, because {}", message);
+    }
+    failure = message;
+  }
+
+  private DiskIdentity readIdentity() {
+    return DiskIdentities.read(cluster.staleCatalog());
+  }
+}
