@@ -29,7 +29,7 @@ the rename limit, or 256 edits from each end in its Myers diff), we refuse.
 
 In all 11, the two versions of Git disagree and we equaled the older one: ten are union merges of repeated lines, and one is a
 conflict that the newer one resolves. Git 2.54 compares a shifted edit again, and such merges are
-[now refused](bug-merge-drivers-differ.md). Git 2.39 aborts on an assertion for a few inputs, which the test skips. For a few others Git prints `CONFLICT` and exits
+[now refused](bugs/merge-drivers-differ.md). Git 2.39 aborts on an assertion for a few inputs, which the test skips. For a few others Git prints `CONFLICT` and exits
 with 0; we refuse those.
 
 ## What went wrong on the way

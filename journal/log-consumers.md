@@ -31,7 +31,7 @@ writes its incarnation into its own stream of the catalog, so a site's settings 
 recovery needed no change, and the audit log gained hook changes. The cost is that peers store each hook's secret. Encrypting
 it would need a key that is itself older than the backup. Local suspensions had the same fault and moved too.
 
-A hook's cursors are still local. When a restore loses one, the hook starts at its [stored start point](bug-restored-hook-skips-events.md).
+A hook's cursors are still local. When a restore loses one, the hook starts at its [stored start point](bugs/restored-hook-skips-events.md).
 
 ## Flagged writes of all projects
 

@@ -9,73 +9,73 @@ models. Each `bug-*.md` file here gives one bug's state.
 
 A fix was tried and failed, or the bug's file argues that none exists:
 
-- [A site that is rolled back during a cut reuses numbers](bug-rollback-reuses-numbers.md), and so does
-  [an exact restore count after an excessive one](bug-true-restore-count-reuses-ids.md)
-- [A restore loses an undelivered queued vote](bug-restore-loses-drafts.md)
-- [A restored replica serves a history that it had discarded](bug-restore-revives-discarded-history.md); two attempts failed
-- [A retired site counts as a restored primary's peer](bug-recovery-from-retired-site.md) if no other site has the retirement
-- [Old nodes that reach nobody serve beside the restored site](bug-old-nodes-serve-after-restore.md)
-- [A peer refuses a restored node whose name was once removed](bug-peer-refuses-restored-node.md) until it restarts; a fix was undone
-- [A survivor that knows no other survivor plans a forced recovery alone](bug-survivors-plan-alone.md)
-- [An approval counts as a contributor's for code that the review lacks](bug-approval-of-former-contributor.md); a fix was unsafe
-- [Inexact upgrades](bug-inexact-upgrade.md)
-- [Two equal creations are both acknowledged, and a late copy of a push applies](bug-push-copies.md)
-- [An equal push that is run again can fail once](bug-reruns-never-succeed.md)
-- [Wrong clocks at most nodes can hide an audit flag](bug-fast-clock-drops-events.md)
-- [The boundary of a shallow fetch can differ from Git's](bug-shallow-boundary-differs.md)
-- [An isolated node passes `/readyz` for 1.5 s](bug-faulty-node-stays-ready.md)
+- [A site that is rolled back during a cut reuses numbers](bugs/rollback-reuses-numbers.md), and so does
+  [an exact restore count after an excessive one](bugs/true-restore-count-reuses-ids.md)
+- [A restore loses an undelivered queued vote](bugs/restore-loses-drafts.md)
+- [A restored replica serves a history that it had discarded](bugs/restore-revives-discarded-history.md); two attempts failed
+- [A retired site counts as a restored primary's peer](bugs/recovery-from-retired-site.md) if no other site has the retirement
+- [Old nodes that reach nobody serve beside the restored site](bugs/old-nodes-serve-after-restore.md)
+- [A peer refuses a restored node whose name was once removed](bugs/peer-refuses-restored-node.md) until it restarts; a fix was undone
+- [A survivor that knows no other survivor plans a forced recovery alone](bugs/survivors-plan-alone.md)
+- [An approval counts as a contributor's for code that the review lacks](bugs/approval-of-former-contributor.md); a fix was unsafe
+- [Inexact upgrades](bugs/inexact-upgrade.md)
+- [Two equal creations are both acknowledged, and a late copy of a push applies](bugs/push-copies.md)
+- [An equal push that is run again can fail once](bugs/reruns-never-succeed.md)
+- [Wrong clocks at most nodes can hide an audit flag](bugs/fast-clock-drops-events.md)
+- [The boundary of a shallow fetch can differ from Git's](bugs/shallow-boundary-differs.md)
+- [An isolated node passes `/readyz` for 1.5 s](bugs/faulty-node-stays-ready.md)
 
 The remainder of a partial fix:
 
-- [A review with several merge bases shows files that its target has](bug-squashed-parent-with-two-bases.md), and loses approvals
-- [A restore brings back a suspension that format 3 ended](bug-restore-loses-legacy-settings.md)
-- [A restored hook that format 4 activated restarts by its time](bug-restored-hook-skips-events.md)
-- [A stale survivor report from a fast clock passes in a new directory](bug-stale-survivor-reports.md)
-- [A purge can empty a review that merged before the upgrade](bug-pruning-changes-reviews.md)
-- [`/commits/SHA/pulls` can miss a review](bug-commit-pulls-misses-review.md) if a commit and 1,000 ancestors are dated a week ahead
-- Archives leave [some keywords](bug-archive-has-ignored-files.md) and [encodings](bug-archive-encoding-differs.md) unconverted
-- [Blame differs from Git's](bug-blame-misses-rename.md) in very large files
-- [The hook adds no Change-Id to a message of only `#` lines](bug-change-id-is-not-read.md)
-- [A release's `draft: false` can lose to an earlier edit](bug-release-edit-lost.md)
-- [A proxied body above 256 MiB gets no second attempt](bug-proxied-write-fails.md)
+- [A review with several merge bases shows files that its target has](bugs/squashed-parent-with-two-bases.md), and loses approvals
+- [A restore brings back a suspension that format 3 ended](bugs/restore-loses-legacy-settings.md)
+- [A restored hook that format 4 activated restarts by its time](bugs/restored-hook-skips-events.md)
+- [A stale survivor report from a fast clock passes in a new directory](bugs/stale-survivor-reports.md)
+- [A purge can empty a review that merged before the upgrade](bugs/pruning-changes-reviews.md)
+- [`/commits/SHA/pulls` can miss a review](bugs/commit-pulls-misses-review.md) if a commit and 1,000 ancestors are dated a week ahead
+- Archives leave [some keywords](bugs/archive-has-ignored-files.md) and [encodings](bugs/archive-encoding-differs.md) unconverted
+- [Blame differs from Git's](bugs/blame-misses-rename.md) in very large files
+- [The hook adds no Change-Id to a message of only `#` lines](bugs/change-id-is-not-read.md)
+- [A release's `draft: false` can lose to an earlier edit](bugs/release-edit-lost.md)
+- [A proxied body above 256 MiB gets no second attempt](bugs/proxied-write-fails.md)
 
 No fix was tried:
 
-- [A removed node can stop the live primary](bug-removed-node-stops-primary.md) after a forced recovery on its disk
-- [A branch's deletion can corrupt a clone that protocol 0 is deepening](bug-deepen-races-with-deletion.md), as with Git's own server
-- [A draft that is published again during a cut sends two `created` events](bug-republished-draft-sends-two-events.md)
-- [`recover-admin` fails after the 21st restore](bug-recover-admin-beyond-restore-limit.md)
-- [`gh release upload --clobber` fails for a name with a space](bug-asset-name-keeps-spaces.md)
-- [A restored primary stays unavailable while a lagging third site keeps writing](bug-third-site-delays-restore.md)
-- [A purge stays pending at a site that has a revision which its owner lost](bug-prune-drops-live-refs.md)
-- [Replacing a catalog discards the primary's lost edits of webhooks](bug-catalog-stays-stopped.md)
+- [A removed node can stop the live primary](bugs/removed-node-stops-primary.md) after a forced recovery on its disk
+- [A branch's deletion can corrupt a clone that protocol 0 is deepening](bugs/deepen-races-with-deletion.md), as with Git's own server
+- [A draft that is published again during a cut sends two `created` events](bugs/republished-draft-sends-two-events.md)
+- [`recover-admin` fails after the 21st restore](bugs/recover-admin-beyond-restore-limit.md)
+- [`gh release upload --clobber` fails for a name with a space](bugs/asset-name-keeps-spaces.md)
+- [A restored primary stays unavailable while a lagging third site keeps writing](bugs/third-site-delays-restore.md)
+- [A purge stays pending at a site that has a revision which its owner lost](bugs/prune-drops-live-refs.md)
+- [Replacing a catalog discards the primary's lost edits of webhooks](bugs/catalog-stays-stopped.md)
 - Two regressions, kept because the bugs that their fixes ended were worse:
-  [a refused forwarded push waits for an unrelated pack](bug-forward-result-times-out.md), and
-  [a restored, reactivated hook gets an event from while it was inactive](bug-reactivated-hook-skips-events.md)
+  [a refused forwarded push waits for an unrelated pack](bugs/forward-result-times-out.md), and
+  [a restored, reactivated hook gets an event from while it was inactive](bugs/reactivated-hook-skips-events.md)
 
 ### Without a test
 
-- Under repeated cuts, [a recovery can exceed three minutes](bug-recovery-exceeds-timeout.md).
-  [A large push timed out](bug-large-push-times-out.md).
-- [A suggestion can apply twice](bug-suggestion-applies-twice.md) after a reply has reopened its thread.
-- With a retention of 1 s, [a restored hook got no events](bug-restored-hook-skips-events.md) directly after the recovery.
-- [An amended tip drops moved lines](bug-upload-drops-moved-change.md) that a colleague wholly rewrote, or whose file was renamed.
-- With a [lost revision](bug-snapshot-meets-lost-revision.md), `git clone --mirror` fails. A snapshot omits the unreachable commits of a
+- Under repeated cuts, [a recovery can exceed three minutes](bugs/recovery-exceeds-timeout.md).
+  [A large push timed out](bugs/large-push-times-out.md).
+- [A suggestion can apply twice](bugs/suggestion-applies-twice.md) after a reply has reopened its thread.
+- With a retention of 1 s, [a restored hook got no events](bugs/restored-hook-skips-events.md) directly after the recovery.
+- [An amended tip drops moved lines](bugs/upload-drops-moved-change.md) that a colleague wholly rewrote, or whose file was renamed.
+- With a [lost revision](bugs/snapshot-meets-lost-revision.md), `git clone --mirror` fails. A snapshot omits the unreachable commits of a
   ref's history that only the sending node lacks (read).
-- [A branch with an added site's name](bug-site-name-branch-hangs-push.md) keeps its project from using that site's prefix.
-- [`site verify` refuses a token that a rolled-back primary lost](bug-read-after-revocation.md).
-- The first update of a project with another default branch than `main` [repeats a backup's pass](bug-deletions-prolong-backup.md).
-- [A snapshot's pack of commits and trees can start again](bug-snapshot-restarts.md) after an election.
-  A recovery [skips an LFS object](bug-lost-lfs-object-blocks-copies.md) that only a stopped node of its peer has (read).
-- [Grants that an omitted groups claim kept in format 4](bug-omitted-claim-keeps-grants.md) stay if the log has trimmed the departure.
-- [A repeated change of the default branch](bug-unchanged-write-applies-later.md) can be refused although its rule stays (read).
-- [A relayed push](bug-relayed-push-times-out.md) sees no progress of records that overtake the backlog (read).
-- A site administrator's write that gets no memory [is unknown](bug-memory-refusal-unknown.md) (read).
-- [Blame differed from Git's](bug-blame-misses-rename.md) in 4 of 59,662 compared lines after merges (undiagnosed).
+- [A branch with an added site's name](bugs/site-name-branch-hangs-push.md) keeps its project from using that site's prefix.
+- [`site verify` refuses a token that a rolled-back primary lost](bugs/read-after-revocation.md).
+- The first update of a project with another default branch than `main` [repeats a backup's pass](bugs/deletions-prolong-backup.md).
+- [A snapshot's pack of commits and trees can start again](bugs/snapshot-restarts.md) after an election.
+  A recovery [skips an LFS object](bugs/lost-lfs-object-blocks-copies.md) that only a stopped node of its peer has (read).
+- [Grants that an omitted groups claim kept in format 4](bugs/omitted-claim-keeps-grants.md) stay if the log has trimmed the departure.
+- [A repeated change of the default branch](bugs/unchanged-write-applies-later.md) can be refused although its rule stays (read).
+- [A relayed push](bugs/relayed-push-times-out.md) sees no progress of records that overtake the backlog (read).
+- A site administrator's write that gets no memory [is unknown](bugs/memory-refusal-unknown.md) (read).
+- [Blame differed from Git's](bugs/blame-misses-rename.md) in 4 of 59,662 compared lines after merges (undiagnosed).
 
 ### Leads
 
-- [A hook keeps firing after its creator loses access](bug-hook-outlives-creator.md), as the manual says.
+- [A hook keeps firing after its creator loses access](bugs/hook-outlives-creator.md), as the manual says.
 - Read: the message of a dismissal is dropped, any new revision clears the blocker of a lost base, a hook's activation takes the
   node's uncapped clock, and a lagging second replica could repeat a withdrawn purge.
 - Seen: `gh repo create`, `gh repo archive` and `gh pr revert` fail on missing mutations. After a restore, replaying events for purged
@@ -93,9 +93,9 @@ No fix was tried:
 
 ### Checks
 
-- [A node exited once during the fault test](bug-node-exited-during-fault-test.md). Undiagnosed.
+- [A node exited once during the fault test](bugs/node-exited-during-fault-test.md). Undiagnosed.
 - Seen in three runs with a retention of 12 s, at a load average near 200: a recovery took 52 and 107 s, and one had not ended after 95 s,
-  while the link was cut every 15 s or so. [Three possible causes](bug-snapshot-restarts.md) are fixed.
+  while the link was cut every 15 s or so. [Three possible causes](bugs/snapshot-restarts.md) are fixed.
 - With 120 readers of a 7 MiB file on a 160 MiB heap, a busy machine refused six after `git.queueTimeout`. `NodeLifecycleTest` therefore
   requires success only of 24, and of 120 that none is refused earlier.
 - The cost of all fixes together, from `scripts/benchmark latency --cores 3 --servers legate --warm-up 1000 --pushes 150 --link-pushes 10`
@@ -113,10 +113,10 @@ No fix was tried:
   | Before `d5ee5c08` | Five nodes | 4 | 23,188 | 39 | 0 |
   | `fcd0a4cf` | Default | 13 of 60 | 71,735 | 193 | 1: a recovery of 212 s |
   | With `7f6adde8`'s fix and more logging | Default | 14 | 83,104 | 247 | 0 |
-  | `c70ce253` | Five nodes | 20, aborted | 96,370 | 171 | 27: a recovery that had not ended, and [25 requests that waited for it](bug-call-waits-for-recovery.md) |
+  | `c70ce253` | Five nodes | 20, aborted | 96,370 | 171 | 27: a recovery that had not ended, and [25 requests that waited for it](bugs/call-waits-for-recovery.md) |
   | `f4312fca` | Default | 22 of 60 | 103,927 | 308 | 2: a recovery of 223 s, and a node that got SIGTERM |
   | With `22327831`'s fix | Short retention | 17, stopped unchecked | | | A recovery had not ended after 166 s |
-  | `3f8ef8a9` | Default | 60 | 297,456 | 640 | 14: four recoveries of up to 374 s, five writes that failed while two nodes were separated, a move that did not end, and [two pushes without a notice](bug-push-before-closing-gets-no-notice.md) at each site |
+  | `3f8ef8a9` | Default | 60 | 297,456 | 640 | 14: four recoveries of up to 374 s, five writes that failed while two nodes were separated, a move that did not end, and [two pushes without a notice](bugs/push-before-closing-gets-no-notice.md) at each site |
   | `3f8ef8a9` with more logging | Default | 25 | 114,215 | 302 | 0 |
   | `ea3c80e2` with more logging | Short retention | 20 | 60,864 | 190 | 2: a recovery of 310 s, and a large push that was unknown while a node was delayed |
   | `6331c947` | Three sites | 20 | 76,427 | 306 | 0 |
@@ -132,7 +132,7 @@ No fix was tried:
   and one of all features only the repeated `created` event in 9,365. None of its atomic pushes was accepted, so that check was vacuous.
 - Many tests of the fixes for restores, clients and merge rules were written with their fixes, and never seen to fail.
 - A test that a second reader found weaker: `SimulatedPush.isMistakenFor`
-  accepts [a rerun that fails once](bug-reruns-never-succeed.md).
+  accepts [a rerun that fails once](bugs/reruns-never-succeed.md).
 - Narrower than in format 4: a stacked branch whose parent was squashed does not merge as in Git, a node deletes nothing for one
   retention after it is added, upgraded or restored, a restore's rehearsal can stop the live site, and a forced recovery needs every survivor's report.
 - A stream now continues without an LFS object that every node of its sender has lost, which narrows the promise that objects arrive first.
@@ -158,13 +158,13 @@ No checker run lost an acknowledged write. [Testing](../docs/testing.md) lists t
 - **The [Raft core](raft-core.md) is our own, and new.** Its random simulation missed lost writes in the first draft, which an exhaustive
   search then found. That search's largest case did not finish.
 - A commit that is already proposed when a restored peer announces its incarnation is not stopped. The project then stops until an operator
-  [resumes it](bug-rollback-reuses-numbers.md).
+  [resumes it](bugs/rollback-reuses-numbers.md).
 - An acknowledged or unknown atomic push with several owners locks its borrowed branches if the link drops within a round trip and its
   transfer. After an unanswered merge, the review takes no votes until the link returns.
 
 ### Load and nodes
 
-- [Peak load directly after a drain failed pushes](bug-failures-after-drain.md) in one run. Not reproduced.
+- [Peak load directly after a drain failed pushes](bugs/failures-after-drain.md) in one run. Not reproduced.
 - **With one core a node, the only run was slower than 0.1.0:** 125 pushes a second against 180.
 - Peak load on 14,000 projects, with one node a site, had a push p99 of 274 to 1,338 ms. Undiagnosed.
 - With one node down, a restart of a second stops the site for 8 to 16 s, in which up to 943 requests failed.
@@ -193,7 +193,7 @@ No checker run lost an acknowledged write. [Testing](../docs/testing.md) lists t
 
 ### Merges, reviews, tools and pages
 
-- [A push that was pruned before its review opened](bug-pruning-changes-reviews.md) makes its pusher a contributor.
+- [A push that was pruned before its review opened](bugs/pruning-changes-reviews.md) makes its pusher a contributor.
 - Of two edits of one field within a replication delay the later one wins, except for protection rules.
 - Without a named reporter, an author can report success before CI reports anything.
 - `sparse:oid=` is refused.

@@ -1,6 +1,6 @@
 # The history checker with short retention
 
-No check found that [pruning deleted live refs](bug-prune-drops-live-refs.md): no run outlasted a retention period, and no two refs
+No check found that [pruning deleted live refs](bugs/prune-drops-live-refs.md): no run outlasted a retention period, and no two refs
 shared a commit. `--short-retention` adds both, with renames and purges. Ref histories are not trimmed, so the existing checks apply.
 
 | Decision | Why |

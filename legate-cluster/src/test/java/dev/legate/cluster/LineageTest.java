@@ -222,7 +222,7 @@ class LineageTest {
 
   @Test
   @ExpectedFailure(
-      journal = "bug-old-nodes-serve-after-restore.md",
+      journal = "bugs/old-nodes-serve-after-restore.md",
       message = "write at the old node")
   void oldNodeThatReachesNobodyAcknowledgesNoWrite() throws IOException {
     try (TestSite site = TestSite.create(directory, CONFIG, 1, "a")) {

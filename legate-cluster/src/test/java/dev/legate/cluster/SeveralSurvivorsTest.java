@@ -131,7 +131,7 @@ class SeveralSurvivorsTest {
 
   @Test
   @ExpectedFailure(
-      journal = "bug-stale-survivor-reports.md",
+      journal = "bugs/stale-survivor-reports.md",
       message = "recovery with stale reports")
   void refusesStaleReportsFromFastClocksInNewDirectory() throws IOException {
     List<String> survivors = List.of("a", "d", "e");
@@ -189,7 +189,7 @@ class SeveralSurvivorsTest {
   }
 
   @Test
-  @ExpectedFailure(journal = "bug-survivors-plan-alone.md", message = "to raise a throwable")
+  @ExpectedFailure(journal = "bugs/survivors-plan-alone.md", message = "to raise a throwable")
   void requiresReportsOfNodesAddedWhileSurvivorWasStopped() throws IOException {
     replaceStoppedNodeWithUnknownNode();
 

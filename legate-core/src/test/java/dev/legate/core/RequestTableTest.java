@@ -233,7 +233,7 @@ class RequestTableTest extends TwoSiteFixture {
   }
 
   @Test
-  @ExpectedFailure(journal = "bug-push-copies.md", message = "the second creation")
+  @ExpectedFailure(journal = "bugs/push-copies.md", message = "the second creation")
   void acknowledgesOnlyOneOfTwoEqualCreations() {
     frankfurt.accept(buildCopy(0, 0));
 
@@ -243,7 +243,7 @@ class RequestTableTest extends TwoSiteFixture {
   }
 
   @Test
-  @ExpectedFailure(journal = "bug-push-copies.md", message = "the deleted branch")
+  @ExpectedFailure(journal = "bugs/push-copies.md", message = "the deleted branch")
   void copyHasNoEffectAfterItsOutcomeExpires() {
     frankfurt.accept(buildCopy(0, 0));
     frankfurt.accept(frankfurt.buildPush("topic", 0));
@@ -270,7 +270,7 @@ class RequestTableTest extends TwoSiteFixture {
   }
 
   @Test
-  @ExpectedFailure(journal = "bug-reruns-never-succeed.md", message = "the new run")
+  @ExpectedFailure(journal = "bugs/reruns-never-succeed.md", message = "the new run")
   void appliesARevertedPushThatIsRunAgainAfterFourGenerations() {
     for (String branch : List.of("a", "b", "c", "d")) {
       frankfurt.accept(buildNewRun(branch));

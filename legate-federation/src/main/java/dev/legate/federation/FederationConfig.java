@@ -24,7 +24,7 @@ import java.util.Map;
  *     without hearing from every site, which keeps those merges available in a cut and saves a
  *     round trip. It is off because such a merge can miss a failing status, a thread or a veto that
  *     a replica has acknowledged. Turn it on only if that is better than waiting for the link. See
- *     journal/bug-merge-during-cut.md.
+ *     journal/bugs/merge-during-cut.md.
  * @param mergeQueueTimeout how long the primary waits for the statuses of a queue's first commit
  */
 public record FederationConfig(

@@ -21,7 +21,7 @@ class MixedFormatTest {
   private final WriteBuffer replica = new WriteBuffer(new MemoryStore());
 
   @Test
-  @ExpectedFailure(journal = "bug-inexact-upgrade.md", message = "upgrade bangalore")
+  @ExpectedFailure(journal = "bugs/inexact-upgrade.md", message = "upgrade bangalore")
   void replicaAppliesASuspensionFromAnUpgradedPrimary() {
     replicateCommand(
         Command.newBuilder()

@@ -15,7 +15,7 @@ import org.junit.jupiter.api.Test;
 
 class ReviewNumbersTest extends TwoSiteFixture {
   @Test
-  @ExpectedFailure(journal = "bug-rollback-reuses-numbers.md", message = "after the rollback")
+  @ExpectedFailure(journal = "bugs/rollback-reuses-numbers.md", message = "after the rollback")
   void siteThatIsRolledBackDuringACutIssuesANewNumber() {
     var oldDisk = bangalore.store.copy();
     int issuedNumber = bangalore.openReview();

@@ -50,7 +50,7 @@ class UpgradedReviewTest extends TwoSiteFixture {
   }
 
   @Test
-  @ExpectedFailure(journal = "bug-inexact-upgrade.md", message = "resolved despite the reply")
+  @ExpectedFailure(journal = "bugs/inexact-upgrade.md", message = "resolved despite the reply")
   void unseenReplyBeforeTheResolutionReopensTheThread() {
     long threadId = raceReplyWithResolution(/* replyTimeMillis= */ 2000);
 
@@ -114,7 +114,7 @@ class UpgradedReviewTest extends TwoSiteFixture {
   }
 
   @Test
-  @ExpectedFailure(journal = "bug-inexact-upgrade.md", message = "detached as in format 3")
+  @ExpectedFailure(journal = "bugs/inexact-upgrade.md", message = "detached as in format 3")
   void commandThatNoDiskHadAppliedIsEvaluatedByItsOwnRules() {
     applyAsFormat3(frankfurt, frankfurt.buildPush("topic", 0));
 
@@ -122,7 +122,7 @@ class UpgradedReviewTest extends TwoSiteFixture {
   }
 
   @Test
-  @ExpectedFailure(journal = "bug-inexact-upgrade.md", message = "the stored row")
+  @ExpectedFailure(journal = "bugs/inexact-upgrade.md", message = "the stored row")
   void sitesStoreTheSameRowForACommentThatCrossesTheUpgrade() {
     Comment comment = addFormat3Comment();
     Key key = Key.of(number).add(comment.getId());

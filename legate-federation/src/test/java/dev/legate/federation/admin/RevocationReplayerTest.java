@@ -307,7 +307,7 @@ class RevocationReplayerTest {
   }
 
   @Test
-  @ExpectedFailure(journal = "bug-catalog-stays-stopped.md", message = "webhook after the replay")
+  @ExpectedFailure(journal = "bugs/catalog-stays-stopped.md", message = "webhook after the replay")
   void repeatsEditOfWebhook() {
     String prefix = "webhook/" + projectId + "/";
     common.writeSetting(prefix + 1, "active");

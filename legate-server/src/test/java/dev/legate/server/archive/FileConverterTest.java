@@ -190,7 +190,7 @@ class FileConverterTest {
   }
 
   @Test
-  @ExpectedFailure(journal = "bug-archive-encoding-differs.md", message = "encoding=IBM-1047")
+  @ExpectedFailure(journal = "bugs/archive-encoding-differs.md", message = "encoding=IBM-1047")
   void encodesEbcdic() throws IOException {
     assertSameAsGit(insertEncodedFile("IBM-1047", "text\n"));
   }
@@ -251,7 +251,7 @@ class FileConverterTest {
   }
 
   @Test
-  @ExpectedFailure(journal = "bug-archive-has-ignored-files.md", message = "Format:%\\(trailers")
+  @ExpectedFailure(journal = "bugs/archive-has-ignored-files.md", message = "Format:%\\(trailers")
   void expandsTrailers() throws IOException {
     assertFormatSameAsGit("%(trailers)");
   }

@@ -38,7 +38,7 @@ class RevokedWritesTest {
   }
 
   @Test
-  @ExpectedFailure(journal = "bug-fast-clock-drops-events.md", message = "user_suspended")
+  @ExpectedFailure(journal = "bugs/fast-clock-drops-events.md", message = "user_suspended")
   void flagsWriteAfterSuspensionThatAFastClockStamped() {
     assertThat(listFlagsOfLaterWrite(Duration.ofMinutes(10))).containsExactly("user_suspended");
   }

@@ -61,7 +61,7 @@ class BlameComparisonTest {
   }
 
   @Test
-  @ExpectedFailure(journal = "bug-blame-misses-rename.md", message = "after 33000 lines")
+  @ExpectedFailure(journal = "bugs/blame-misses-rename.md", message = "after 33000 lines")
   void agreesWithGitOnMovedLineInLargeFile(@TempDir Path directory) throws IOException {
     assertMovedLineSameAsGit(directory, 33_000);
   }

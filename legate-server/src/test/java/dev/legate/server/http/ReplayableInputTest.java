@@ -17,7 +17,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 class ReplayableInputTest {
   @Test
-  @ExpectedFailure(journal = "bug-proxied-write-fails.md", message = "body is no longer kept")
+  @ExpectedFailure(journal = "bugs/proxied-write-fails.md", message = "body is no longer kept")
   void keepsALargeBodyForASecondAttempt(@TempDir Path directory) throws IOException {
     var admission = new Admission(AdmissionConfig.defaults(), new SimpleMeterRegistry());
     Disk disk = new Disk(directory, /* minimumFreeBytes= */ 0, admission);

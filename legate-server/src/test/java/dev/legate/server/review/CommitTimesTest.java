@@ -83,7 +83,7 @@ class CommitTimesTest {
   }
 
   @Test
-  @ExpectedFailure(journal = "bug-commit-pulls-misses-review.md", message = "lower bound")
+  @ExpectedFailure(journal = "bugs/commit-pulls-misses-review.md", message = "lower bound")
   void toleratesFastClocksInAllExaminedAncestors() throws IOException {
     assertThat(findLowerBound(insertFastCommits(insertCommit("chen", TRUE_TIME), 1001)))
         .as("lower bound")

@@ -66,7 +66,7 @@ class PurgedTargetTest {
   }
 
   @Test
-  @ExpectedFailure(journal = "bug-pruning-changes-reviews.md", message = "change without a base")
+  @ExpectedFailure(journal = "bugs/pruning-changes-reviews.md", message = "change without a base")
   void reviewThatMergedInFormat4KeepsItsChange() throws IOException {
     assertThat(getRange(/* mergedBaseId= */ ""))
         .as("change without a base")

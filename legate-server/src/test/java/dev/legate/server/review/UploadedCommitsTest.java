@@ -49,7 +49,7 @@ class UploadedCommitsTest {
   }
 
   @Test
-  @ExpectedFailure(journal = "bug-change-id-is-not-read.md", message = "Change-Id of the message")
+  @ExpectedFailure(journal = "bugs/change-id-is-not-read.md", message = "Change-Id of the message")
   void messageOfOnlyCommentLinesGetsChangeId() throws IOException {
     assertThat(commitAndReadChangeId("--file -", "#123 fix"))
         .as("Change-Id of the message")

@@ -12,7 +12,7 @@ class StartPointsTest {
   private static final String ORIGIN = "frankfurt";
 
   @Test
-  @ExpectedFailure(journal = "bug-reactivated-hook-skips-events.md", message = "record is skipped")
+  @ExpectedFailure(journal = "bugs/reactivated-hook-skips-events.md", message = "record is skipped")
   void includesBacklogRecordThatArrivedWhileTheHookWasActive() {
     // Written at 1000 ms in a cut, and applied at 2500 ms.
     RecordId id = new RecordId(ORIGIN, 1, 1000);
@@ -21,7 +21,7 @@ class StartPointsTest {
   }
 
   @Test
-  @ExpectedFailure(journal = "bug-reactivated-hook-skips-events.md", message = "record is skipped")
+  @ExpectedFailure(journal = "bugs/reactivated-hook-skips-events.md", message = "record is skipped")
   void skipsBacklogRecordThatArrivedWhileTheHookWasInactive() {
     // Written at 2500 ms in a cut, and applied at 3500 ms.
     RecordId id = new RecordId(ORIGIN, 1, 2500);

@@ -60,7 +60,7 @@ class RepublishedDraftTest {
 
   @Test
   @ExpectedFailure(
-      journal = "bug-republished-draft-sends-two-events.md",
+      journal = "bugs/republished-draft-sends-two-events.md",
       message = "actions.*\"created\", \"created\", \"edited\", \"deleted\"")
   void publicationDuringTheCutSendsNoSecondEvent() {
     publishWithoutAnswer();

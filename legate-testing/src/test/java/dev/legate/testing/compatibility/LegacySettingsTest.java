@@ -126,7 +126,7 @@ class LegacySettingsTest {
   }
 
   @Test
-  @ExpectedFailure(journal = "bug-restore-loses-legacy-settings.md", message = "unsuspended user")
+  @ExpectedFailure(journal = "bugs/restore-loses-legacy-settings.md", message = "unsuspended user")
   void restoreOmitsSuspensionThatFormat3Ended(@TempDir Path backup) throws IOException {
     try (TestCluster cluster = TestCluster.builder().nodesPerSite(1).start()) {
       TestSite site = cluster.primary();
@@ -151,7 +151,7 @@ class LegacySettingsTest {
 
   @Test
   @ExpectedFailure(
-      journal = "bug-restored-hook-skips-events.md",
+      journal = "bugs/restored-hook-skips-events.md",
       message = "pushes that the restored hook received")
   void restoredHookWithoutStartPointsGetsPushFromBacklog(@TempDir Path directory)
       throws IOException {

@@ -103,7 +103,7 @@ class ReplacedSiteTest {
 
   @Test
   @ExpectedFailure(
-      journal = "bug-peer-refuses-restored-node.md",
+      journal = "bugs/peer-refuses-restored-node.md",
       message = "readiness of the restored node")
   void restoreReadmitsRemovedNode(@TempDir Path backup) throws IOException {
     try (TestCluster cluster = TestCluster.builder().nodesPerSite(1).spareNodesPerSite(1).start()) {
@@ -120,7 +120,7 @@ class ReplacedSiteTest {
 
   @Test
   @ExpectedFailure(
-      journal = "bug-removed-node-stops-primary.md",
+      journal = "bugs/removed-node-stops-primary.md",
       message = "replacement of the live primary by the removed node")
   void removedNodeCannotReplacePrimaryAfterReplicaRestart() {
     try (TestCluster cluster = TestCluster.builder().nodesPerSite(3).start()) {

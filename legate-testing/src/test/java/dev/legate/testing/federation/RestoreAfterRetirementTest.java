@@ -83,7 +83,7 @@ class RestoreAfterRetirementTest {
 
   @Test
   @ExpectedFailure(
-      journal = "bug-recovery-from-retired-site.md",
+      journal = "bugs/recovery-from-retired-site.md",
       message = "branches of the retired site")
   void retirementThatReachedNoOtherSiteSurvivesTheRestore(@TempDir Path backup) throws IOException {
     try (TestCluster cluster = TestCluster.builder().nodesPerSite(1).start()) {

@@ -64,7 +64,7 @@ class RestoreCountTest {
   }
 
   @Test
-  @ExpectedFailure(journal = "bug-true-restore-count-reuses-ids.md", message = "user IDs")
+  @ExpectedFailure(journal = "bugs/true-restore-count-reuses-ids.md", message = "user IDs")
   void exactCountAfterAnExcessiveOneRepeatsNoId() {
     try (TestCluster cluster = TestCluster.builder().sites("frankfurt").nodesPerSite(1).start()) {
       TestSite site = cluster.primary();
@@ -123,7 +123,7 @@ class RestoreCountTest {
 
   @Test
   @ExpectedFailure(
-      journal = "bug-recover-admin-beyond-restore-limit.md",
+      journal = "bugs/recover-admin-beyond-restore-limit.md",
       message = "recover-admin: .*cannot write after more than 20 restores")
   void recoverAdminIssuesATokenBeyondTheRestoreLimit() {
     try (TestCluster cluster = TestCluster.builder().sites("frankfurt").nodesPerSite(1).start()) {

@@ -18,7 +18,7 @@ class RestoreOfDiscardedHistoryTest {
 
   @Test
   @ExpectedFailure(
-      journal = "bug-restore-revives-discarded-history.md",
+      journal = "bugs/restore-revives-discarded-history.md",
       message = "refs after the restore")
   void restoredReplicaDiscardsOnlyTheHistoryThatItHadDiscarded() throws IOException {
     try (TestCluster cluster = TestCluster.builder().nodesPerSite(1).start()) {

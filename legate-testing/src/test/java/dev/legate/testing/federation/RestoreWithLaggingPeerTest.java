@@ -18,7 +18,7 @@ import org.junit.jupiter.api.io.TempDir;
 class RestoreWithLaggingPeerTest {
   @Test
   @ExpectedFailure(
-      journal = "bug-third-site-delays-restore.md",
+      journal = "bugs/third-site-delays-restore.md",
       message = "readiness of the restored primary")
   void primaryRecoversFromSnapshotThatLacksARecordOfAThirdSite(@TempDir Path backup) {
     try (TestCluster cluster =

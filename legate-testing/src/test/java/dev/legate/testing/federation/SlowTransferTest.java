@@ -70,7 +70,7 @@ class SlowTransferTest {
 
   @Test
   @ExpectedFailure(
-      journal = "bug-forward-result-times-out.md",
+      journal = "bugs/forward-result-times-out.md",
       message = "ref history at the replica after the refusal")
   void refusalDoesNotWaitForAnUnrelatedFile(@TempDir Path directory) {
     try (TestCluster cluster =

@@ -82,7 +82,7 @@ class FetchComparisonTest {
   }
 
   @Test
-  @ExpectedFailure(journal = "bug-shallow-boundary-differs.md", message = "fetch --shallow-since")
+  @ExpectedFailure(journal = "bugs/shallow-boundary-differs.md", message = "fetch --shallow-since")
   void shortensHistoryBehindMergeAsGitDoes() throws IOException {
     receivesWhatGitItselfSends("clone; fetch --shallow-since=1600002000 origin main");
   }

@@ -85,7 +85,7 @@ class UploadPackComparisonTest {
   /** Git applies the boundary of the first response to the pack of the last one. */
   @Test
   @ExpectedFailure(
-      journal = "bug-deepen-races-with-deletion.md",
+      journal = "bugs/deepen-races-with-deletion.md",
       message = "parent of the unshallowed commit in the pack")
   void deepeningSendsTheAnnouncedHistoryOfADeletedBranch() throws IOException {
     git.run("switch", "--create", "topic");

@@ -216,13 +216,13 @@ class ClientAnswersTest {
   }
 
   @Test
-  @ExpectedFailure(journal = "bug-release-edit-lost.md", message = "draft after the cut")
+  @ExpectedFailure(journal = "bugs/release-edit-lost.md", message = "draft after the cut")
   void keepsLatestPublicationThatEqualsAStaleValue() {
     assertThat(editDraftInCut(/* isDraft= */ false)).as("draft after the cut").isFalse();
   }
 
   @Test
-  @ExpectedFailure(journal = "bug-asset-name-keeps-spaces.md", message = "name of the asset")
+  @ExpectedFailure(journal = "bugs/asset-name-keeps-spaces.md", message = "name of the asset")
   void replacesSpaceInNameOfAsset() {
     long id = createReleaseWithAsset(api, "v1", "My%20App.zip");
 

@@ -84,7 +84,7 @@ class MergeRuleEnforcementTest {
   }
 
   @Test
-  @ExpectedFailure(journal = "bug-approval-of-former-contributor.md", message = "\"contributor\"")
+  @ExpectedFailure(journal = "bugs/approval-of-former-contributor.md", message = "\"contributor\"")
   void squashedPushDoesNotMakeAContributorToALaterReviewOfTheBranch() {
     int first = fixture.openReview(replica, "work", "a.txt", "a\n");
     git.commitFile("ben.txt", "text\n", "Add ben.txt");
@@ -100,7 +100,7 @@ class MergeRuleEnforcementTest {
   }
 
   @Test
-  @ExpectedFailure(journal = "bug-approval-of-former-contributor.md", message = "\"contributor\"")
+  @ExpectedFailure(journal = "bugs/approval-of-former-contributor.md", message = "\"contributor\"")
   void cleanRebaseOntoAnAmendedParentDoesNotMakeAContributor() {
     int parent = fixture.openReview(replica, "parent", "a.txt", "a\n");
     int child = openChildReview();

@@ -221,7 +221,7 @@ class SquashedParentTest {
   }
 
   @Test
-  @ExpectedFailure(journal = "bug-squashed-parent-with-two-bases.md", message = "parent\\.txt")
+  @ExpectedFailure(journal = "bugs/squashed-parent-with-two-bases.md", message = "parent\\.txt")
   void childOmitsItsParentAfterEditingAFileThatItMerged() {
     fixture.advanceMain("main.txt", "text\n");
     mergeIntoChild("main");
@@ -234,7 +234,7 @@ class SquashedParentTest {
   }
 
   @Test
-  @ExpectedFailure(journal = "bug-squashed-parent-with-two-bases.md", message = "parent\\.txt")
+  @ExpectedFailure(journal = "bugs/squashed-parent-with-two-bases.md", message = "parent\\.txt")
   void childThatMergedMainOmitsAParentWithAMergeCommit() {
     // The newer merge base is the diff's, and commit times have a resolution of one second.
     git.run("switch", "main");
