@@ -75,9 +75,7 @@ public final class CommandContext {
   /** A forwarded vote keeps its sender's time, which the voter's later votes must exceed. */
   private static long computeLogicalTime(LogState log, Command command) {
     long voteTime =
-        command.getFormatVersion() >= 5 && command.hasForwarding()
-            ? command.getReview().getPublish().getVoteLogicalTime()
-            : 0;
+        command.hasForwarding() ? command.getReview().getPublish().getVoteLogicalTime() : 0;
     return Math.max(Math.max(log.getLogicalTime(), voteTime) + 1, command.getTimeMillis() * 1000);
   }
 
@@ -88,13 +86,6 @@ public final class CommandContext {
 
   MutableTables tables() {
     return changes.tables();
-  }
-
-  /**
-   * A peer may hold the record that format 3 wrote for this command, so its bytes must not change.
-   */
-  public boolean isFormat3() {
-    return command.getFormatVersion() == 3;
   }
 
   public Command command() {
@@ -212,7 +203,6 @@ public final class CommandContext {
         .tables()
         .tracker()
         .toFootprint(ProjectView.STATE)
-        .filter(_ -> !isFormat3())
         .ifPresent(footprint ->
             record.setFootprint(footprint.setChangesSettings(changes.hasChangedSettings())));
     ProjectRecord finished = record.setResult(result.setSequence(record.getSequence())).build();

@@ -114,7 +114,7 @@ final class CommandHandlers {
 
   /** A purge that was accepted before the project's closing must still complete. */
   private static boolean isPurge(Command command) {
-    return command.getReview().hasPurgeRevision() && command.getFormatVersion() >= 5;
+    return command.getReview().hasPurgeRevision();
   }
 
   private static CommandContext requireOpen(CommandContext context) {

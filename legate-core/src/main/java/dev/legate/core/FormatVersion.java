@@ -7,7 +7,7 @@ import java.io.IOException;
  * with any change that makes the state machine produce other bytes from the same command.
  */
 public final class FormatVersion {
-  public static final int CURRENT = 5;
+  public static final int CURRENT = 6;
 
   /** The first released version. */
   private static final int OLDEST = 3;

@@ -83,8 +83,7 @@ final class ProjectHandler {
       // The notices of late writes cover the time since the request to delete the project.
       boolean keepsUpdateTime =
           previous.getLifecycle() == Lifecycle.DELETING
-              && project.getLifecycle() == Lifecycle.DELETING
-              && transaction.context().command().getFormatVersion() >= 5;
+              && project.getLifecycle() == Lifecycle.DELETING;
       putProject(keepsUpdateTime ? project : project.setUpdatedAtMillis(transaction.timeMillis()));
     }
   }
@@ -92,10 +91,9 @@ final class ProjectHandler {
   void putGrant(Grant grant) {
     Project project = catalog.requireProject(grant.getProjectId());
     Grant.Role previousRole = catalog.getGrantedRole(project.getId(), grant.getGranteeId());
-    boolean versioned = transaction.context().command().getFormatVersion() >= 5;
     // A deleted project can be restored, so revocations must reach it.
     if (project.getLifecycle() == Lifecycle.DELETED
-        && !(versioned && grant.getRoleValue() <= previousRole.getNumber())) {
+        && grant.getRoleValue() > previousRole.getNumber()) {
       throw new RefusedException(
           Code.NOT_FOUND, "project %d is deleted".formatted(project.getId()));
     }
@@ -107,7 +105,7 @@ final class ProjectHandler {
           Code.INVALID,
           "team %s does not belong to %s".formatted(team.get().getSlug(), project.getOwnerLogin()));
     }
-    if (previousRole != grant.getRole() || (versioned && precedesDeparture(project, grant))) {
+    if (previousRole != grant.getRole() || precedesDeparture(project, grant)) {
       if (previousRole == Grant.Role.NONE
           && catalog.listGrantsInProject(project.getId()).size() >= MAX_GRANT_COUNT) {
         throw new RefusedException(
@@ -117,8 +115,7 @@ final class ProjectHandler {
       }
       transaction.put(
           CatalogChange.newBuilder()
-              .setGrant(
-                  grant.toBuilder().setCatalogVersion(versioned ? catalog.getVersion() + 1 : 0))
+              .setGrant(grant.toBuilder().setCatalogVersion(catalog.getVersion() + 1))
               .setRemoved(grant.getRole() == Grant.Role.NONE));
     }
   }

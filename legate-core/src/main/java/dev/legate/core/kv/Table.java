@@ -20,9 +20,11 @@ import java.util.function.Function;
  *   <tr><td>0x01-0x1f, 0x7f<td>refs, leases and project state
  *   <tr><td>0x20-0x3f<td>reviews
  *   <tr><td>0x40-0x5f<td>catalog
+ *   <tr><td>0x60-0x7e<td>any other shared state
  *   <tr><td>0x80-0x9f<td>site-local: the log and shard indexes
  *   <tr><td>0xa0-0xbf<td>site-local: reviews and catalog
  *   <tr><td>0xd0-0xdf<td>site-local: the state of Raft
+ *   <tr><td>0xc0-0xcf, 0xe0-0xfe<td>any other site-local state
  * </table>
  *
  * <p>Tables below {@link #FIRST_LOCAL_ID} are shared: sites that have applied the same records hold
@@ -86,7 +88,7 @@ public final class Table<V> {
     return holdsPermissions;
   }
 
-  int id() {
+  public int id() {
     return id;
   }
 

@@ -61,8 +61,7 @@ public final class Handoff {
 
   /** A time far in the future stems from a wrong clock, and must not hold a lease until then. */
   private static long getAgeMillis(CommandContext context, long timeMillis) {
-    long ageMillis = context.timeMillis() - timeMillis;
-    return context.command().getFormatVersion() >= 5 ? Math.abs(ageMillis) : ageMillis;
+    return Math.abs(context.timeMillis() - timeMillis);
   }
 
   private static boolean canMove(ProjectView view, String name, String writer) {

@@ -72,7 +72,7 @@ public final class PushHandler {
             update -> {
               updateRef(context, update, oldNamesByNewName.getOrDefault(update.getName(), ""));
               // A revision records its target's tip, which this push may also update.
-              if (context.command().getFormatVersion() >= 5 && !update.getNewId().isEmpty()) {
+              if (!update.getNewId().isEmpty()) {
                 deferredUpdates.add(update);
               } else {
                 updateReviews(context, update);
@@ -100,9 +100,7 @@ public final class PushHandler {
             .setName(name)
             .setOldId(update.getOldId())
             .setNewId(update.getNewId());
-    if (context.command().getFormatVersion() >= 5) {
-      change.setRenamedFrom(renamedFrom).setRenamedTo(update.getRenamedTo());
-    }
+    change.setRenamedFrom(renamedFrom).setRenamedTo(update.getRenamedTo());
     Refs.update(context, change);
   }
 

@@ -58,7 +58,7 @@ public final class Refs {
     }
     if (oldId.isEmpty()) {
       requireCreatable(context, name);
-      change.setRecreation(current.getVersion() > 0 && context.command().getFormatVersion() >= 5);
+      change.setRecreation(current.getVersion() > 0);
     }
     context.emit(
         Change.newBuilder()

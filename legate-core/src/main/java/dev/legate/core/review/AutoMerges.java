@@ -12,7 +12,6 @@ import dev.legate.core.proto.ReviewChange;
 import dev.legate.core.proto.ReviewEvent;
 import dev.legate.core.proto.ReviewUpload;
 import dev.legate.core.proto.WriteStamp;
-import java.util.List;
 import java.util.Optional;
 
 /** Records and cancels requests to merge when ready. */
@@ -37,9 +36,7 @@ final class AutoMerges {
                 new ReviewView(context.view()).hasSubmittedAutoMerge(review, context.site()))
             .setOptions(options.toBuilder().setExpectedHeadId(Reviews.getHeadId(review)))
             .setStamp(WriteStamps.create(context));
-    if (context.command().getFormatVersion() >= 5) {
-      request.setAuthorization(context.command().getActor().getAuthorization());
-    }
+    request.setAuthorization(context.command().getActor().getAuthorization());
     emit(context, review, request);
     ReviewEvents.emit(context, review, ReviewEvent.Kind.AUTO_MERGE_ENABLED, "");
   }
@@ -69,17 +66,6 @@ final class AutoMerges {
    */
   static void cancelAll(CommandContext context, Review review) {
     Reviews.requireOpen(review);
-    ReviewView view = new ReviewView(context.view());
-    List<AutoMerge> requests = view.listAutoMerges(review);
-    if (context.command().getFormatVersion() < 5
-        && !view.getOwner(review).equals(context.site())
-        && requests.size() == 1
-        && requests.getFirst().getStamp().getSite().equals(context.site())
-        && !requests.getFirst().getSubmitted()) {
-      emit(context, review, requests.getFirst().toBuilder().setCanceled(true));
-      ReviewEvents.emit(context, review, ReviewEvent.Kind.AUTO_MERGE_CANCELED, "");
-      return;
-    }
     // Also without a visible request, because one may still be in another site's outbox.
     ReviewWriter writer = ReviewWriter.open(context, review);
     writer.cancelAutoMerges();

@@ -84,8 +84,7 @@ final class BranchReviews {
     Set<Review> reviews = new LinkedHashSet<>(view.listOpenBySource(oldName));
     reviews.forEach(Reviews::requireNoLoan);
     view.listOpenByTarget(oldName).stream()
-        .filter(
-            review -> context.command().getFormatVersion() < 5 || targetsLatestBranch(view, review))
+        .filter(review -> targetsLatestBranch(view, review))
         .forEach(reviews::add);
     List<String> foreignScopes =
         reviews.stream()
@@ -98,9 +97,7 @@ final class BranchReviews {
           "another site owns %s, which targets %s".formatted(foreignScopes.getFirst(), oldName));
     }
     for (Review review : reviews) {
-      if (context.command().getFormatVersion() >= 5) {
-        requireValidAfterRename(view, review, oldName, newName);
-      }
+      requireValidAfterRename(view, review, oldName, newName);
       ReviewWriter writer = ReviewWriter.open(context, review);
       writer.renameBranch(oldName, newName);
       writer.commit();

@@ -82,7 +82,7 @@ final class CommentHandler {
               .setRevision(revision)
               .setBaseId(command.getBaseId())
               .setSummaryId(summaryId)
-              .setOrdered(context.command().getFormatVersion() >= 5)
+              .setOrdered(true)
               .build();
       castVote(command, vote).addAllCreatedIds(createdIds);
     } else {
@@ -149,10 +149,7 @@ final class CommentHandler {
     Optional<Long> publishedId = findPublished(draftKey);
     // A vote that was replaced or dismissed is cast anew, so it needs a summary of its own.
     return publishedId
-        .filter(id ->
-            context.command().getFormatVersion() < 5
-                || command.getVerdict() == Verdict.NO_VERDICT
-                || isCurrentVote(id))
+        .filter(id -> command.getVerdict() == Verdict.NO_VERDICT || isCurrentVote(id))
         .orElseGet(() ->
             emitComment(
                 createComment(command.getBody(), revision)
@@ -188,8 +185,7 @@ final class CommentHandler {
     }
     ReviewWriter writer = ReviewWriter.open(context, review);
     // A forwarded vote can spend a whole cut in the network.
-    if (context.command().getFormatVersion() >= 5
-        && !isCurrentVote(vote.getSummaryId())
+    if (!isCurrentVote(vote.getSummaryId())
         && latest.getLogicalTime()
             < QueuedVotes.getLatest(context.view().tables(), review.getNumber(), actor.getId())
                 .getLogicalTime()) {
@@ -265,8 +261,7 @@ final class CommentHandler {
   private void updateAttention(PublishComments command) {
     AttentionSet attention = new AttentionSet(context, review.getNumber());
     // A vote on an earlier revision leaves the current one unreviewed.
-    if (context.command().getFormatVersion() < 5
-        || command.getVerdict() == Verdict.NO_VERDICT
+    if (command.getVerdict() == Verdict.NO_VERDICT
         || view.getRevision(review, command.getRevision()).getNumber()
             == review.getCurrentRevision().getNumber()) {
       attention.remove(actor);

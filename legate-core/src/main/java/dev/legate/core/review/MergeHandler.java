@@ -81,9 +81,7 @@ final class MergeHandler {
       AutoMerges.requireActive(
           context, review, merge.getAutoMergeSite(), merge.getAutoMergeSequence());
     }
-    List<MergeBlocker> blockers =
-        MergeRules.listBlockers(
-            view, review, merge.getTally(), context.command().getFormatVersion());
+    List<MergeBlocker> blockers = MergeRules.listBlockers(view, review, merge.getTally());
     MergeRules.requireNoBlockers(review, blockers);
     if (!MergeRules.findQueuedCommit(view, review, merge.getAutoMergeSite()).stream()
         .allMatch(merge.getNewTargetId()::equals)) {
@@ -95,7 +93,7 @@ final class MergeHandler {
             .setName(Reviews.getTargetRef(review))
             .setOldId(merge.getOldTargetId())
             .setNewId(merge.getNewTargetId())
-            .setMerge(context.command().getFormatVersion() >= 5));
+            .setMerge(true));
 
     ReviewWriter writer = ReviewWriter.open(context, review);
     writer.markMerged(merge.getOldTargetId(), merge.getNewTargetId(), merge.getBaseId());

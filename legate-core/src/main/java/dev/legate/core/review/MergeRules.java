@@ -1,6 +1,5 @@
 package dev.legate.core.review;
 
-import dev.legate.core.FormatVersion;
 import dev.legate.core.ProjectView;
 import dev.legate.core.RefusedException;
 import dev.legate.core.proto.ProtectionRule;
@@ -52,12 +51,6 @@ public final class MergeRules {
 
   /** Returns every rule that {@code review} does not meet. Conflicts are the caller's concern. */
   public static List<MergeBlocker> listBlockers(ReviewView view, Review review, VoteTally tally) {
-    return listBlockers(view, review, tally, FormatVersion.CURRENT);
-  }
-
-  /** Omits the rules that the state machine of {@code formatVersion} lacked, and their reads. */
-  static List<MergeBlocker> listBlockers(
-      ReviewView view, Review review, VoteTally tally, int formatVersion) {
     if (!Reviews.isOpen(review)) {
       return List.of(
           new MergeBlocker(Kind.NOT_OPEN, "the review is " + Reviews.formatState(review)));
@@ -74,11 +67,9 @@ public final class MergeRules {
               "the target branch %s does not exist; restore it or choose another target"
                   .formatted(review.getTargetBranch())));
     }
-    if (formatVersion >= 5) {
-      new TargetSuccessors(view).findBlocker(review).ifPresent(blockers::add);
-      ReviewTargets.findQueueViolation(view.project(), review)
-          .ifPresent(message -> blockers.add(new MergeBlocker(Kind.STALE, message)));
-    }
+    new TargetSuccessors(view).findBlocker(review).ifPresent(blockers::add);
+    ReviewTargets.findQueueViolation(view.project(), review)
+        .ifPresent(message -> blockers.add(new MergeBlocker(Kind.STALE, message)));
     String sourceTipId = view.project().refs().getObjectId(Reviews.getSourceRef(review));
     if (review.getDetached()
         && !sourceTipId.isEmpty()
@@ -91,8 +82,7 @@ public final class MergeRules {
     }
     blockers.addAll(listVoteBlockers(rule, tally));
     blockers.addAll(RequiredStatuses.listBlockers(view, review, Reviews.getHeadId(review), tally));
-    if (formatVersion >= 5
-        && rule.getRequireResolvedThreads()
+    if (rule.getRequireResolvedThreads()
         && !view.listThreads(review.getNumber()).stream().allMatch(CommentThread::isResolved)) {
       blockers.add(new MergeBlocker(Kind.THREADS, "all threads must be resolved"));
     }

@@ -82,8 +82,7 @@ public final class MissedStatuses {
         ImmutableSet.of(
             review.getAuthor().getLogin(), review.getCurrentRevision().getUploader().getLogin());
     List<String> commitIds =
-        context.command().getFormatVersion() >= 5
-                && MergeRules.getEffectiveRule(context.view(), review).getMergeQueue()
+        MergeRules.getEffectiveRule(context.view(), review).getMergeQueue()
             ? List.of(Reviews.getHeadId(review), review.getMergeCommitId())
             : List.of(Reviews.getHeadId(review));
     ReviewView view = new ReviewView(context.view());

@@ -1,7 +1,6 @@
 package dev.legate.core.review;
 
 import dev.legate.core.CommandContext;
-import dev.legate.core.FormatVersion;
 import dev.legate.core.ProjectView;
 import dev.legate.core.RefusedException;
 import dev.legate.core.kv.Key;
@@ -95,10 +94,6 @@ public final class Releases {
 
   /** Refuses a {@code release} that exceeds a limit, or is a second one for its tag. */
   public void checkRelease(Release release) {
-    checkRelease(release, FormatVersion.CURRENT);
-  }
-
-  private void checkRelease(Release release, int formatVersion) {
     ReviewLimits.checkNotBlank("tag_name", release.getTagName());
     ReviewLimits.checkLine("tag_name", release.getTagName(), ReviewLimits.MAX_TITLE_LENGTH);
     ReviewLimits.checkLine(
@@ -106,9 +101,7 @@ public final class Releases {
     ReviewLimits.checkLine("name", release.getName(), ReviewLimits.MAX_TITLE_LENGTH);
     ReviewLimits.checkCount("characters in the body", release.getBody().length(), MAX_BODY_LENGTH);
     boolean publishesDraft =
-        formatVersion >= 5
-            && !release.getDraft()
-            && findRelease(release.getId()).filter(Release::getDraft).isPresent();
+        !release.getDraft() && findRelease(release.getId()).filter(Release::getDraft).isPresent();
     if (findByTag(release.getTagName())
         .filter(other -> release.getId() == 0 || (publishesDraft && !other.getDraft()))
         .isPresent()) {
@@ -118,7 +111,7 @@ public final class Releases {
   }
 
   static void putRelease(CommandContext context, Release input) {
-    new Releases(context.view()).checkRelease(input, context.command().getFormatVersion());
+    new Releases(context.view()).checkRelease(input);
     Release.Builder release = input.toBuilder().setUpdated(WriteStamps.create(context));
     if (input.getId() == 0) {
       release

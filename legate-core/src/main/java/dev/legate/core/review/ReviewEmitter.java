@@ -10,9 +10,7 @@ public final class ReviewEmitter {
   private ReviewEmitter() {}
 
   static void emitVote(CommandContext context, int number, LatestVote.Builder latest) {
-    if (context.command().getFormatVersion() >= 5) {
-      emit(context, number, ReviewChange.newBuilder().setLatestVote(latest));
-    }
+    emit(context, number, ReviewChange.newBuilder().setLatestVote(latest));
   }
 
   static void emit(CommandContext context, int number, ReviewChange.Builder change) {

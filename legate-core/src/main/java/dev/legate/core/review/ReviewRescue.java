@@ -76,9 +76,6 @@ final class ReviewRescue {
 
   /** The site had lost its lease, so the vote that this record cast counts as a queued one. */
   private void rescueOwnerVote(Review late) {
-    if (context.command().getFormatVersion() < 5) {
-      return;
-    }
     for (Vote vote : late.getVotesList()) {
       WriteStamp cast =
           QueuedVotes.getSummaryStamp(context.view().tables(), late.getNumber(), vote);

@@ -23,7 +23,7 @@ final class ReviewTargets {
     RefState target = context.view().refs().getState(Reviews.getTargetRef(review));
     revision
         .setTargetBranch(review.getTargetBranch())
-        .setTargetVersion(context.command().getFormatVersion() >= 5 ? target.getVersion() : 0)
+        .setTargetVersion(target.getVersion())
         // A push must succeed after the target was deleted, so the last known tip stands in.
         .setTargetTipId(
             target.getObjectId().isEmpty()
@@ -34,7 +34,7 @@ final class ReviewTargets {
   /** Like {@link #bindTarget}, but keeps a target that is deleted or has yet to be followed. */
   static void inheritTarget(CommandContext context, Review review, Revision.Builder revision) {
     bindTarget(context, review, revision);
-    if (context.command().getFormatVersion() < 5 || !review.hasCurrentRevision()) {
+    if (!review.hasCurrentRevision()) {
       return;
     }
     ReviewView view = new ReviewView(context.view());
@@ -63,21 +63,19 @@ final class ReviewTargets {
   }
 
   static void requireValid(CommandContext context, ReviewOrBuilder review) {
-    requireValid(context.view(), review, context.command().getFormatVersion());
+    requireValid(context.view(), review);
   }
 
-  static void requireValid(ProjectView view, ReviewOrBuilder review, int formatVersion) {
+  static void requireValid(ProjectView view, ReviewOrBuilder review) {
     String target = review.getTargetBranch();
     if (view.refs().find(Reviews.getTargetRef(review)).isEmpty()) {
       throw new RefusedException(
           Code.INVALID, "the target branch %s does not exist".formatted(target));
     }
-    if (formatVersion >= 5) {
-      findQueueViolation(view, review)
-          .ifPresent(message -> {
-            throw new RefusedException(Code.INVALID, message);
-          });
-    }
+    findQueueViolation(view, review)
+        .ifPresent(message -> {
+          throw new RefusedException(Code.INVALID, message);
+        });
     if (!Reviews.followsBranch(review)) {
       return;
     }

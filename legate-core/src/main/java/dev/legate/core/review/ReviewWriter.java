@@ -184,7 +184,7 @@ final class ReviewWriter {
   /** The review stays under the lease of the branch's name, so it can follow a restored branch. */
   void recordSourceDeletion() {
     addEvent(Kind.SOURCE_DELETED, review.getSourceBranch());
-    if (Reviews.isOpen(review) && context.command().getFormatVersion() >= 5) {
+    if (Reviews.isOpen(review)) {
       review.setClosedByDeletion(true);
     }
     closeIfOpen();
@@ -266,8 +266,7 @@ final class ReviewWriter {
 
   private boolean isOtherTarget(String branch) {
     return !branch.equals(review.getTargetBranch())
-        || (context.command().getFormatVersion() >= 5
-            && Reviews.isOpen(review)
+        || (Reviews.isOpen(review)
             && BranchLifetime.isTargetReplaced(new ReviewView(context.view()), review.build()));
   }
 
@@ -316,9 +315,7 @@ final class ReviewWriter {
           "review #%d no longer follows %s; open a new review"
               .formatted(review.getNumber(), review.getSourceBranch()));
     }
-    if (context.command().getFormatVersion() >= 5) {
-      attention.removeUpTo(review.getClosed());
-    }
+    attention.removeUpTo(review.getClosed());
     review
         .setState(Review.State.OPEN)
         .clearClosed()
@@ -341,10 +338,9 @@ final class ReviewWriter {
 
   /** Format 3 detached a review when its branch was deleted. A rescued review stays detached. */
   private boolean canReattach() {
-    return context.command().getFormatVersion() >= 5
-        && new ReviewView(context.view())
-            .streamEvents(review.getNumber())
-            .anyMatch(event -> event.getKind() == Kind.SOURCE_DELETED);
+    return new ReviewView(context.view())
+        .streamEvents(review.getNumber())
+        .anyMatch(event -> event.getKind() == Kind.SOURCE_DELETED);
   }
 
   private void requestReviewer(ReviewUser user) {
@@ -373,9 +369,7 @@ final class ReviewWriter {
     if (index >= 0) {
       review.removeReviewers(index);
       addEvent(Kind.REVIEWER_REMOVED, user.getLogin());
-      if (context.command().getFormatVersion() >= 5) {
-        events.getLast().setRemovedReviewer(user);
-      }
+      events.getLast().setRemovedReviewer(user);
       attention.remove(user);
     }
   }
@@ -401,7 +395,7 @@ final class ReviewWriter {
     LatestVote latest = QueuedVotes.getLatest(context.view().tables(), review.getNumber(), voterId);
     if (latest.hasQueued()) {
       ReviewEmitter.emitVote(context, review.getNumber(), latest.toBuilder().clearQueued());
-    } else if (!vote.getOrdered() && context.command().getFormatVersion() >= 5) {
+    } else if (!vote.getOrdered()) {
       // Keeps an earlier queued vote, which has yet to arrive, replaced.
       long logicalTime =
           QueuedVotes.getSummaryStamp(context.view().tables(), review.getNumber(), vote)

@@ -36,10 +36,7 @@ final class StatusHandler {
     context
         .result()
         .addReviewsBuilder()
-        .addCreatedIds(
-            status.hasCheckRun() && context.command().getFormatVersion() >= 5
-                ? status.getCheckRun().getId()
-                : status.getId());
+        .addCreatedIds(status.hasCheckRun() ? status.getCheckRun().getId() : status.getId());
   }
 
   static void editCheckRun(CommandContext context, CheckRunEdit edit) {

@@ -1,7 +1,6 @@
 package dev.legate.core.review;
 
 import dev.legate.core.CommandContext;
-import dev.legate.core.FormatVersion;
 import dev.legate.core.RefusedException;
 import dev.legate.core.proto.Actor;
 import dev.legate.core.proto.RefHistoryEntry;
@@ -214,8 +213,7 @@ public record TargetSuccessors(ReviewView view) {
 
   private boolean isValidTarget(Review review, String branch) {
     try {
-      ReviewTargets.requireValid(
-          view.project(), review.toBuilder().setTargetBranch(branch), FormatVersion.CURRENT);
+      ReviewTargets.requireValid(view.project(), review.toBuilder().setTargetBranch(branch));
       return true;
     } catch (RefusedException _) {
       return false;

@@ -133,7 +133,7 @@ final class UploadHandler {
 
   /** Options apply to the pusher's whole stack, but never to a colleague's review below it. */
   private boolean takesOptions(Review review, UploadedCommit commit) {
-    return context.command().getFormatVersion() < 5 || isTip(commit) || isOwnReview(review);
+    return isTip(commit) || isOwnReview(review);
   }
 
   private boolean isOwnReview(Review review) {
@@ -143,8 +143,7 @@ final class UploadHandler {
   /** Refuses to replace a colleague's revision that the pusher's node had not received. */
   private void requireCheckedHead(Review review) {
     Revision current = review.getCurrentRevision();
-    if (context.command().getFormatVersion() >= 5
-        && Reviews.isSingleCommit(review)
+    if (Reviews.isSingleCommit(review)
         && current.getNumber() > 1
         && current.getUploader().getId() != context.actor().getUserId()
         && !upload.getCheckedHeadIdsList().contains(current.getHeadId())) {

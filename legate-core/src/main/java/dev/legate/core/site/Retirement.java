@@ -60,16 +60,15 @@ public final class Retirement {
         saveRef(tables, context, record, change.getRef(), name);
       } else if (change.hasReview() && !concernsLostReview(context.view(), change.getReview())) {
         ReviewStateMachine.rescue(context, record, change.getReview());
-      } else if (change.hasLfsObject() || requestsPurge(context, change)) {
+      } else if (change.hasLfsObject() || requestsPurge(change)) {
         context.emit(change);
       }
     }
   }
 
   /** Unlike the other settings of a site, a purge applies to every site. */
-  private static boolean requestsPurge(CommandContext context, Change change) {
-    return context.command().getFormatVersion() >= 5
-        && !change.getSetting().getValue().isEmpty()
+  private static boolean requestsPurge(Change change) {
+    return !change.getSetting().getValue().isEmpty()
         && SiteSettings.getFeature(change.getSetting()).equals("purge");
   }
 

@@ -87,7 +87,9 @@ class DraftRestoreTest extends TwoSiteFixture {
   }
 
   @Test
-  @ExpectedFailure(journal = "bugs/restore-loses-drafts.md", message = "the votes after the restore")
+  @ExpectedFailure(
+      journal = "bugs/restore-loses-drafts.md",
+      message = "the votes after the restore")
   void undeliveredQueuedVoteSurvivesRestoreOfEarlierBackup() {
     MemoryStore backup = bangalore.store.copy();
     bangalore.accept(buildQueuedVote(BEN, number, Verdict.REQUEST_CHANGES));

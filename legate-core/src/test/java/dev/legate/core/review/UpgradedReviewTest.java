@@ -18,15 +18,12 @@ import dev.legate.core.kv.MutableTables;
 import dev.legate.core.kv.Table;
 import dev.legate.core.kv.WriteBuffer;
 import dev.legate.core.lease.Scopes;
-import dev.legate.core.proto.Change;
 import dev.legate.core.proto.Command;
 import dev.legate.core.proto.Comment;
 import dev.legate.core.proto.Lease;
-import dev.legate.core.proto.ProjectRecord;
 import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.proto.Review;
 import dev.legate.core.proto.ReviewEdit;
-import dev.legate.core.proto.Verdict;
 import dev.legate.testsupport.ExpectedFailure;
 import java.util.List;
 import java.util.function.Consumer;
@@ -88,37 +85,6 @@ class UpgradedReviewTest extends TwoSiteFixture {
     frankfurt.reconcileLeases(bangalore);
 
     assertFollowsBranch(bangalore, frankfurt);
-  }
-
-  /** A peer may hold the record that format 3 wrote for the same command, and compares hashes. */
-  @Test
-  void commandsOfFormat3WriteNoFieldOfALaterFormat() {
-    long position = frankfurt.view().log().state().getPosition();
-
-    applyAsFormat3(frankfurt, frankfurt.buildPush("topic", 3));
-    applyAsFormat3(frankfurt, ReviewCommands.buildVote(BEN, number, Verdict.APPROVE));
-    applyAsFormat3(
-        frankfurt,
-        buildCommand(
-            ASHA, number, command -> command.getEnableAutoMergeBuilder().setCommitTitle("Title")));
-
-    for (int offset = 1; offset <= 3; offset++) {
-      ProjectRecord record = frankfurt.view().log().find(position + offset).orElseThrow().record();
-      assertThat(record.hasFootprint()).isFalse();
-      assertThat(record.getChangesList())
-          .map(Change::getReview)
-          .noneMatch(change -> change.hasLatestVote() || change.getAutoMerge().hasAuthorization());
-    }
-    frankfurt.deliverTo(bangalore);
-    assertThat(getReview(bangalore).getVotesList()).hasSize(1);
-  }
-
-  @Test
-  @ExpectedFailure(journal = "bugs/inexact-upgrade.md", message = "detached as in format 3")
-  void commandThatNoDiskHadAppliedIsEvaluatedByItsOwnRules() {
-    applyAsFormat3(frankfurt, frankfurt.buildPush("topic", 0));
-
-    assertThat(getReview(frankfurt).getDetached()).as("detached as in format 3").isTrue();
   }
 
   @Test

@@ -31,7 +31,9 @@ class LostRevisionPurgeTest {
   private static final int SHARD_ID = 1;
 
   @Test
-  @ExpectedFailure(journal = "bugs/prune-drops-live-refs.md", message = "blob status at the replica")
+  @ExpectedFailure(
+      journal = "bugs/prune-drops-live-refs.md",
+      message = "blob status at the replica")
   void replicaPurgesRevisionThatTheReviewOwnerLost(@TempDir Path directory) throws IOException {
     try (TestCluster cluster = TestCluster.builder().nodesPerSite(1).start()) {
       TestSite primary = cluster.primary();
