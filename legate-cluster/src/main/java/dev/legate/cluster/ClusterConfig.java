@@ -20,8 +20,8 @@ import org.jspecify.annotations.Nullable;
  * @param recordRetention how long a delivered record stays in its project's log
  * @param exclusionDelay silence of a member after which the others can restart without it
  * @param rebuildDelay silence of a node after which its copies are rebuilt on spare nodes
- * @param witnessDirectory shared by the site's nodes, outside their disks and the snapshots of those;
- *     absent only at a site without peers
+ * @param witnessDirectory shared by the site's nodes, outside their disks and the snapshots of
+ *     those; absent only at a site without peers
  */
 public record ClusterConfig(
     Duration electionTimeout,

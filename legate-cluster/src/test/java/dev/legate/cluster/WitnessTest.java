@@ -1,17 +1,17 @@
 package dev.legate.cluster;
 
-import java.util.List;
 import static dev.legate.cluster.TestSite.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.legate.cluster.witness.DiskIdentities;
-import dev.legate.cluster.witness.SiteWitness;
 import dev.legate.cluster.witness.DiskStatus.State;
+import dev.legate.cluster.witness.SiteWitness;
 import dev.legate.core.RefusedException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -53,7 +53,8 @@ class WitnessTest {
 
       awaitState(site, State.OUTDATED, NODES);
       assertThatThrownBy(getWitness(site, "a")::confirmDisks).hasMessageContaining("rolled back");
-      assertThat(getWitness(site, "b").beginIncarnation(/* above= */ 4, _ -> List.of())).isEqualTo(5);
+      assertThat(getWitness(site, "b").beginIncarnation(/* above= */ 4, _ -> List.of()))
+          .isEqualTo(5);
       awaitState(site, State.CURRENT, NODES);
       assertThat(getWitness(site, "c").getOrdinal()).hasValue(5);
     }
@@ -159,9 +160,7 @@ class WitnessTest {
   private TestSite createSite(String... nodes) throws IOException {
     TestSite site = TestSite.create(directory, TestSite.createConfig(witness), 1, nodes);
     awaitState(site, State.CURRENT, nodes);
-    waitUntil(() ->
-DiskIdentities.read(site.getNode(nodes[0]).syncCatalog())
-            .getWitnessed());
+    waitUntil(() -> DiskIdentities.read(site.getNode(nodes[0]).syncCatalog()).getWitnessed());
     return site;
   }
 
@@ -188,7 +187,8 @@ DiskIdentities.read(site.getNode(nodes[0]).syncCatalog())
 
   private static void awaitState(TestSite site, State expected, String... nodes) {
     waitUntil(() ->
-        Stream.of(nodes).allMatch(node -> getWitness(site, node).getDiskStatus().state() == expected));
+        Stream.of(nodes)
+            .allMatch(node -> getWitness(site, node).getDiskStatus().state() == expected));
   }
 
   private static SiteWitness getWitness(TestSite site, String node) {

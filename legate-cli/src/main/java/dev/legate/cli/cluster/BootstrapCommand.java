@@ -1,13 +1,13 @@
 package dev.legate.cli.cluster;
 
-import java.nio.file.Path;
-import dev.legate.cluster.witness.WitnessDirectory;
 import static java.util.Objects.requireNonNull;
 
 import dev.legate.cli.CommandException;
 import dev.legate.cluster.SiteBootstrap;
+import dev.legate.cluster.witness.WitnessDirectory;
 import dev.legate.server.config.NodeConfig;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.Objects;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;

@@ -2,10 +2,10 @@ package dev.legate.cli.local;
 
 import java.util.ArrayList;
 import java.util.List;
-import picocli.CommandLine.Option;
 import java.util.function.Consumer;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 
 @Command(name = "link", description = "Cut, heal or reshape the link between the sites.")
 final class LinkCommand extends LocalSubcommand {
@@ -20,12 +20,16 @@ final class LinkCommand extends LocalSubcommand {
 
   @Command(name = "cut", description = "Silently stop all traffic between the sites.")
   void cutLink(@Mixin SitesOption option) {
-    changeLink(option.sites.isEmpty() ? LocalCluster::cutLink : cluster -> cluster.cutLink(option.sites));
+    changeLink(
+        option.sites.isEmpty() ? LocalCluster::cutLink : cluster -> cluster.cutLink(option.sites));
   }
 
   @Command(name = "heal", description = "End a cut.")
   void healLink(@Mixin SitesOption option) {
-    changeLink(option.sites.isEmpty() ? LocalCluster::healLink : cluster -> cluster.healLink(option.sites));
+    changeLink(
+        option.sites.isEmpty()
+            ? LocalCluster::healLink
+            : cluster -> cluster.healLink(option.sites));
   }
 
   @Command(name = "set", description = "Change the delay or the bandwidth.")

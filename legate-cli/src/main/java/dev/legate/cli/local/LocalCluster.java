@@ -180,7 +180,8 @@ public final class LocalCluster {
   public void startSite(String site) {
     listNodes(site).stream()
         .filter(node ->
-            node.index() < layout.spec().nodeCount() || getNodeProcess(node.name()).hasEverStarted())
+            node.index() < layout.spec().nodeCount()
+                || getNodeProcess(node.name()).hasEverStarted())
         .forEach(node -> startNode(node.name()));
   }
 

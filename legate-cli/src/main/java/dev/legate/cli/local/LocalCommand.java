@@ -20,7 +20,12 @@ import picocli.CommandLine.Spec;
 @Command(
     name = "local",
     description = "Run sites on this machine, joined by an emulated link.",
-    subcommands = {UpCommand.class, LinkCommand.class, LocalNodeCommand.class, LocalSiteCommand.class})
+    subcommands = {
+      UpCommand.class,
+      LinkCommand.class,
+      LocalNodeCommand.class,
+      LocalSiteCommand.class
+    })
 public final class LocalCommand {
   static final Path DEFAULT_DIRECTORY = Path.of(".legate", "local");
 

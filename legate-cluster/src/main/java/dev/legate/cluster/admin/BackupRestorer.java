@@ -9,12 +9,12 @@ import dev.legate.cluster.SiteCluster;
 import dev.legate.cluster.backup.Backup;
 import dev.legate.cluster.concurrent.Parallel;
 import dev.legate.cluster.proto.CommandBatch;
-import dev.legate.cluster.proto.ShardPlacement;
 import dev.legate.cluster.proto.DiskIdentity;
-import dev.legate.cluster.witness.DiskIdentities;
+import dev.legate.cluster.proto.ShardPlacement;
 import dev.legate.cluster.proto.Topology;
 import dev.legate.cluster.topology.PlacementPlanner;
 import dev.legate.cluster.topology.SiteTopology;
+import dev.legate.cluster.witness.DiskIdentities;
 import dev.legate.core.proto.Command;
 import dev.legate.core.proto.LocalMutation;
 import dev.legate.core.proto.LocalWrite;
@@ -62,7 +62,8 @@ public final class BackupRestorer {
             .addCommands(createMarker(markerKey))
             .addCommands(
                 DiskIdentities.createUpdate(
-                    identity, identity.toBuilder().setOutdatedReason("it was restored from a backup")))
+                    identity,
+                    identity.toBuilder().setOutdatedReason("it was restored from a backup")))
             .build();
     node.beginLineage(
         SiteCluster.METADATA_SHARD_ID,

@@ -24,7 +24,8 @@ import java.util.TreeSet;
 record DiskCheck(String self, Topology topology, Map<String, DiskReport> reports) {
   /** Returns whether running nodes make the witness unnecessary. */
   boolean isConfirmedByOtherNodes() {
-    return topology.getShardsCount() > 0 && listOwnShards().stream().allMatch(this::hasConfirmedHolder);
+    return topology.getShardsCount() > 0
+        && listOwnShards().stream().allMatch(this::hasConfirmedHolder);
   }
 
   DiskStatus compare(ShardPositions witnessed) {

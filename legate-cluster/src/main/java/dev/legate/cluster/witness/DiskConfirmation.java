@@ -113,7 +113,8 @@ final class DiskConfirmation {
     } catch (RefusedException e) {
       return createCheck().isConfirmedByOtherNodes()
           ? DiskStatus.CURRENT
-          : new DiskStatus(State.UNCONFIRMED, "all of its nodes have restarted, and " + e.getMessage());
+          : new DiskStatus(
+              State.UNCONFIRMED, "all of its nodes have restarted, and " + e.getMessage());
     }
     return evidence.admittedOrdinal() > identity.getOrdinal()
         ? new DiskStatus(State.OUTDATED, describeSeal(evidence.admittedOrdinal()))

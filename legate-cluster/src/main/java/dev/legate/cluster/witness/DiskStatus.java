@@ -9,7 +9,8 @@ package dev.legate.cluster.witness;
 public record DiskStatus(State state, String reason) {
   static final DiskStatus CURRENT = new DiskStatus(State.CURRENT, "");
   static final DiskStatus CHECKING =
-      new DiskStatus(State.CHECKING, "it has restarted, and is comparing its disks with its witness");
+      new DiskStatus(
+          State.CHECKING, "it has restarted, and is comparing its disks with its witness");
 
   /** Only {@link #CURRENT} allows the site to serve users or to append to a stream. */
   public enum State {

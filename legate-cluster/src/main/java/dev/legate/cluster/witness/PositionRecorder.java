@@ -60,8 +60,10 @@ final class PositionRecorder {
     for (ShardPlacement shard : context.topology().get().getShardsList()) {
       int id = shard.getId();
       // A shard that is being created can be founded again with an empty log.
-      if (id == SiteCluster.METADATA_SHARD_ID || (!shard.getCreating() && servingIds.contains(id))) {
-        positions.putShards(id, Positions.encode(context.store().openShard(id).getAppliedPosition()));
+      if (id == SiteCluster.METADATA_SHARD_ID
+          || (!shard.getCreating() && servingIds.contains(id))) {
+        positions.putShards(
+            id, Positions.encode(context.store().openShard(id).getAppliedPosition()));
       }
     }
     return positions.build();

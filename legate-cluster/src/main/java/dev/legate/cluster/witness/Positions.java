@@ -1,6 +1,5 @@
 package dev.legate.cluster.witness;
 
-import com.google.common.collect.Comparators;
 import dev.legate.cluster.proto.ShardPositions;
 import dev.legate.cluster.proto.ShardPositions.Position;
 import dev.legate.storage.LogPosition;
@@ -23,9 +22,11 @@ final class Positions {
     ShardPositions.Builder merged = first.toBuilder();
     second
         .getShardsMap()
-        .forEach((id, position) ->
-            merged.putShards(
-                id, Comparators.max(position, first.getShardsOrDefault(id, position), ORDER)));
+        .forEach((id, position) -> {
+          if (!reaches(first, id, position)) {
+            merged.putShards(id, position);
+          }
+        });
     return merged.build();
   }
 

@@ -1,9 +1,5 @@
 package dev.legate.cluster.witness;
 
-import java.util.List;
-import java.util.function.IntFunction;
-import dev.legate.core.proto.Command;
-import dev.legate.core.proto.LocalMutation;
 import static dev.legate.core.RefusedException.requireAccepted;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
@@ -13,14 +9,18 @@ import dev.legate.cluster.shard.NodeContext;
 import dev.legate.cluster.shard.ShardRegistry;
 import dev.legate.cluster.witness.DiskStatus.State;
 import dev.legate.core.RefusedException;
+import dev.legate.core.proto.Command;
+import dev.legate.core.proto.LocalMutation;
 import dev.legate.core.proto.Refusal;
 import dev.legate.storage.scheduler.PeriodicTask;
 import io.micrometer.core.instrument.Gauge;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.function.IntFunction;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -130,7 +130,7 @@ public final class SiteWitness implements AutoCloseable {
         client.query(witness -> witness.allocateOrdinal(Math.max(above, identity.getOrdinal())));
     Command.Builder update =
         DiskIdentities.createUpdate(
-                identity, DiskIdentity.newBuilder().setOrdinal(ordinal).setWitnessed(true))
+            identity, DiskIdentity.newBuilder().setOrdinal(ordinal).setWitnessed(true))
             .toBuilder();
     update.getLocalWriteBuilder().addAllMutations(otherMutations.apply(ordinal));
     requireAccepted(cluster.submit(update.build()));
@@ -183,7 +183,7 @@ public final class SiteWitness implements AutoCloseable {
         admittedOrdinal = recorder.recordPositions(readIdentity());
         setFailure("");
       } catch (RefusedException e) {
-        setFailure(e.getMessage());
+        setFailure(e.getRefusal().getMessage());
         return false;
       }
       followWitness(admittedOrdinal);
@@ -221,7 +221,8 @@ public final class SiteWitness implements AutoCloseable {
     if (identity.getOutdatedReason().isEmpty()) {
       var result =
           cluster.submit(
-              DiskIdentities.createUpdate(identity, identity.toBuilder().setOutdatedReason(reason)));
+              DiskIdentities.createUpdate(
+                  identity, identity.toBuilder().setOutdatedReason(reason)));
       // All nodes of a site can find the same rollback at once.
       if (DiskIdentities.read(cluster.syncCatalog()).getOutdatedReason().isEmpty()) {
         requireAccepted(result);

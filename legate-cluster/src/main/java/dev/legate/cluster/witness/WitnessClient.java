@@ -1,5 +1,6 @@
 package dev.legate.cluster.witness;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
@@ -52,7 +53,8 @@ final class WitnessClient implements AutoCloseable {
                 "this site has no witness; set cluster.witnessDirectory on all of its nodes"));
     Future<T> result = executor.submit(() -> query.run(witness));
     try {
-      return Uninterruptibles.getUninterruptibly(result, TIMEOUT.toMillis(), MILLISECONDS);
+      return requireNonNull(
+          Uninterruptibles.getUninterruptibly(result, TIMEOUT.toMillis(), MILLISECONDS));
     } catch (ExecutionException | TimeoutException e) {
       result.cancel(/* mayInterruptIfRunning= */ false);
       throw new RefusedException(

@@ -26,7 +26,8 @@ import java.util.regex.Pattern;
  */
 public final class WitnessDirectory {
   private static final String INCARNATION_PREFIX = "incarnation-";
-  private static final Pattern INCARNATION_NAME = Pattern.compile(INCARNATION_PREFIX + "(\\d{1,9})");
+  private static final Pattern INCARNATION_NAME =
+      Pattern.compile(INCARNATION_PREFIX + "(\\d{1,9})");
   private static final String ADMITTED_FILE = "admitted";
   private static final String POSITIONS_SUFFIX = ".positions";
 
