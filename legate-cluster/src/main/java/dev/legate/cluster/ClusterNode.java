@@ -111,7 +111,7 @@ public final class ClusterNode implements SiteCluster, AutoCloseable {
     tasks.addControllerTasks(
         projectDirectory, new LoadCollector(loadReporter::tryFetchReport), foundingTopology);
     PlacementRepair repair =
-        new PlacementRepair(this, shards, projectDirectory, settings.dataDirectory());
+        new PlacementRepair(this, shards, projectDirectory);
     repair.register(rpcServer);
     tasks.addPlacementTasks(runningRequests, moves, repair);
     retentionClock =
@@ -142,6 +142,7 @@ public final class ClusterNode implements SiteCluster, AutoCloseable {
                   settings.identity().toDnsName()));
     }
     DataDirectory.claim(settings);
+    DataDirectory.requireNotSalvaged(settings);
     ProjectView localCatalog =
         new ProjectView(
             store.openShard(METADATA_SHARD_ID).reader(), settings.site(), ProjectView.CATALOG_ID);

@@ -21,6 +21,7 @@ import org.slf4j.LoggerFactory;
 public final class DataDirectory {
   private static final Logger logger = LoggerFactory.getLogger(DataDirectory.class);
   private static final String IDENTITY_FILE = "node-identity";
+  private static final String SALVAGE_MARKER = "salvaged";
 
   private DataDirectory() {}
 
@@ -37,6 +38,19 @@ public final class DataDirectory {
       throw new IOException(
           "%s belongs to node %s, not to %s. A new node needs an empty data directory"
               .formatted(settings.dataDirectory(), actual, expected));
+    }
+  }
+
+  /** Keeps the node from starting with this directory again. */
+  public static void markSalvaged(NodeSettings settings) throws IOException {
+    DurableFiles.write(settings.dataDirectory().resolve(SALVAGE_MARKER), new byte[0]);
+  }
+
+  static void requireNotSalvaged(NodeSettings settings) throws IOException {
+    if (Files.exists(settings.dataDirectory().resolve(SALVAGE_MARKER))) {
+      throw new IOException(
+          "`legate backup salvage` has changed %s. Move it away, and restore that backup"
+              .formatted(settings.dataDirectory()));
     }
   }
 

@@ -85,7 +85,7 @@ class ExclusionTest {
     site.stop("b", "c");
     for (String node : List.of("b", "c")) {
       try (NodeStore store = site.openStore(node)) {
-        new ForcedRecovery(site.getSettings(node), store, Set.of("a")).execute();
+        var _ = ForcedRecovery.skipLostNodes(site.getSettings(node), store, Set.of("a"));
       }
     }
     site.start("b", "c");

@@ -5,16 +5,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import com.google.protobuf.ByteString;
-import dev.legate.cluster.admin.BackupRestorer;
-import dev.legate.cluster.admin.ForcedRecovery;
-import dev.legate.cluster.backup.Backup;
 import dev.legate.cluster.backup.BackupDirectory;
 import dev.legate.cluster.backup.BackupSource;
 import dev.legate.cluster.backup.BackupWriter;
 import dev.legate.cluster.backup.KnownChunks;
 import dev.legate.core.ProjectView;
 import dev.legate.core.RefusedException;
-import dev.legate.storage.NodeStore;
 import dev.legate.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.io.InputStream;
@@ -22,14 +18,13 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Nodes that return with a history that a restore or a forced recovery has abandoned. */
+/** Nodes that return with a history that a restore has abandoned. */
 class LineageTest {
   private static final long PROJECT_ID = 7;
   private static final String[] NODES = {"a", "b", "c"};
@@ -105,7 +100,12 @@ class LineageTest {
   @Test
   void backupDoesNotReadFromNodeThatWasDeclaredLost() throws IOException {
     try (TestSite site = TestSite.create(directory, CONFIG, 1, NODES)) {
-      recoverFromOutdatedNodeC(site);
+      excludeNodeC(site);
+      site.stop("a", "b");
+      site.saveDisk("a");
+      site.restoreSite(site.salvage("c"), NODES);
+      site.stop("a");
+      site.rollBackDisk("a");
       site.start("a");
 
       BackupSource source = site.getNode("c").createBackupSource();
@@ -133,14 +133,9 @@ class LineageTest {
   }
 
   @Test
-  void lostNodesFormNoMajorityAfterTheirRemoval() throws IOException {
+  void lostNodesFormNoMajorityAfterTheSurvivorStops() throws IOException {
     try (TestSite site = TestSite.create(directory, CONFIG, 1, NODES)) {
       recoverFromOutdatedNodeC(site);
-      for (String node : List.of("a", "b")) {
-        site.getNode("c").administration().removeNode(node, /* force= */ true);
-      }
-      TestSite.waitUntil(() -> site.getNode("c").listNodes().size() == 1);
-
       site.start("a", "b");
 
       await().atMost(Duration.ofSeconds(30)).untilAsserted(() -> assertReadIsRefused(site, "a"));
@@ -282,11 +277,7 @@ class LineageTest {
   private static void recoverFromOutdatedNodeC(TestSite site) throws IOException {
     excludeNodeC(site);
     site.stop("a", "b");
-    try (NodeStore store = site.openStore("c")) {
-      new ForcedRecovery(site.getSettings("c"), store, Set.of("a", "b")).execute();
-    }
-    site.start("c");
-    site.awaitReady("c");
+    site.restoreSite(site.salvage("c"), "c");
   }
 
   private void writeBackup(TestSite site) throws IOException {
@@ -305,11 +296,7 @@ class LineageTest {
   }
 
   private void restoreDisk(TestSite site, String node) throws IOException {
-    site.wipeDisk(node);
-    try (Backup backup = Backup.open(directory.resolve("backups"));
-        NodeStore store = site.openStore(node)) {
-      var _ = BackupRestorer.restore(backup, site.getSettings(node), store, "marker");
-    }
+    site.restoreDisk(node, directory.resolve("backups"));
   }
 
   private static void assertReadIsRefused(TestSite site, String node) {

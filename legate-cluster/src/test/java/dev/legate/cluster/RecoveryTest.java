@@ -1,5 +1,6 @@
 package dev.legate.cluster;
 
+import dev.legate.cluster.admin.ForcedRecovery.Outcome;
 import static com.google.common.base.Preconditions.checkState;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -88,10 +89,8 @@ class RecoveryTest {
     site.start("a", "b", "c");
     assertReadIsRefused("c");
 
-    site.stop("a", "c");
-    site.wipeDisk("c");
-    forceRecovery("a", ForcedRecovery.Action.CONTINUE_FROM_THIS_COPY, "b", "c");
-    site.start("a", "c");
+    site.close();
+    site.restoreSite(site.salvage("a"), "a", "b", "c");
 
     assertNodesRead("old", "a", "b", "c");
   }
@@ -117,8 +116,8 @@ class RecoveryTest {
   @Test
   void survivingMajorityContinuesOnceOperatorDeclaresThirdNodeLost() throws IOException {
     writeOnlyToAAndBThenStop();
-    forceRecovery("b", ForcedRecovery.Action.SKIP_LOST_MEMBERS, "a");
-    forceRecovery("c", ForcedRecovery.Action.SKIP_LOST_MEMBERS, "a");
+    forceRecovery("b", Outcome.MAJORITY_SURVIVES, "a");
+    forceRecovery("c", Outcome.MAJORITY_SURVIVES, "a");
     site.start("b", "c");
 
     assertNodesRead("new", "b", "c");
@@ -132,9 +131,9 @@ class RecoveryTest {
     site.start("a", "b", "c");
     assertReadIsRefused("a");
 
-    site.stop("a");
-    forceRecovery("a", ForcedRecovery.Action.CONTINUE_FROM_THIS_COPY, "b", "c");
-    site.start("a");
+    site.close();
+    forceRecovery("a", Outcome.MAJORITY_LOST, "b", "c");
+    site.restoreSite(site.salvage("a"), "a", "b", "c");
 
     assertNodesRead("new", "a", "b", "c");
   }
@@ -142,8 +141,8 @@ class RecoveryTest {
   @Test
   void nodesDeclaredLostDoNotServeAbandonedHistory() throws IOException {
     writeOnlyToAAndBThenStop();
-    forceRecovery("c", ForcedRecovery.Action.CONTINUE_FROM_THIS_COPY, "a", "b");
-    site.start("a", "b", "c");
+    site.restoreSite(site.salvage("c"), "c");
+    site.start("a", "b");
 
     assertNodesRead("old", "c");
     assertReadIsRefused("a");
@@ -430,13 +429,11 @@ class RecoveryTest {
     }
   }
 
-  private void forceRecovery(String node, ForcedRecovery.Action expectedAction, String... lostNodes)
+  private void forceRecovery(String node, Outcome expected, String... lostNodes)
       throws IOException {
     try (NodeStore store = site.openStore(node)) {
-      ForcedRecovery recovery =
-          new ForcedRecovery(site.getSettings(node), store, Set.of(lostNodes));
-      assertThat(recovery.getPlan()).isEqualTo(Map.of(0, expectedAction, 1, expectedAction));
-      recovery.execute();
+      assertThat(ForcedRecovery.skipLostNodes(site.getSettings(node), store, Set.of(lostNodes)))
+          .isEqualTo(Map.of(0, expected, 1, expected));
     }
   }
 

@@ -1,26 +1,25 @@
 package dev.legate.cluster;
 
+import dev.legate.cluster.admin.Salvage;
+import dev.legate.cluster.backup.Backup;
+import java.nio.file.Files;
+import java.util.Map;
+import java.util.Optional;
+import dev.legate.cluster.admin.ForcedRecovery.Outcome;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import dev.legate.cluster.admin.ForcedRecovery;
-import dev.legate.cluster.admin.SurvivorReports;
-import dev.legate.cluster.proto.SurvivorReport;
 import dev.legate.cluster.proto.Topology;
 import dev.legate.cluster.raft.GroupDirectory;
 import dev.legate.cluster.topology.Placements;
 import dev.legate.cluster.topology.SiteTopology;
 import dev.legate.core.ProjectView;
-import dev.legate.core.RefusedException;
 import dev.legate.core.proto.Command;
 import dev.legate.storage.NodeStore;
-import dev.legate.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.time.Instant;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -28,14 +27,13 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Forced recovery of a site of five nodes, whose survivors have different memberships. */
+/** The loss of several nodes of a site of five nodes, whose survivors have different memberships. */
 class SeveralSurvivorsTest {
   private static final long PROJECT_ID = 7;
   private static final int SHARD_ID = 1;
 
   @TempDir Path directory;
   private TestSite site;
-  private int recoveryCount;
 
   @AfterEach
   void stopSite() {
@@ -50,12 +48,8 @@ class SeveralSurvivorsTest {
     assertNodesRead("new", listMembers(SHARD_ID));
     site.close();
 
-    assertThatThrownBy(() -> recoverWithoutReports("a", "b", "c")).hasMessageContaining("d, e");
-    recoverSurvivors(List.of("a", "d", "e"), "b", "c");
+    restoreSurvivors("a", "d", "e");
 
-    for (String node : List.of("b", "c")) {
-      site.getNode("a").administration().removeNode(node, /* force= */ false);
-    }
     assertAllCopiesRead("new", List.of("a", "d", "e"));
   }
 
@@ -69,8 +63,11 @@ class SeveralSurvivorsTest {
     site.close();
     long expectedLineage = getGroupDirectory("d").readLineage();
 
-    assertThatThrownBy(() -> recoverWithoutReports("a", "b", "c")).hasMessageContaining("d, e");
-    recoverSurvivors(List.of("a", "d", "e"), "b", "c");
+    assertThat(skipLostNodes("a", "b", "c")).containsEntry(SHARD_ID, Outcome.MAJORITY_LOST);
+    for (String node : List.of("d", "e")) {
+      assertThat(skipLostNodes(node, "b", "c")).containsEntry(SHARD_ID, Outcome.MAJORITY_SURVIVES);
+    }
+    site.start("a", "d", "e");
 
     assertAllCopiesRead("new", List.of("a", "d", "e"));
     assertThat(getGroupDirectory("d").readLineage()).isEqualTo(expectedLineage);
@@ -95,7 +92,7 @@ class SeveralSurvivorsTest {
     TestSite.waitUntil(new GroupDirectory(site.getDataDirectory("d"), 0)::exists);
     site.close();
 
-    recoverSurvivors(List.of("a", "d", "e"), "b", "c");
+    restoreSurvivors("a", "d", "e");
 
     site.write("d", ProjectView.CATALOG_ID, "key", "value");
     assertThat(site.getNode("d").syncCatalog().local().find("key")).isPresent();
@@ -103,110 +100,53 @@ class SeveralSurvivorsTest {
   }
 
   @Test
-  void refusesReportsWrittenBeforeNodeLastRan() throws IOException {
-    List<String> survivors = List.of("a", "d", "e");
-    startSite(Duration.ofSeconds(5));
-    site.close();
-    recoverSurvivors(survivors, "b", "c");
-    for (String node : List.of("b", "c")) {
-      site.getNode("a").administration().removeNode(node, /* force= */ false);
-    }
-    assertAllCopiesRead("old", survivors);
-    site.write("d", PROJECT_ID, "key", "new");
-    site.close();
-    long expectedLineage = getGroupDirectory("a").readLineage();
-    List<SurvivorReport> staleReports =
-        SurvivorReports.readReports(directory.resolve("reports-1"), Instant.now());
-
-    for (String node : survivors) {
-      assertThatThrownBy(() -> recoverNode(node, staleReports, "b", "c"))
-          .isInstanceOf(RefusedException.class)
-          .hasMessageContaining("written before %s last ran", node);
-      assertThat(getGroupDirectory(node).readLineage()).as(node).isEqualTo(expectedLineage);
-    }
-
-    recoverSurvivors(survivors, "b", "c");
-    assertAllCopiesRead("new", survivors);
-  }
-
-  @Test
-  @ExpectedFailure(
-      journal = "bugs/stale-survivor-reports.md",
-      message = "recovery with stale reports")
-  void refusesStaleReportsFromFastClocksInNewDirectory() throws IOException {
-    List<String> survivors = List.of("a", "d", "e");
+  void directoryOfEarlierSalvageIsRefused() throws IOException {
+    String[] survivors = {"a", "d", "e"};
     startSite(Duration.ofHours(1));
     site.close();
-    recoverSurvivors(survivors, "b", "c");
+    Path earlier = site.salvage(survivors);
+    site.restoreSite(earlier, survivors);
+    site.write("d", PROJECT_ID, "key", "new");
     site.close();
-    Path newDirectory = directory.resolve("new-reports");
-    writeReports(newDirectory, List.of("a"), "b", "c");
-    List<SurvivorReport> reports =
-        new ArrayList<>(SurvivorReports.readReports(newDirectory, Instant.now()));
-    for (SurvivorReport stale :
-        SurvivorReports.readReports(directory.resolve("reports-1"), Instant.now())) {
-      if (!stale.getNode().equals("a")) {
-        long fastClockMillis = stale.getWrittenAtMillis() + Duration.ofMinutes(30).toMillis();
-        reports.add(stale.toBuilder().setWrittenAtMillis(fastClockMillis).build());
-      }
+
+    for (String node : survivors) {
+      assertThatThrownBy(() -> site.salvageNode(node, earlier, survivors))
+          .hasMessageContaining("needs a new directory");
     }
-
-    assertThat(
-            catchThrowableOfType(RefusedException.class, () -> recoverNode("a", reports, "b", "c")))
-        .as("refusal of the recovery with stale reports")
-        .isNotNull();
-  }
-
-  @Test
-  void refusesDirectoryOfEarlierRunWithoutComparingClocks() throws IOException {
-    site = TestSite.create(directory, "a");
-    site.close();
-    Path reportDirectory = directory.resolve("reports");
-    writeReports(reportDirectory, List.of("a"));
-    writeReports(reportDirectory, List.of("a"));
-    site.start("a");
-    site.awaitReady("a");
-    site.close();
-
-    // The refusal must keep the report that causes it.
-    for (int attempt = 0; attempt < 2; attempt++) {
-      assertThatThrownBy(() -> writeReports(reportDirectory, List.of("a")))
-          .hasMessageContaining("has run since");
+    Path mixed = Files.createDirectory(directory.resolve("mixed"));
+    for (String name : List.of("d.survivor", "e.survivor")) {
+      Files.copy(earlier.resolve(name), mixed.resolve(name));
     }
+    assertThatThrownBy(() -> site.salvageNode("a", mixed, survivors))
+        .hasMessageContaining("A restore has separated");
+
+    restoreSurvivors(survivors);
+    assertAllCopiesRead("new", List.of(survivors));
   }
 
   @Test
-  void rebuildsOnlyCopyBeforeLostNodesAreRemoved() throws IOException {
-    startSite(Duration.ofSeconds(5));
-    List<String> lostNodes = listMembers(SHARD_ID).subList(1, 3);
-    List<String> survivors =
-        Stream.of("a", "b", "c", "d", "e").filter(node -> !lostNodes.contains(node)).toList();
+  void shardWithoutSurvivingCopyIsNamed() throws IOException {
+    startSite(Duration.ofHours(1));
+    List<String> members = listMembers(SHARD_ID);
+    String[] survivors =
+        Stream.of("a", "b", "c", "d", "e").filter(node -> !members.contains(node)).toArray(String[]::new);
     site.close();
 
-    recoverSurvivors(survivors, lostNodes.toArray(String[]::new));
-
-    assertAllCopiesRead("old", survivors);
+    assertThatThrownBy(() -> site.salvage(survivors)).hasMessageContaining("shards [1]");
   }
 
   @Test
-  @ExpectedFailure(journal = "bugs/survivors-plan-alone.md", message = "to raise a throwable")
-  void requiresReportsOfNodesAddedWhileSurvivorWasStopped() throws IOException {
+  void waitsForListedNodeThatWasAddedWhileSurvivorWasStopped(@TempDir Path backup)
+      throws IOException {
     replaceStoppedNodeWithUnknownNode();
 
-    assertThatThrownBy(() -> recoverWithoutReports("a", "b", "c"))
-        .isInstanceOf(RefusedException.class);
-  }
+    assertThat(site.salvageNode("a", backup, "a", "d"))
+        .isEqualTo(new Salvage.Result(List.of("d"), Optional.empty()));
+    assertThatThrownBy(() -> Backup.open(backup)).hasMessageContaining("no complete backup");
+    assertThat(site.salvageNode("d", backup, "a", "d").manifestFile()).isPresent();
+    site.restoreSite(backup, "a", "d");
 
-  @Test
-  void keepsNewerCopyAfterOutdatedSurvivorContinuedAlone() throws IOException {
-    replaceStoppedNodeWithUnknownNode();
-    recoverWithoutReports("a", "b", "c");
-
-    assertThatThrownBy(() -> recoverSurvivors(List.of("d", "a"), "b", "c"))
-        .hasMessageContaining("d has newer entries");
-
-    recoverSurvivors(List.of("d"), "a", "b", "c");
-    assertNodesRead("new", List.of("d"));
+    assertNodesRead("new", List.of("a", "d"));
   }
 
   private void replaceStoppedNodeWithUnknownNode() throws IOException {
@@ -261,40 +201,14 @@ class SeveralSurvivorsTest {
     return new GroupDirectory(site.getDataDirectory(node), SHARD_ID);
   }
 
-  private void recoverWithoutReports(String node, String... lostNodes) throws IOException {
-    recoverNode(node, List.of(), lostNodes);
-  }
-
-  private void recoverNode(String node, List<SurvivorReport> reports, String... lostNodes)
-      throws IOException {
+  private Map<Integer, Outcome> skipLostNodes(String node, String... lostNodes) throws IOException {
     try (NodeStore store = site.openStore(node)) {
-      new ForcedRecovery(site.getSettings(node), store, Set.of(lostNodes), reports).execute();
+      return ForcedRecovery.skipLostNodes(site.getSettings(node), store, Set.of(lostNodes));
     }
   }
 
-  private void writeReports(Path reportDirectory, List<String> survivors, String... lostNodes)
-      throws IOException {
-    for (String node : survivors) {
-      try (NodeStore store = site.openStore(node)) {
-        SurvivorReports.writeReport(
-            reportDirectory, site.getSettings(node), store, Set.of(lostNodes));
-      }
-    }
-  }
-
-  private void recoverSurvivors(List<String> survivors, String... lostNodes) throws IOException {
-    Path reportDirectory = directory.resolve("reports-" + ++recoveryCount);
-    writeReports(reportDirectory, survivors, lostNodes);
-    List<SurvivorReport> reports = SurvivorReports.readReports(reportDirectory, Instant.now());
-    assertThat(
-            SurvivorReports.readReports(reportDirectory, Instant.now().plus(Duration.ofHours(2))))
-        .as("unexpired reports")
-        .isEmpty();
-    for (String node : survivors) {
-      recoverNode(node, reports, lostNodes);
-    }
-    site.start(survivors.toArray(String[]::new));
-    site.awaitReady(survivors.toArray(String[]::new));
+  private void restoreSurvivors(String... survivors) throws IOException {
+    site.restoreSite(site.salvage(survivors), survivors);
   }
 
   private void assertAllCopiesRead(String expected, List<String> nodes) {

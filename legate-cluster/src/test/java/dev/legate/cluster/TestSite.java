@@ -1,5 +1,10 @@
 package dev.legate.cluster;
 
+import dev.legate.cluster.admin.BackupRestorer;
+import dev.legate.cluster.admin.Salvage;
+import dev.legate.cluster.backup.Backup;
+import dev.legate.cluster.backup.BackupDirectory;
+import java.util.Set;
 import static org.awaitility.Awaitility.await;
 
 import com.google.protobuf.ByteString;
@@ -293,6 +298,40 @@ final class TestSite implements AutoCloseable {
       wipeDisk(founder.name());
       SiteBootstrap.prepare(getDataDirectory(founder.name()), SITE, founders, shardCount);
     }
+  }
+
+  /** Makes a backup of the stopped {@code survivors} in a new directory, and returns that. */
+  Path salvage(String... survivors) throws IOException {
+    Path backup = Files.createTempDirectory(directory, "salvage");
+    for (String node : survivors) {
+      var _ = salvageNode(node, backup, survivors);
+    }
+    return backup;
+  }
+
+  Salvage.Result salvageNode(String node, Path backup, String... survivors) throws IOException {
+    try (NodeStore store = openStore(node)) {
+      return new Salvage(getSettings(node), store, new BackupDirectory(backup), _ -> {})
+          .addNode(Set.of(survivors));
+    }
+  }
+
+  void restoreDisk(String node, Path path) throws IOException {
+    wipeDisk(node);
+    try (Backup backup = Backup.open(path);
+        NodeStore store = openStore(node)) {
+      var _ = BackupRestorer.restore(backup, getSettings(node), store, "marker");
+    }
+  }
+
+  /** Restores and starts a site that consists of the stopped {@code nodes}. */
+  void restoreSite(Path backup, String... nodes) throws IOException {
+    for (String node : nodes) {
+      setSeeds(node, Stream.of(nodes).map(name -> getSettings(name).self()).toList());
+      restoreDisk(node, backup);
+    }
+    start(nodes);
+    awaitReady(nodes);
   }
 
   void saveDisk(String node) throws IOException {

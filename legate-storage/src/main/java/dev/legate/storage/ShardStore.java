@@ -261,7 +261,7 @@ public final class ShardStore {
     return retainedIndex.getAsLong();
   }
 
-  Closeable suspendFileDeletion() {
+  public Closeable suspendFileDeletion() {
     Lock lock = fileDeletionLock.readLock();
     lock.lock();
     return lock::unlock;

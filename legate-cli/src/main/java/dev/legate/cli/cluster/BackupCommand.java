@@ -33,7 +33,7 @@ import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
 
 /** The {@code legate backup} commands. */
-@Command(name = "backup", description = "Back up a site and restore it.")
+@Command(name = "backup", description = "Back up a site and restore it.", subcommands = SalvageCommand.class)
 public final class BackupCommand {
   @Spec private @Nullable CommandSpec spec;
 

@@ -3,13 +3,9 @@ package dev.legate.cluster.admin;
 import dev.legate.cluster.DurableFiles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Collection;
 import java.util.List;
-import java.util.Set;
-import java.util.TreeSet;
 
 /**
  * A file that says that a shard continues from this node's copy, which may lack acknowledged
@@ -31,11 +27,6 @@ public final class DataLossMarker {
     present = Files.exists(file);
   }
 
-  /** Opens the marker that lasts until the shards agree on where each project is. */
-  public static DataLossMarker ofPlacements(Path dataDirectory) {
-    return new DataLossMarker(dataDirectory, "unverified-placements");
-  }
-
   public boolean isPresent() {
     return present;
   }
@@ -47,19 +38,6 @@ public final class DataLossMarker {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-  }
-
-  void create() throws IOException {
-    create(List.of());
-  }
-
-  void create(Collection<String> writers) throws IOException {
-    Set<String> names = new TreeSet<>(listWriters());
-    if (!present || !names.isEmpty()) {
-      names.addAll(writers);
-    }
-    DurableFiles.write(file, String.join("\n", names).getBytes(StandardCharsets.UTF_8));
-    present = true;
   }
 
   public void delete() {

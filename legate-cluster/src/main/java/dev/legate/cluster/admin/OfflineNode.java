@@ -1,5 +1,6 @@
 package dev.legate.cluster.admin;
 
+import dev.legate.cluster.proto.MemberStatus;
 import com.google.protobuf.ByteString;
 import dev.legate.cluster.DataDirectory;
 import dev.legate.cluster.NodeSettings;
@@ -8,26 +9,18 @@ import dev.legate.cluster.proto.CommandBatch;
 import dev.legate.cluster.proto.CommittedEntry;
 import dev.legate.cluster.proto.Exclusion;
 import dev.legate.cluster.proto.GroupMembers;
-import dev.legate.cluster.proto.SurvivorReport;
 import dev.legate.cluster.proto.Topology;
-import dev.legate.cluster.raft.ConsensusNode;
 import dev.legate.cluster.raft.GroupDirectory;
 import dev.legate.cluster.shard.ShardApplier;
 import dev.legate.cluster.topology.SiteTopology;
 import dev.legate.core.ProjectView;
 import dev.legate.core.kv.KeyValueReader;
-import dev.legate.core.proto.Command;
-import dev.legate.core.proto.StoredFile;
 import dev.legate.storage.LogPosition;
 import dev.legate.storage.NodeStore;
 import dev.legate.storage.ShardStore;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
-import java.nio.file.Path;
-import java.time.Instant;
 import java.util.List;
-import java.util.Set;
 
 /** The data directory of a stopped node. Holding its store open keeps the node from starting. */
 final class OfflineNode {
@@ -43,62 +36,16 @@ final class OfflineNode {
     this.store = store;
   }
 
-  SurvivorReport createReport(Set<String> lostNodes) throws IOException {
-    LogPosition position = getAppliedPosition(SiteCluster.METADATA_SHARD_ID);
-    SurvivorReport.Builder report =
-        SurvivorReport.newBuilder()
-            .setSite(settings.site())
-            .setNode(settings.self().name())
-            .addAllLostNodes(lostNodes)
-            .setLastRunMillis(readLastRunTime().toEpochMilli())
-            .setTopology(readTopology())
-            .setTopologyTerm(position.term())
-            .setTopologyIndex(position.index());
-    for (int shardId : GroupDirectory.listGroupIds(settings.dataDirectory())) {
-      report.putCopies(shardId, describeCopy(shardId));
-    }
-    return report.build();
-  }
-
-  private SurvivorReport.Copy describeCopy(int shardId) throws IOException {
-    ShardStore shard = store.openShard(shardId);
-    GroupDirectory directory = getDirectory(shardId);
+  /** Returns the status of this node's member as of the last entry of its log. */
+  MemberStatus readStatus(int shardId) throws IOException {
     GroupMembers membership = createApplier(shardId).getMembership();
-    LogPosition last = shard.getAppliedPosition();
-    LogPosition applicable = last;
-    boolean hasFiles = true;
-    for (CommittedEntry entry : directory.readEntriesAfter(last)) {
+    LogPosition last = getAppliedPosition(shardId);
+    for (CommittedEntry entry : getDirectory(shardId).readEntriesAfter(last)) {
       CommandBatch batch = CommandBatch.parseFrom(entry.getContent());
-      for (Command command : batch.getCommandsList()) {
-        for (StoredFile file : command.getObjects().getFilesList()) {
-          hasFiles = hasFiles && shard.objects(command.getProjectId()).files().has(file);
-        }
-      }
       membership = batch.hasMembership() ? batch.getMembership() : membership;
       last = new LogPosition(entry.getTerm(), entry.getIndex());
-      applicable = hasFiles ? last : applicable;
     }
-    return SurvivorReport.Copy.newBuilder()
-        .setStatus(directory.readStatus(last, membership).setNode(settings.self().name()))
-        .setApplicableTerm(applicable.term())
-        .setApplicableIndex(applicable.index())
-        .build();
-  }
-
-  /** Keeps the state of the metadata shard, in which the node finds the other nodes. */
-  void discardCopy(int shardId) throws IOException {
-    if (shardId != SiteCluster.METADATA_SHARD_ID) {
-      store.openShard(shardId).destroy();
-    }
-    getDirectory(shardId).delete();
-  }
-
-  /** Returns when the node last ran, by its own clock. Offline commands do not change it. */
-  Instant readLastRunTime() throws IOException {
-    Path probeFile = ConsensusNode.resolveProbeFile(settings.dataDirectory());
-    return Files.notExists(probeFile)
-        ? Instant.EPOCH
-        : Files.getLastModifiedTime(probeFile).toInstant();
+    return getDirectory(shardId).readStatus(last, membership).build();
   }
 
   Topology readTopology() {

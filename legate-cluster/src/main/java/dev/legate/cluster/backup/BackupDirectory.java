@@ -1,5 +1,7 @@
 package dev.legate.cluster.backup;
 
+import com.google.protobuf.Message;
+import com.google.protobuf.Parser;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
@@ -140,6 +142,10 @@ public final class BackupDirectory {
         readManifest(manifestFile), new BlobStore(manifestFile.resolveSibling(BLOB_DIRECTORY)));
   }
 
+  Path root() {
+    return root;
+  }
+
   BlobStore blobs() {
     return blobs;
   }
@@ -188,23 +194,30 @@ public final class BackupDirectory {
             : Integer.parseInt(files.getLast().getFileName().toString(), 0, 8, 10) + 1;
     String time = TIME_FORMAT.format(Instant.ofEpochMilli(manifest.getStartedAtMillis()));
     Path file = root.resolve(String.format(Locale.ROOT, "%08d-%s.manifest", sequence, time));
-    ByteArrayOutputStream content = new ByteArrayOutputStream();
-    // Compressed for the checksum.
-    try (OutputStream output = new GZIPOutputStream(content)) {
-      manifest.writeTo(output);
-    }
-    DurableFiles.write(file, content.toByteArray());
+    writeMessage(file, manifest);
     return file;
   }
 
-  private static BackupManifest readManifest(Path file) throws IOException {
-    BackupManifest manifest;
+  static void writeMessage(Path file, Message message) throws IOException {
+    ByteArrayOutputStream content = new ByteArrayOutputStream();
+    // Compressed for the checksum.
+    try (OutputStream output = new GZIPOutputStream(content)) {
+      message.writeTo(output);
+    }
+    DurableFiles.write(file, content.toByteArray());
+  }
+
+  static <M> M readMessage(Path file, Parser<M> parser) throws IOException {
     try (InputStream stored = Files.newInputStream(file);
         InputStream input = new GZIPInputStream(stored)) {
-      manifest = BackupManifest.parseFrom(input);
+      return parser.parseFrom(input);
     } catch (IOException e) {
       throw new IOException(file + " is not an intact Legate backup: " + e, e);
     }
+  }
+
+  private static BackupManifest readManifest(Path file) throws IOException {
+    BackupManifest manifest = readMessage(file, BackupManifest.parser());
     FormatVersion.requireReadable(file.toString(), manifest.getFormatVersion());
     return manifest;
   }

@@ -1,5 +1,6 @@
 package dev.legate.cluster.backup;
 
+import dev.legate.cluster.concurrent.Parallel;
 import com.google.common.collect.Lists;
 import com.google.common.hash.Hashing;
 import com.google.common.io.ByteSource;
@@ -33,16 +34,19 @@ public final class StateChunks {
       KnownChunks known,
       OutputStream output)
       throws IOException {
+    snapshot.visitFrames(lossCheck, createSplitter(known, chunk -> chunk.writeDelimitedTo(output)));
+  }
+
+  static ShardSnapshot.FrameVisitor createSplitter(
+      KnownChunks known, Parallel.IoConsumer<BackupChunk> chunkConsumer) {
     ByteString.Output buffer = ByteString.newOutput(AVERAGE_CHUNK_BYTES);
-    snapshot.visitFrames(
-        lossCheck,
-        frame -> {
-          frame.writeDelimitedTo(buffer);
-          if (frame.hasEnd() || isBoundary(frame)) {
-            createChunk(buffer.toByteString(), known).writeDelimitedTo(output);
-            buffer.reset();
-          }
-        });
+    return frame -> {
+      frame.writeDelimitedTo(buffer);
+      if (frame.hasEnd() || isBoundary(frame)) {
+        chunkConsumer.accept(createChunk(buffer.toByteString(), known));
+        buffer.reset();
+      }
+    };
   }
 
   /** Returns the snapshot with the content of its files. */

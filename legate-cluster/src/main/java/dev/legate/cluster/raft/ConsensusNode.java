@@ -112,7 +112,7 @@ public final class ConsensusNode implements AutoCloseable {
   }
 
   /** Returns the file that a running node overwrites several times a second. */
-  public static Path resolveProbeFile(Path dataDirectory) {
+  private static Path resolveProbeFile(Path dataDirectory) {
     return GroupDirectory.resolveParent(dataDirectory).resolve("disk-probe");
   }
 
@@ -336,7 +336,7 @@ public final class ConsensusNode implements AutoCloseable {
     if ((!isMember || health.getOwnHealth().getReady()) && isPingFromBeforeRestore(request)) {
       return encodeReply(NodePingReply.newBuilder().setSenderReplaced(true).build());
     }
-    if (!isMember && !isStatusRequestOfAbandonedLineage(request)) {
+    if (!isMember) {
       throw new IOException(
           "node %s was removed from site %s or never added".formatted(callerNode, settings.site()));
     }
@@ -386,16 +386,6 @@ public final class ConsensusNode implements AutoCloseable {
     NodePing ping = NodePing.parseFrom(request.content());
     return ping.hasRestoredAtMillis()
         && ping.getRestoredAtMillis() < peers.findRestoreTime().orElse(0);
-  }
-
-  /** A lost node learns of a forced recovery only from a status, even after its removal. */
-  private boolean isStatusRequestOfAbandonedLineage(PeerRequest request) throws IOException {
-    if (request.operation() != PeerRequest.Operation.GET_STATUS) {
-      return false;
-    }
-    long lineage = MemberStatus.parseFrom(request.content()).getLineage();
-    return lineage != 0
-        && LineageOrigins.hasAbandoned(getLocalStatus(request.groupId()).getOrigin(), lineage);
   }
 
   private MemberStatus getLocalStatus(int groupId) throws IOException {

@@ -21,7 +21,6 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.List;
-import java.util.Optional;
 import java.util.Properties;
 import java.util.Set;
 import java.util.UUID;
@@ -35,7 +34,7 @@ import org.slf4j.LoggerFactory;
  * been complete. Creation and deletion are atomic.
  */
 public final class GroupDirectory {
-  /** The lineage of a metadata shard that has never been restored or recovered by force. */
+  /** The lineage of a metadata shard that has never been restored. */
   public static final long FIRST_LINEAGE = 1;
 
   private static final Logger logger = LoggerFactory.getLogger(GroupDirectory.class);
@@ -51,7 +50,6 @@ public final class GroupDirectory {
   private static final String MEMBERSHIP_FILE = TERM_FILE + ".conf";
   private static final String ORIGIN_FILE = "lineage-origin";
   private static final String LOST_MEMBERS_FILE = "lost-members";
-  private static final String SURVIVOR_FILE = "abandoned-by";
   private static final String HISTORY_MARKER = "has-history";
 
   private final int groupId;
@@ -97,25 +95,6 @@ public final class GroupDirectory {
     create(lineage, members, LogPosition.NONE.term(), true, LineageOrigin.getDefaultInstance());
   }
 
-  /** Abandons the member's lineage. It cannot be opened until {@link #finishForcedRecovery}. */
-  public void beginForcedRecovery(LogPosition lastEntry) throws IOException {
-    writeOrigin(LineageOrigins.createSuccessor(readOrigin(), readLineage(), lastEntry));
-  }
-
-  /**
-   * Makes the member the only one of a new lineage, which begins at {@code position}. The final
-   * rename commits the change.
-   */
-  public void finishForcedRecovery(LogPosition position) throws IOException {
-    long lineage = generateLineage();
-    new LogSegments(resolveLogDirectory(root, readLineage()), this::clearHistory).deleteAll();
-    Files.deleteIfExists(resolveLogFile(MEMBERSHIP_FILE));
-    Files.deleteIfExists(root.resolve(SURVIVOR_FILE));
-    writeMembers(root, List.of());
-    markRecovered();
-    switchLineage(lineage, position);
-  }
-
   /** Returns the entries after {@code applied}, committed or not, without changing any file. */
   public List<CommittedEntry> readEntriesAfter(LogPosition applied) throws IOException {
     LogSegments segments =
@@ -131,7 +110,7 @@ public final class GroupDirectory {
     return MemberStatus.newBuilder()
         .setLineage(readLineage())
         .setOrigin(readOrigin())
-        .setHasHistory(hasHistory() && readSurvivor().isEmpty())
+        .setHasHistory(hasHistory())
         .setLastTerm(lastEntry.term())
         .setLastIndex(lastEntry.index())
         .addAllMembers(membership.members())
@@ -215,16 +194,6 @@ public final class GroupDirectory {
         new LogSegments(resolveLogDirectory(root, readLineage()), this::clearHistory);
     segments.prepare(applied);
     return segments;
-  }
-
-  /** Returns the node whose forced recovery is known to have abandoned this member's lineage. */
-  Optional<String> readSurvivor() throws IOException {
-    Path file = root.resolve(SURVIVOR_FILE);
-    return Files.notExists(file) ? Optional.empty() : Optional.of(Files.readString(file));
-  }
-
-  void writeSurvivor(String node) throws IOException {
-    DurableFiles.write(root.resolve(SURVIVOR_FILE), node.getBytes(UTF_8));
   }
 
   int groupId() {

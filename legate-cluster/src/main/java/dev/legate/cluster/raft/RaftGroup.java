@@ -53,7 +53,7 @@ final class RaftGroup implements ConsensusGroup, MemberRunner.Listener {
   private final PeriodicTask applyTask;
   private final PeriodicTask recoveryTask;
   private final BlockingQueue<Boolean> changeSignal = new ArrayBlockingQueue<>(1);
-  private volatile LineageOrigin origin;
+  private final LineageOrigin origin;
   private volatile boolean draining;
 
   RaftGroup(ConsensusNode consensus, int groupId, LogApplier applier, boolean preferredLeader)
@@ -64,19 +64,10 @@ final class RaftGroup implements ConsensusGroup, MemberRunner.Listener {
     GroupDirectory directory = consensus.getDirectory(groupId);
     lineage = directory.readLineage();
     origin = directory.readOrigin();
-    if (LineageOrigins.hasAbandoned(origin, lineage)) {
-      throw new IOException(
-          "force-recovery was interrupted at shard %d; stop the node and repeat the command"
-              .formatted(groupId));
-    }
     LogPosition applied = applier.getAppliedPosition();
     Set<String> lostMembers = directory.readLostMembers();
     guard = new RecoveryGuard(consensus.nodeName(), lostMembers, applied.index());
-    directory
-        .readSurvivor()
-        .map(survivor -> RecoveryGuard.describeSeparation(Set.of(survivor)))
-        .or(consensus.replacementMarker()::findReason)
-        .ifPresent(guard::markAbandoned);
+    consensus.replacementMarker().findReason().ifPresent(guard::markAbandoned);
     LogSegments segments = directory.prepareLog(applied);
     hadHistory = directory.hasHistory();
     if (applier.getMembership().getMembersCount() == 0) {
@@ -387,42 +378,11 @@ final class RaftGroup implements ConsensusGroup, MemberRunner.Listener {
   }
 
   private void recordStatus(MemberStatus status) {
-    if (LineageOrigins.hasAbandoned(status.getOrigin(), lineage)) {
-      recordAbandonment(status.getNode());
-    }
     if (status.getLineage() != 0 && status.getLineage() != lineage) {
       return;
     }
-    if (origin.getAbandonedLineage() == 0 && status.getOrigin().getAbandonedLineage() != 0) {
-      recordOrigin(status.getOrigin());
-    }
     consensus.generations().recordStatus(groupId, status);
     exclusionProposer.recordAnswer(status);
-  }
-
-  /** Lets this member stop the abandoned lineage after the survivor's disk is gone. */
-  private synchronized void recordOrigin(LineageOrigin reported) {
-    try {
-      consensus.getDirectory(groupId).writeOrigin(reported);
-      origin = reported;
-    } catch (IOException e) {
-      runner.stop(e);
-    }
-  }
-
-  /** Is durable, because the lost members could form a majority whenever the survivor is down. */
-  private void recordAbandonment(String survivor) {
-    String reason = RecoveryGuard.describeSeparation(Set.of(survivor));
-    try {
-      if (guard.markAbandoned(reason)) {
-        consensus.getDirectory(groupId).writeSurvivor(survivor);
-      }
-    } catch (IOException e) {
-      runner.stop(e);
-    }
-    if (guard.findTermFloor().isPresent()) {
-      runner.stop(new IOException(reason));
-    }
   }
 
   private void awaitLeaderChange(

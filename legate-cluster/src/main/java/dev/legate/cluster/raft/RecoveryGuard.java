@@ -64,12 +64,7 @@ final class RecoveryGuard {
         Maps.filterValues(
             statuses,
             status -> status.getLineage() == 0 || status.getLineage() == own.getLineage());
-    boolean abandoned =
-        statuses.values().stream()
-            .anyMatch(status -> LineageOrigins.hasAbandoned(status.getOrigin(), own.getLineage()));
-    boolean sufficient =
-        !abandoned
-            && updateFloor(related, maySkipExcluded ? findSkippedMembers(related) : Set.of());
+    boolean sufficient = updateFloor(related, maySkipExcluded ? findSkippedMembers(related) : Set.of());
     if (!sufficient && related.size() < statuses.size()) {
       waitReason = describeSeparation(Sets.difference(statuses.keySet(), related.keySet()));
     }
@@ -84,7 +79,7 @@ final class RecoveryGuard {
   }
 
   static String describeSeparation(Set<String> nodes) {
-    return "a restore or a forced recovery separated this node's history from that of %s; a node with the abandoned history needs an empty data directory"
+    return "a restore separated this node's history from that of %s; a node with the abandoned history needs an empty data directory"
         .formatted(String.join(", ", nodes));
   }
 

@@ -3,7 +3,6 @@ package dev.legate.cluster.shard;
 import com.google.common.collect.Multimaps;
 import com.google.protobuf.Int32Value;
 import dev.legate.cluster.SiteCluster;
-import dev.legate.cluster.admin.DataLossMarker;
 import dev.legate.cluster.proto.ProjectCopies;
 import dev.legate.cluster.proto.Topology;
 import dev.legate.cluster.rpc.RpcMethod;
@@ -20,7 +19,6 @@ import dev.legate.core.proto.PlacementStep;
 import dev.legate.core.proto.ProjectPlacement;
 import dev.legate.core.proto.Refusal;
 import dev.legate.storage.ShardSnapshot;
-import java.nio.file.Path;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
@@ -31,7 +29,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Gives each project one active copy after a forced recovery, which can leave the directory, the
+ * Gives each project one active copy after the restore of a salvaged backup, which can leave the directory, the
  * source and the target of a move at different steps of it.
  */
 public final class PlacementRepair {
@@ -49,14 +47,12 @@ public final class PlacementRepair {
   private final SiteCluster cluster;
   private final ShardRegistry shards;
   private final ProjectDirectory directory;
-  private final DataLossMarker marker;
 
   public PlacementRepair(
-      SiteCluster cluster, ShardRegistry shards, ProjectDirectory directory, Path dataDirectory) {
+      SiteCluster cluster, ShardRegistry shards, ProjectDirectory directory) {
     this.cluster = cluster;
     this.shards = shards;
     this.directory = directory;
-    marker = DataLossMarker.ofPlacements(dataDirectory);
   }
 
   public void register(RpcServer server) {
@@ -65,12 +61,12 @@ public final class PlacementRepair {
 
   /** Returns whether the directory may be wrong, so that no copy may be activated or dropped. */
   public boolean isPending() {
-    return marker.isPresent();
+    return SiteTopology.read(cluster.staleCatalog()).getPlacementsUnverified();
   }
 
   /** Runs one pass. The repair ends with the first pass that changes nothing. */
   public void repairIfPending() {
-    if (!isPending()) {
+    if (!cluster.isLeader(SiteCluster.METADATA_SHARD_ID) || !isPending()) {
       return;
     }
     Topology topology = SiteTopology.read(cluster.syncCatalog());
@@ -88,8 +84,7 @@ public final class PlacementRepair {
       SiteTopology.update(
           cluster,
           Command.getDefaultInstance(),
-          current -> current.toBuilder().clearMovesHeldAtMillis().build());
-      marker.delete();
+          current -> current.toBuilder().clearMovesHeldAtMillis().clearPlacementsUnverified().build());
     }
   }
 

@@ -1,5 +1,6 @@
 package dev.legate.cluster.witness;
 
+import dev.legate.cluster.topology.SiteTopology;
 import static dev.legate.core.RefusedException.requireAccepted;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
@@ -126,6 +127,11 @@ public final class SiteWitness implements AutoCloseable {
    */
   public int beginIncarnation(int above, IntFunction<List<LocalMutation>> otherMutations) {
     DiskIdentity identity = DiskIdentities.read(cluster.syncCatalog());
+    if (SiteTopology.read(cluster.staleCatalog()).getPlacementsUnverified()) {
+      throw new RefusedException(
+          Refusal.Code.UNAVAILABLE,
+          cluster.site() + " is still locating the projects of its salvaged backup; try again");
+    }
     int ordinal =
         client.query(witness -> witness.allocateOrdinal(Math.max(above, identity.getOrdinal())));
     Command.Builder update =

@@ -6,9 +6,6 @@ import static org.awaitility.Awaitility.await;
 
 import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
-import dev.legate.cluster.admin.ForcedRecovery;
-import dev.legate.cluster.proto.LineageOrigin;
-import dev.legate.cluster.raft.GroupDirectory;
 import dev.legate.core.proto.CommandResult;
 import dev.legate.core.proto.ObjectPayload;
 import dev.legate.core.proto.StoredFile;
@@ -22,15 +19,14 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** The only survivor of three nodes, after the operator has accepted the loss of data. */
-class ForcedRecoveryTest {
+/** The only survivor of three nodes. */
+class SalvageTest {
   private static final long PROJECT_ID = 7;
 
   private TestSite site;
@@ -71,37 +67,18 @@ class ForcedRecoveryTest {
   }
 
   @Test
-  void repeatedCommandFinishesTheInterruptedShard() throws IOException {
+  void repeatedCommandFinishesAnInterruptedSalvage(@TempDir Path backup) throws IOException {
     site.close();
-    GroupDirectory directory = new GroupDirectory(site.getDataDirectory("c"), sourceId);
-    long abandonedLineage = directory.readLineage();
-    // Fails one write, after the database has the new membership and the log is deleted.
-    Files.createDirectory(
-        site.getDataDirectory("c").resolve("raft/shard-" + sourceId + "/.initial-members.tmp"));
-    assertThatThrownBy(this::recoverSurvivor).isInstanceOf(IOException.class);
+    // Fails the last write, after the node has applied its logs.
+    Path obstacle = Files.createDirectory(backup.resolve(".c.survivor.tmp"));
+    assertThatThrownBy(() -> site.salvageNode("c", backup, "c")).isInstanceOf(IOException.class);
+    assertThat(obstacle).doesNotExist();
+    assertThatThrownBy(() -> site.start("c")).hasMessageContaining("legate backup salvage");
 
-    recoverSurvivor();
+    assertThat(site.salvageNode("c", backup, "c").manifestFile()).isPresent();
+    site.restoreSite(backup, "c");
 
-    assertThat(directory.readLineage()).isNotEqualTo(abandonedLineage);
     assertThat(site.read("c", PROJECT_ID, "key")).isEqualTo("before the move");
-  }
-
-  @Test
-  void everyMemberRecordsTheAbandonedLineage() throws IOException {
-    site.close();
-    long expected = new GroupDirectory(site.getDataDirectory("c"), sourceId).readLineage();
-    recoverSurvivor();
-
-    site.wipeDisk("a");
-    site.wipeDisk("b");
-    site.start("a", "b");
-
-    for (String node : List.of("a", "b")) {
-      TestSite.waitUntil(new GroupDirectory(site.getDataDirectory(node), sourceId)::hasHistory);
-      Path file = site.getDataDirectory(node).resolve("raft/shard-" + sourceId + "/lineage-origin");
-      assertThat(LineageOrigin.parseFrom(Files.readAllBytes(file)).getAbandonedLineage())
-          .isEqualTo(expected);
-    }
   }
 
   @Test
@@ -179,10 +156,6 @@ class ForcedRecoveryTest {
   }
 
   private void recoverSurvivor() throws IOException {
-    try (NodeStore store = site.openStore("c")) {
-      new ForcedRecovery(site.getSettings("c"), store, Set.of("a", "b")).execute();
-    }
-    site.start("c");
-    site.awaitReady("c");
+    site.restoreSite(site.salvage("c"), "c");
   }
 }
