@@ -114,10 +114,10 @@ class SeveralSurvivorsTest {
           .hasMessageContaining("needs a new directory");
     }
     Path mixed = Files.createDirectory(directory.resolve("mixed"));
-    for (String name : List.of("d.survivor", "e.survivor")) {
+    for (String name : List.of("a.survivor", "e.survivor")) {
       Files.copy(earlier.resolve(name), mixed.resolve(name));
     }
-    assertThatThrownBy(() -> site.salvageNode("a", mixed, survivors))
+    assertThatThrownBy(() -> site.salvageNode("d", mixed, survivors))
         .hasMessageContaining("A restore has separated");
 
     restoreSurvivors(survivors);

@@ -1,18 +1,16 @@
 package dev.legate.cli.cluster;
 
+import dev.legate.cluster.witness.WitnessDirectory;
 import static java.util.Objects.requireNonNull;
 
 import dev.legate.cli.CommandException;
 import dev.legate.cli.client.ClientOptions;
-import dev.legate.cluster.SiteCluster;
 import dev.legate.cluster.admin.BackupRestorer;
 import dev.legate.cluster.backup.Backup;
 import dev.legate.cluster.backup.BackupDirectory;
 import dev.legate.cluster.backup.BackupSource;
 import dev.legate.cluster.backup.BackupWriter;
 import dev.legate.cluster.proto.BackupManifest;
-import dev.legate.core.ProjectView;
-import dev.legate.core.site.Membership;
 import dev.legate.federation.site.LocalSite;
 import dev.legate.server.config.NodeConfig;
 import dev.legate.server.http.Json;
@@ -113,6 +111,11 @@ public final class BackupCommand {
       })
   void restoreBackup(
       @Mixin ConfigOption configOption,
+      @Option(
+              names = "--new-witness",
+              description =
+                  "The site's witness was lost too. Only peers can then exclude the incarnations after the backup.")
+          boolean isNewWitness,
       @Parameters(
               paramLabel = "BACKUP",
               description =
@@ -125,6 +128,7 @@ public final class BackupCommand {
           "The data directory %s is not empty; move its content away first"
               .formatted(config.dataDirectory()));
     }
+    WitnessDirectory witness = openWitness(config);
     try (Backup backup = Backup.open(file)) {
       BackupManifest manifest = backup.manifest();
       if (!manifest.getSite().equals(config.site())) {
@@ -135,20 +139,17 @@ public final class BackupCommand {
       try (NodeStore store = ConfigOption.openStore(config)) {
         List<Integer> shardIds =
             BackupRestorer.restore(backup, config.toNodeSettings(), store, LocalSite.RESTORED_KEY);
+        if (!isNewWitness && !witness.isInitialized() && BackupRestorer.wasWitnessed(config.toNodeSettings(), store)) {
+          throw new IOException(
+              "cluster.witnessDirectory=%s has no files of site %s. Mount the site's witness, or add --new-witness if it is lost"
+                  .formatted(config.cluster().witnessDirectory(), config.site()));
+        }
         requireNonNull(spec)
             .commandLine()
             .getOut()
             .printf(
-                "Restored shards %s on %s as of %s.%n",
-                shardIds, config.node(), Instant.ofEpochMilli(manifest.getStartedAtMillis()));
-        ProjectView catalog =
-            new ProjectView(
-                store.openShard(SiteCluster.METADATA_SHARD_ID).reader(),
-                config.site(),
-                ProjectView.CATALOG_ID);
-        // Checked last, because the restored data can still be read and exported.
-        Membership.requireUsableIncarnation(
-            config.site(), LocalSite.readIncarnation(catalog, config.site()) + 1);
+                "Restored shards %1$s on %2$s as of %3$s.%nStart the nodes. Then run `legate site rejoin %4$s` at the primary, or `legate site promote --confirm %4$s` here if no other site can be the primary.%n",
+                shardIds, config.node(), Instant.ofEpochMilli(manifest.getStartedAtMillis()), config.site());
       } catch (IOException e) {
         // Leaves the directory as it was, so that the command can be repeated.
         for (Path path : Disk.listUserFiles(config.dataDirectory())) {
@@ -156,13 +157,17 @@ public final class BackupCommand {
         }
         throw e;
       }
-      if (config.federation().sites().size() <= 1) {
-        requireNonNull(spec)
-            .commandLine()
-            .getOut()
-            .println(
-                "Without a replica, the site stays read-only until you run `legate site recover --restores-since-backup COUNT`.");
-      }
     }
+  }
+
+  private static WitnessDirectory openWitness(NodeConfig config) throws IOException {
+    Path path = config.cluster().witnessDirectory();
+    if (path == null) {
+      throw new CommandException(
+          "A restored site takes its incarnation from a witness; set cluster.witnessDirectory");
+    }
+    WitnessDirectory witness = new WitnessDirectory(path, config.site());
+    witness.requireWritable();
+    return witness;
   }
 }

@@ -68,12 +68,14 @@ final class DrainProgress {
   }
 
   static String formatRemaining(JsonNode peer) {
-    if (!peer.hasNonNull("secondsRemaining")) {
-      return "-";
-    }
-    Duration remaining = Duration.ofSeconds(peer.path("secondsRemaining").asLong());
+    return peer.hasNonNull("secondsRemaining")
+        ? formatDuration(Duration.ofSeconds(peer.path("secondsRemaining").asLong()))
+        : "-";
+  }
+
+  static String formatDuration(Duration duration) {
     return "%d:%02d:%02d"
-        .formatted(remaining.toHours(), remaining.toMinutesPart(), remaining.toSecondsPart());
+        .formatted(duration.toHours(), duration.toMinutesPart(), duration.toSecondsPart());
   }
 
   private static long sumField(List<JsonNode> peers, String field) {

@@ -85,6 +85,11 @@ public final class BackupRestorer {
     return shardIds;
   }
 
+  /** Returns whether the restored site had written to a witness before its backup. */
+  public static boolean wasWitnessed(NodeSettings settings, NodeStore store) throws IOException {
+    return DiskIdentities.read(new OfflineNode(settings, store).readCatalog()).getWitnessed();
+  }
+
   private static void importShard(Backup backup, NodeStore store, int shardId) throws IOException {
     try (InputStream snapshot = backup.openSnapshot(shardId)) {
       store.openShard(shardId).importSnapshot(snapshot);

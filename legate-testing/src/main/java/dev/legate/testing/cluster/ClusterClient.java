@@ -42,6 +42,7 @@ public sealed class ClusterClient permits TestCluster {
     return List.copyOf(sites);
   }
 
+  /** Returns the founding primary, also after a promotion. */
   public TestSite primary() {
     return sites.getFirst();
   }
@@ -162,7 +163,7 @@ public sealed class ClusterClient permits TestCluster {
         .forEach(node -> awaitResponse(node.api(user), path, TIMEOUT, isExpected));
   }
 
-  private static void awaitResponse(
+  static void awaitResponse(
       RestClient api, String path, Duration timeout, Predicate<JsonNode> isExpected) {
     AtomicReference<Object> lastResponse = new AtomicReference<>();
     boolean isSatisfied =

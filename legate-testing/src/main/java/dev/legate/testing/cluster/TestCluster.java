@@ -55,11 +55,13 @@ public final class TestCluster extends ClusterClient implements AutoCloseable {
   private static boolean isAotCachePrepared;
 
   private final LocalCluster local;
+  private final SiteRecoveries recoveries;
   private final Map<String, DiskFaultInjector> injectorByNode = new HashMap<>();
 
   private TestCluster(LocalCluster local) {
     super(local.getDescriptor());
     this.local = local;
+    recoveries = new SiteRecoveries(this);
   }
 
   /**
@@ -132,9 +134,54 @@ public final class TestCluster extends ClusterClient implements AutoCloseable {
     }
   }
 
+  /** Starts a restored, rolled-back or empty site, and promotes it if it was the primary. */
+  public void recoverSite(TestSite site) {
+    if (site.name().equals(findPrimary().name())) {
+      promoteSite(site);
+    } else {
+      rejoinSite(site);
+    }
+  }
+
+  /** Starts {@code site}, runs {@code legate site rejoin --replace}, and waits for its nodes. */
+  public void rejoinSite(TestSite site) {
+    site.nodes().forEach(this::startNode);
+    recoveries.rejoinSite(site);
+    site.nodes().forEach(this::awaitReady);
+  }
+
+  /** Starts {@code site}, runs {@code legate site promote}, and waits for its nodes. */
+  public void promoteSite(TestSite site, TestSite... lostSites) {
+    site.nodes().forEach(this::startNode);
+    recoveries.promoteSite(site, List.of(lostSites));
+    site.nodes().forEach(this::awaitReady);
+  }
+
+  /** Returns the site of the last {@link #promoteSite}, or the founding primary. */
+  public TestSite findPrimary() {
+    return recoveries.getPrimary();
+  }
+
+  /** Waits until the status of {@code site} has {@code state}, such as "detached". */
+  public void awaitState(TestSite site, String state) {
+    recoveries.awaitState(site, state);
+  }
+
+  /** Erases the positions in the witness of a stopped site, which then misses a rollback. */
+  public void hideRollback(TestSite site) {
+    try (Stream<Path> files = Files.walk(local.getDirectory().witnessDirectory(site.name()))) {
+      for (Path file : files.filter(path -> path.toString().endsWith(".positions")).toList()) {
+        Files.delete(file);
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
   /** Sends SIGKILL to all nodes of {@code site} at once. */
   public void killSite(TestSite site) {
-    local.killSite(site.name());
+    ManagedProcess.forEachConcurrently(
+        site.nodes().stream().map(this::process).toList(), ManagedProcess::kill);
   }
 
   /** Starts all nodes of {@code site} and waits until they are ready. */

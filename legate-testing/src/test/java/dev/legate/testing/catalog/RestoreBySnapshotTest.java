@@ -100,7 +100,7 @@ class RestoreBySnapshotTest {
 
       cluster.restoreSite(site, backup);
       receiver.setResponseStatus(202);
-      cluster.startSite(site);
+      cluster.recoverSite(site);
 
       List<Received> rebuilt = receiver.awaitDeliveries(202, EVENT_COUNT);
       assertThat(rebuilt)

@@ -65,7 +65,7 @@ class RestoreSettingsTest {
 
       cluster.restoreSite(site, backup);
       receiver.clearDeliveries();
-      cluster.startSite(site);
+      cluster.recoverSite(site);
 
       var _ = receiver.awaitBodyContaining(expectedIds.getLast());
       assertThat(receiver.listPushedIds(REF)).as("pushes after the restore").isEqualTo(expectedIds);
@@ -113,7 +113,7 @@ class RestoreSettingsTest {
       ObjectNode config = yaml.readValue(configFile, ObjectNode.class);
       config.withObject("/cluster").remove(List.of("payloadRetention", "recordRetention"));
       yaml.writeValue(configFile, config);
-      cluster.startSite(site);
+      cluster.recoverSite(site);
 
       String laterId = pushCommit(git, "after the restore");
       var _ = receiver.awaitBodyContaining(laterId);
@@ -169,7 +169,7 @@ class RestoreSettingsTest {
     cluster.restoreSite(site, backup);
     receiver.clearDeliveries();
     backlogReceiver.clearDeliveries();
-    cluster.startSite(site);
+    cluster.recoverSite(site);
 
     receiver.awaitDeliveries(200, 2);
     backlogReceiver.awaitDeliveries(200, 1);

@@ -38,7 +38,7 @@ class RestoredAccessTest {
   }
 
   @Test
-  void disclosesNoDataToAdministratorsWhileRecovering() {
+  void disclosesNoDataToAdministratorsBeforeItsRejoin() {
     TestSite site = cluster.replica();
     RestClient admin = site.api(cluster.admin());
     Path backup = createBackup();
@@ -51,8 +51,10 @@ class RestoredAccessTest {
     assertThat(
             site.runCli(cluster.admin(), "backup", "create", directory.resolve("copy").toString())
                 .output())
-        .contains("error: ", "until it has recovered");
+        .contains("error: ", "restored from a backup");
     site.runCli(cluster.admin(), "node", "list").requireSuccess();
+    cluster.healLink();
+    cluster.rejoinSite(site);
   }
 
   @Test
@@ -62,7 +64,7 @@ class RestoredAccessTest {
     WebSession session = WebSession.signIn(site.url(), user.token());
     String link = site.runCli(user, "user", "sign-in").requireSuccess().stdout().strip();
     cluster.restoreSite(site, createBackup());
-    cluster.startSite(site);
+    cluster.recoverSite(site);
     cluster.awaitConvergence();
 
     assertThat(session.get("/projects").statusCode()).isEqualTo(303);

@@ -401,7 +401,8 @@ class SingleSignOnTest {
       // Long enough for several attempts to deliver the report.
       Thread.sleep(Duration.ofSeconds(5));
     } finally {
-      cluster.recoverFromFaults();
+      cluster.healLink();
+      cluster.promoteSite(primary);
     }
     cluster.awaitConvergence();
 

@@ -84,7 +84,7 @@ class LegacySettingsTest {
       cluster.awaitConvergence();
 
       cluster.restoreSite(site, backup);
-      cluster.startSite(site);
+      cluster.recoverSite(site);
 
       assertThat(api.get("/api/v3/orgs/acme/hooks").findValuesAsText("url")).contains(HOOK_URL);
       assertThat(api.get("/api/legate/v1/orgs/acme/lease-defaults").findValuesAsText("scope"))
@@ -117,7 +117,7 @@ class LegacySettingsTest {
       cluster.restoreSite(site, backup);
       entries.put(keyPrefix + "/00000001", hook.setId(1).build().toByteString());
       writeLocalEntries(cluster, site.node(0), entries);
-      cluster.startSite(site);
+      cluster.recoverSite(site);
 
       assertThat(api.get("/api/v3/orgs/acme/hooks").findValuesAsText("id"))
           .as("hook IDs")
@@ -141,7 +141,7 @@ class LegacySettingsTest {
           cluster,
           site.node(0),
           Map.of("suspension/" + userId, ByteString.copyFromUtf8(user.login())));
-      cluster.startSite(site);
+      cluster.recoverSite(site);
 
       assertThat(site.api(user).send("GET", "/api/v3/user", null).status())
           .as("status for the unsuspended user")
@@ -189,7 +189,7 @@ class LegacySettingsTest {
 
       cluster.restoreSite(site, backup);
       receiver.clearDeliveries();
-      cluster.startSite(site);
+      cluster.recoverSite(site);
       String laterId = git.commitFile("file", "second", "Change the file");
       git.run("push", "origin", "HEAD:" + ref);
       var _ = receiver.awaitBodyContaining(laterId);

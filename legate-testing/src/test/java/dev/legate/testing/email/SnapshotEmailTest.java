@@ -60,7 +60,7 @@ class SnapshotEmailTest {
       cluster.restoreSite(homeSite, backup);
       assertThat(smtp.deliveries).isEmpty();
       smtp.deferredRecipients.clear();
-      cluster.startSite(homeSite);
+      cluster.recoverSite(homeSite);
 
       await().atMost(TestCluster.TIMEOUT).until(() -> smtp.deliveries.contains(address));
       String logLine = "Sent a snapshot of project " + primary.get(project.apiPath("")).path("id");

@@ -14,7 +14,6 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.MethodOrderer;
@@ -120,7 +119,7 @@ class AddedSiteTest {
     cluster.awaitConvergence();
 
     cluster.restoreSite(cluster.primary(), backup);
-    cluster.startSite(cluster.primary());
+    cluster.recoverSite(cluster.primary());
 
     assertThat(cluster.primary().smartHttp(cluster.admin(), main.project()).listRefs())
         .as("refs of the restored primary")
@@ -134,17 +133,12 @@ class AddedSiteTest {
 
   @Test
   @Order(4)
-  void recoveringPrimaryTakesTheAddressesOfAReplica() {
-    TestSite primary = cluster.primary();
-    RestClient api = primary.api(cluster.admin());
-    cluster.cutLinkAndAwaitDetection();
-    api.post("/api/legate/v1/recovery", Map.of());
+  void addedSiteRejoinsWithEmptyDisks() {
+    cluster.local().wipeSite(austin.name());
 
-    var result = primary.runCli(cluster.admin(), "site", "add", "austin");
+    cluster.rejoinSite(austin);
 
-    assertThat(result.exitCode()).as(result.stderr()).isZero();
-    assertThat(result.stdout()).contains("The recovery now includes austin");
-    cluster.healLink();
-    cluster.awaitReady(primary.node(0));
+    main.verifyContent(austin);
+    main.fork("austin/rejoined").push(austin, "review.create");
   }
 }

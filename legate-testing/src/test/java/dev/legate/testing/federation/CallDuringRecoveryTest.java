@@ -1,6 +1,7 @@
 package dev.legate.testing.federation;
 
-import static dev.legate.testing.federation.Conditions.STATUS_PATH;
+import java.util.concurrent.CompletableFuture;
+import static dev.legate.testing.federation.Conditions.readState;
 import static dev.legate.testing.federation.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -41,7 +42,8 @@ class CallDuringRecoveryTest {
       // Recovering the 5 MB takes 40 s.
       cluster.setBandwidth(1_000_000);
       double earlierBytes = cluster.sumMetric(bangalore, SENT_BYTES_METRIC);
-      cluster.startNode(frankfurt.node(0));
+      CompletableFuture<Void> promotion =
+          CompletableFuture.runAsync(() -> cluster.promoteSite(frankfurt));
       waitUntil(
           "the start of the transfer",
           () -> cluster.sumMetric(bangalore, SENT_BYTES_METRIC) > earlierBytes + 100_000);
@@ -54,10 +56,10 @@ class CallDuringRecoveryTest {
       assertThat(stopwatch.elapsed())
           .as("duration of the push with rejections=%s", rejections)
           .isLessThan(PROGRESS_TIMEOUT);
-      assertThat(rejections).contains("frankfurt was restored from a backup");
-      assertThat(frankfurt.api(admin).get(STATUS_PATH).path("recovering").asBoolean()).isTrue();
+      assertThat(rejections).contains("frankfurt").doesNotContain("outcome unknown");
+      assertThat(readState(frankfurt, admin)).isEqualTo("promoting");
       cluster.setBandwidth(1_000_000_000);
-      cluster.awaitReady(frankfurt.node(0));
+      promotion.join();
       cluster.awaitConvergence();
       topic.verifyContent(frankfurt);
       forwarded.push(bangalore);

@@ -1,5 +1,7 @@
 package dev.legate.testing.federation;
 
+import dev.legate.testing.cluster.Endpoint;
+import dev.legate.testing.cluster.TestUser;
 import static org.awaitility.Awaitility.await;
 
 import dev.legate.cli.CommandException;
@@ -17,5 +19,9 @@ public final class Conditions {
         .atMost(ClusterClient.TIMEOUT)
         .ignoreExceptionsInstanceOf(CommandException.class)
         .until(condition);
+  }
+
+  static String readState(Endpoint endpoint, TestUser user) {
+    return endpoint.api(user).get(STATUS_PATH).path("state").asText();
   }
 }

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.dataformat.yaml.YAMLMapper;
-import dev.legate.cli.local.Polling;
 import dev.legate.cluster.NodeAddress;
 import dev.legate.server.config.NodeConfig;
 import dev.legate.testing.benchmark.federation.TrackedBranch;
@@ -14,11 +13,9 @@ import dev.legate.testing.cluster.TestCluster;
 import dev.legate.testing.cluster.TestNode;
 import dev.legate.testing.cluster.TestSite;
 import dev.legate.testing.cluster.TestUser;
-import dev.legate.testsupport.ExpectedFailure;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -29,8 +26,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** A site's old node returns after a restore onto a node with another name and address. */
 class ReplacedSiteTest {
-  private static final String REFUSAL = "was replaced by its incarnation 1";
-  private static final String REPLACED_METRIC = "\nlegate_site_replaced\\S* ";
+  private static final String REFUSAL = "has replaced these disks";
+  private static final String REPLACED_METRIC = "\nlegate_site_disks\\S*state=\"outdated\"\\S* ";
 
   @ParameterizedTest
   @ValueSource(strings = {"frankfurt", "bangalore"})
@@ -66,11 +63,10 @@ class ReplacedSiteTest {
 
       assertRefusesUsers(oldNode, admin, branch);
 
-      // The restore turns out to be a rehearsal.
+      // The restored node is lost too, and the old one has a push that no other has.
       cluster.wipeNode(newNode);
       cluster.healLink();
-      oldNode.runCli(admin, "site", "recover").requireSuccess();
-      cluster.awaitReady(oldNode);
+      cluster.recoverSite(toSite(oldNode));
 
       branch.verifyContent(oldNode);
       assertThat(readMetrics(oldNode, admin)).containsPattern(REPLACED_METRIC + "0");
@@ -102,27 +98,19 @@ class ReplacedSiteTest {
   }
 
   @Test
-  @ExpectedFailure(
-      journal = "bugs/peer-refuses-restored-node.md",
-      message = "readiness of the restored node")
   void restoreReadmitsRemovedNode(@TempDir Path backup) throws IOException {
     try (TestCluster cluster = TestCluster.builder().nodesPerSite(1).spareNodesPerSite(1).start()) {
       TestNode founder = cluster.primary().node(0);
       replaceFounderAndBackUp(cluster, backup);
 
-      startRestoreAsOnlyNode(cluster, founder, backup);
+      restoreAsOnlyNode(cluster, founder, backup);
 
-      assertThat(Polling.waitUntil(Duration.ofSeconds(30), founder::isReady))
-          .as("readiness of the restored node")
-          .isTrue();
+      assertThat(founder.isReady()).as("readiness of the restored node").isTrue();
     }
   }
 
   @Test
-  @ExpectedFailure(
-      journal = "bugs/removed-node-stops-primary.md",
-      message = "replacement of the live primary by the removed node")
-  void removedNodeCannotReplacePrimaryAfterReplicaRestart() {
+  void removedNodeCannotReplacePrimaryAfterReplicaRestart(@TempDir Path backup) throws IOException {
     try (TestCluster cluster = TestCluster.builder().nodesPerSite(3).start()) {
       TestSite primary = cluster.primary();
       List<TestNode> liveNodes = List.of(primary.node(0), primary.node(1));
@@ -137,32 +125,30 @@ class ReplacedSiteTest {
       removedNode
           .runCli(
               admin,
-              "node",
-              "force-recovery",
+              "backup",
+              "salvage",
               "--config=" + cluster.local().getDirectory().configFile(removedNode.name()),
-              "--lost=frankfurt-1,frankfurt-2",
-              "--accept-data-loss")
+              "--survivors=" + removedNode.name(),
+              backup.toString())
           .requireSuccess();
 
       liveNodes.forEach(node -> cluster.process(node).pause());
       cluster.killSite(cluster.replica());
-      cluster.startNode(removedNode);
+      cluster.wipeNode(removedNode);
+      startRestoreAsOnlyNode(cluster, removedNode, backup);
       cluster.startSite(cluster.replica());
-      // A replica that refuses the removed node lets this wait time out.
-      var _ = Polling.waitUntil(TestCluster.TIMEOUT, removedNode::isReady);
+      cluster.awaitState(toSite(removedNode), "detached");
+      waitUntil(
+          "the link of the removed node",
+          () -> removedNode.api(admin).get(Conditions.STATUS_PATH).at("/peers/0/connected").asBoolean());
       liveNodes.forEach(node -> cluster.process(node).resume());
 
-      assertThat(
-              Polling.waitUntil(
-                  TestCluster.TIMEOUT,
-                  () ->
-                      liveNode
-                          .api(admin)
-                          .send("GET", "/api/v3/user/repos", null)
-                          .toString()
-                          .contains(REFUSAL)))
-          .as("replacement of the live primary by the removed node")
-          .isFalse();
+      assertThat(removedNode.isReady()).as("readiness of the removed node").isFalse();
+      liveNodes.forEach(cluster::awaitReady);
+      TrackedBranch branch = new TrackedBranch(admin, cluster.createProject(admin), "main");
+      branch.push(liveNode);
+      cluster.awaitConvergence();
+      branch.verifyContent(cluster.replica());
     }
   }
 
@@ -174,19 +160,7 @@ class ReplacedSiteTest {
       TestUser admin = cluster.admin();
       TrackedBranch branch = new TrackedBranch(admin, cluster.createProject(admin), "main");
       replaceFounderAndBackUp(cluster, backup);
-      startRestoreAsOnlyNode(cluster, founder, backup);
-      waitUntil(
-          "the report that the replica refuses the removed name",
-          () ->
-              founder
-                  .api(admin)
-                  .get(Conditions.STATUS_PATH)
-                  .path("recoveryWaitReason")
-                  .asText()
-                  .contains("restart each node of bangalore"));
-      cluster.process(cluster.replica().node(0)).kill();
-      cluster.startNode(cluster.replica().node(0));
-      cluster.awaitReady(founder);
+      restoreAsOnlyNode(cluster, founder, backup);
       cluster.wipeNode(founder);
       cluster.startNode(successor);
       assertRefusesUsers(successor, admin, branch);
@@ -208,7 +182,7 @@ class ReplacedSiteTest {
         "node",
         "recover-admin",
         "--config=" + cluster.local().getDirectory().configFile(node.name()),
-        "--restores-since-backup=1",
+        "--promote",
         login);
   }
 
@@ -254,7 +228,11 @@ class ReplacedSiteTest {
   private static void restoreAsOnlyNode(TestCluster cluster, TestNode node, Path backup)
       throws IOException {
     startRestoreAsOnlyNode(cluster, node, backup);
-    cluster.awaitReady(node);
+    cluster.recoverSite(toSite(node));
+  }
+
+  private static TestSite toSite(TestNode node) {
+    return new TestSite(node.site(), node.url(), List.of(node));
   }
 
   private static void startRestoreAsOnlyNode(TestCluster cluster, TestNode node, Path backup)

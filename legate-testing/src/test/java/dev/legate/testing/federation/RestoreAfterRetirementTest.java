@@ -10,7 +10,6 @@ import dev.legate.testing.cluster.TestCluster;
 import dev.legate.testing.cluster.TestProject;
 import dev.legate.testing.cluster.TestSite;
 import dev.legate.testing.cluster.TestUser;
-import dev.legate.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Map;
@@ -30,26 +29,16 @@ class RestoreAfterRetirementTest {
       TestProject project = cluster.createProject(admin);
       TrackedBranch main = new TrackedBranch(admin, project, "main");
       main.push(frankfurt);
-      String commitId = api.get(project.apiPath("/git/refs/heads/main")).at("/object/sha").asText();
       cluster.awaitConvergence();
       frankfurt.runCli(admin, "backup", "create", backup.toString()).requireSuccess();
       cluster.cutLinkAndAwaitDetection();
-      main.fork("bangalore/undelivered").push(bangalore);
+      TrackedBranch undelivered = main.fork("bangalore/undelivered");
+      undelivered.push(bangalore);
       frankfurt
           .runCli(admin, "site", "retire", "bangalore", "--confirm=bangalore")
           .requireSuccess();
       cluster.healLink();
-      waitUntil(
-          "the refusal of writes at the retired site",
-          () ->
-              bangalore
-                      .api(admin)
-                      .send(
-                          "POST",
-                          project.apiPath("/statuses/" + commitId),
-                          Map.of("state", "success"))
-                      .status()
-                  == 403);
+      cluster.awaitState(bangalore, "detached");
       cluster.startNode(austin.node(0));
       frankfurt.runCli(admin, "site", "add", "austin").requireSuccess();
       cluster.awaitReady(austin.node(0));
@@ -60,32 +49,22 @@ class RestoreAfterRetirementTest {
       cluster.restoreSite(frankfurt, backup);
       cluster.startNode(frankfurt.node(0));
 
-      waitUntil(
-          "the recovery's end or its request",
-          () ->
-              frankfurt.node(0).isReady()
-                  || api.get(STATUS_PATH).toString().contains("legate site retire bangalore"));
+      cluster.awaitState(frankfurt, "detached");
       assertThat(frankfurt.node(0).isReady()).as("readiness without austin").isFalse();
-      cluster.startNode(austin.node(0));
-      frankfurt.runCli(admin, "site", "add", "austin", "--no-wait").requireSuccess();
-      frankfurt
-          .runCli(admin, "site", "retire", "bangalore", "--confirm=bangalore")
-          .requireSuccess();
-      cluster.awaitReady(frankfurt.node(0));
+
+      cluster.startSite(austin);
+      cluster.promoteSite(frankfurt);
+
       main.verifyContent(frankfurt);
-      waitUntil(
-          "the rescue",
-          () -> frankfurt.smartHttp(admin, project).listRefs("refs/rescue/").size() == 1);
       assertThat(frankfurt.smartHttp(admin, project).listRefs("refs/heads/bangalore/")).isEmpty();
+      cluster.rejoinSite(bangalore);
+      undelivered.verifyContent(frankfurt);
       assertThat(api.get(STATUS_PATH).path("stoppedStreams")).isEmpty();
     }
   }
 
   @Test
-  @ExpectedFailure(
-      journal = "bugs/recovery-from-retired-site.md",
-      message = "branches of the retired site")
-  void retirementThatReachedNoOtherSiteSurvivesTheRestore(@TempDir Path backup) throws IOException {
+  void restoredPrimaryTakesNoRecordsOfASiteThatItNamesAsLost(@TempDir Path backup) throws IOException {
     try (TestCluster cluster = TestCluster.builder().nodesPerSite(1).start()) {
       TestSite frankfurt = cluster.primary();
       TestUser admin = cluster.admin();
@@ -100,7 +79,8 @@ class RestoreAfterRetirementTest {
 
       cluster.restoreSite(frankfurt, backup);
       cluster.healLink();
-      cluster.startSite(frankfurt);
+      cluster.promoteSite(frankfurt, cluster.replica());
+      cluster.awaitState(cluster.replica(), "detached");
 
       assertThat(frankfurt.smartHttp(admin, project).listRefs("refs/heads/bangalore/"))
           .as("branches of the retired site")
@@ -140,22 +120,17 @@ class RestoreAfterRetirementTest {
 
       cluster.restoreSite(frankfurt, backup);
       cluster.startNode(frankfurt.node(0));
-      cluster.startSite(bangalore);
-      waitUntil(
-          "the wait for austin",
-          () -> api.get(STATUS_PATH).path("recoveryWaitReason").asText().contains("austin"));
+      cluster.startNode(bangalore.node(0));
+      cluster.awaitState(frankfurt, "detached");
+      assertThat(frankfurt.runCli(admin, "site", "promote", "--confirm=frankfurt").stderr())
+          .contains("error: ", "austin");
       cluster.startSite(austin);
+      cluster.promoteSite(frankfurt);
+      cluster.rejoinSite(bangalore);
 
-      waitUntil(
-          "the recovery's end or a fault",
-          () ->
-              frankfurt.node(0).isReady()
-                  || !api.get(STATUS_PATH).path("stoppedStreams").isEmpty());
       assertThat(api.get(STATUS_PATH).path("stoppedStreams")).as("stopped streams").isEmpty();
       topic.verifyContent(frankfurt);
-      waitUntil(
-          "the rescue",
-          () -> frankfurt.smartHttp(admin, project).listRefs("refs/rescue/").size() == 1);
+      assertThat(frankfurt.smartHttp(admin, project).listRefs("refs/rescue/")).hasSize(1);
     }
   }
 }

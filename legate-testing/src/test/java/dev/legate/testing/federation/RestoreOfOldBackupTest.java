@@ -51,27 +51,21 @@ class RestoreOfOldBackupTest {
   }
 
   @Test
-  void sitesThatAreRestoredTogetherWaitForTheRestoreCount() {
+  void sitesThatAreRestoredTogetherWaitForAPromotion() {
     cluster.sites().forEach(this::createBackup);
     cluster.sites().forEach(site -> cluster.restoreSite(site, directory.resolve(site.name())));
     cluster.nodes().forEach(cluster::startNode);
-
     for (TestSite site : cluster.sites()) {
-      waitUntil(
-          "the recovery's end or its request",
-          () -> site.node(0).isReady() || readStatus(site).contains("--restores-since-backup"));
-      assertThat(site.node(0).isReady()).as("state without a count").isFalse();
+      cluster.awaitState(site, "detached");
+      assertThat(site.node(0).isReady()).as("readiness before a promotion").isFalse();
     }
-    cluster.cutLink();
-    cluster.sites().parallelStream()
-        .forEach(site ->
-            site.runCli(admin, "site", "recover", "--restores-since-backup=2").requireSuccess());
-    cluster.healLink();
-    cluster.nodes().forEach(cluster::awaitReady);
-    cluster.awaitConvergence();
 
-    assertThat(frankfurt.api(admin).get("/api/legate/v1/sites").findValuesAsText("incarnation"))
-        .containsExactly("3", "3");
+    cluster.promoteSite(frankfurt);
+    cluster.rejoinSite(bangalore);
+
+    main.push(bangalore);
+    cluster.awaitConvergence();
+    cluster.sites().forEach(main::verifyContent);
   }
 
   @Test
@@ -97,9 +91,7 @@ class RestoreOfOldBackupTest {
 
     cluster.restoreSite(frankfurt, backup);
     cluster.setBandwidth(1_000_000_000);
-    cluster.startNode(frankfurt.node(0));
-
-    waitUntil("the recovery of the primary", frankfurt.node(0)::isReady);
+    cluster.promoteSite(frankfurt);
     cluster.awaitConvergence();
     small.verifyContent(frankfurt);
     large.verifyContent(bangalore);
@@ -124,7 +116,7 @@ class RestoreOfOldBackupTest {
     cluster.restoreSite(bangalore, backup);
     cluster.setBandwidth(4_000_000);
     double earlierBytes = cluster.sumMetric(frankfurt, SENT_BYTES_METRIC);
-    cluster.startNode(bangalore.node(0));
+    startRejoin();
     waitUntil(
         "the transfer of the rows",
         () -> cluster.sumMetric(frankfurt, SENT_BYTES_METRIC) > earlierBytes + 3e6);
@@ -132,7 +124,7 @@ class RestoreOfOldBackupTest {
     cluster.killSite(frankfurt);
     cluster.setBandwidth(1_000_000_000);
     cluster.startSite(frankfurt);
-    cluster.awaitReady(bangalore.node(0));
+    cluster.awaitState(bangalore, "serving");
     cluster.awaitConvergence();
 
     // The pack has 2.1 MB, and the compressed rows 2.7 MB.
@@ -160,7 +152,7 @@ class RestoreOfOldBackupTest {
     cluster.restoreSite(bangalore, backup);
     cluster.setBandwidth(16_000_000);
     double earlierBytes = cluster.sumMetric(frankfurt, SENT_BYTES_METRIC);
-    cluster.startNode(bangalore.node(0));
+    startRejoin();
     waitUntil(
         "the transfer of most blobs",
         () -> cluster.sumMetric(frankfurt, SENT_BYTES_METRIC) > earlierBytes + 12e6);
@@ -172,7 +164,7 @@ class RestoreOfOldBackupTest {
     cluster.setBandwidth(1_000_000_000);
     cluster.healLink();
     cluster.startSite(frankfurt);
-    cluster.awaitReady(bangalore.node(0));
+    cluster.awaitState(bangalore, "serving");
     cluster.awaitConvergence();
 
     assertThat(cluster.sumMetric(frankfurt, SENT_BYTES_METRIC))
@@ -183,7 +175,7 @@ class RestoreOfOldBackupTest {
   }
 
   @Test
-  void replicaThatARecoveringPrimaryRetiredIsRescued() {
+  void replicaThatARestoredPrimarySealedIsRescued() {
     Path backup = createBackup(frankfurt);
     cluster.createUser("priya");
     TrackedBranch lost = main.fork("frankfurt/lost");
@@ -193,35 +185,31 @@ class RestoreOfOldBackupTest {
     }
     cluster.awaitConvergence();
     cluster.cutLink();
-    lost.fork("bangalore/first").tryPush(bangalore, 2 << 20).requireAcknowledged();
-    bangalore
-        .api(admin)
-        .post(project.apiPath("/issues/" + lostNumber + "/comments"), Map.of("body", "Text"));
-    lost.fork("bangalore/second").push(bangalore);
+    TrackedBranch first = lost.fork("bangalore/first");
+    first.tryPush(bangalore, 2 << 20).requireAcknowledged();
+    String commentsPath = project.apiPath("/issues/" + lostNumber + "/comments");
+    bangalore.api(admin).post(commentsPath, Map.of("body", "Text"));
+    TrackedBranch second = lost.fork("bangalore/second");
+    second.push(bangalore);
     cluster.restoreSite(frankfurt, backup);
-    cluster.startNode(frankfurt.node(0));
-    waitUntil("the start", () -> readStatus(frankfurt).contains("recovering"));
-    frankfurt
-        .runCli(
-            admin,
-            "site",
-            "retire",
-            "bangalore",
-            "--confirm=bangalore",
-            "--restores-since-backup=0")
-        .requireSuccess();
-
+    cluster.promoteSite(frankfurt, bangalore);
     cluster.healLink();
 
-    waitUntil(
-        "the rescue or a fault",
-        () ->
-            frankfurt.smartHttp(admin, project).listRefs("refs/rescue/").size() == 2
-                || readStatus(frankfurt).contains("rolled back"));
+    cluster.rejoinSite(bangalore);
+
+    List.of(lost, first, second).forEach(branch -> branch.verifyContent(frankfurt));
+    assertThat(frankfurt.api(admin).get(commentsPath).findValuesAsText("body")).containsExactly("Text");
     assertThat(frankfurt.api(admin).get(STATUS_PATH).path("stoppedStreams"))
         .as("stopped streams")
         .isEmpty();
     new TrackedBranch(admin, project, "later").push(frankfurt);
+  }
+
+  private void startRejoin() {
+    cluster.startNode(bangalore.node(0));
+    waitUntil(
+        "the start of the rejoin",
+        () -> frankfurt.api(admin).post("/api/legate/v1/sites/bangalore/rejoin", Map.of()).has("sites"));
   }
 
   private void awaitTrimming() {
@@ -229,10 +217,6 @@ class RestoreOfOldBackupTest {
     waitUntil(
         "the trimming of the log",
         () -> frankfurt.api(admin).get(path).path("retainedRecords").asLong(-1) == 0);
-  }
-
-  private String readStatus(TestSite site) {
-    return site.api(admin).get(STATUS_PATH).toString();
   }
 
   @CanIgnoreReturnValue

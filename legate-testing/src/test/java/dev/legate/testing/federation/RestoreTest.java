@@ -1,6 +1,6 @@
 package dev.legate.testing.federation;
 
-import static dev.legate.testing.federation.Conditions.STATUS_PATH;
+import java.util.concurrent.CompletableFuture;
 import static dev.legate.testing.federation.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -63,8 +63,7 @@ class RestoreTest {
           cluster.restoreSite(site, backup);
           cluster.cutLink();
           cluster.startNode(site.node(0));
-          waitUntil(
-              "the start", () -> site.api(user).get(STATUS_PATH).path("recovering").asBoolean());
+          cluster.awaitState(site, "detached");
           waitUntil(
               "the shards",
               () ->
@@ -80,7 +79,7 @@ class RestoreTest {
           assertThat(site.api(user).send("GET", "/api/v3/user/repos", null).status())
               .isEqualTo(503);
           cluster.healLink();
-          deleteProjectsDuringRecovery(cluster, site, user);
+          recoverWhileDeletingProjects(cluster, site, user);
           pushes.awaitProgress();
           pushes.stopAndVerify(List.of(liveSite));
           cluster.awaitConvergence();
@@ -120,16 +119,13 @@ class RestoreTest {
       }
       cluster.healLink();
       cluster.nodes().forEach(cluster::startNode);
+      cluster.promoteSite(cluster.primary());
+      cluster.rejoinSite(replica);
       for (TestSite site : cluster.sites()) {
-        waitUntil(
-            "the restore count",
-            () ->
-                site.api(cluster.admin())
-                    .post("/api/legate/v1/recovery", Map.of("restoresSinceBackup", 0))
-                    .has("recovering"));
+        assertThat(replica.api(user).get(main.project().apiPath("/pulls")).findValuesAsText("ref"))
+            .contains(site.name() + "/undelivered");
       }
-      cluster.nodes().forEach(cluster::awaitReady);
-      awaitRecovery(replica, user);
+
       cluster.cutLink();
       openReview(replica, user, main.fork(replica.name() + "/restored"));
 
@@ -160,39 +156,12 @@ class RestoreTest {
       for (int restoreCount = 0; restoreCount < 2; restoreCount++) {
         cluster.restoreSite(site, backup);
         cluster.startSite(site);
-        assertThat(site.runCli(admin, "site", "recover").stderr())
-            .contains("--restores-since-backup");
         assertThat(main.tryPush(site, 1).rejections().toString())
-            .contains("read-only", "legate site recover");
-
-        site.runCli(admin, "site", "recover", "--restores-since-backup=" + restoreCount)
-            .requireSuccess();
+            .contains("restored from a backup", "legate site promote");
+        cluster.promoteSite(site);
         openReview(site, admin, main.fork("topic"));
       }
       assertThat(numbersAndIds).doesNotHaveDuplicates();
-    }
-  }
-
-  @Test
-  void restoreBeyondTheLimitSaysThatTheSiteIsReadOnly() {
-    try (TestCluster cluster = TestCluster.builder().nodesPerSite(1).start()) {
-      TestSite site = cluster.replica();
-      TestUser admin = cluster.admin();
-      TrackedBranch branch = createMainBranch(cluster, admin).fork("bangalore/topic");
-      site.runCli(admin, "site", "recover", "--restores-since-backup=19").requireSuccess();
-      Path backup = createBackup(cluster, site);
-      branch.push(site);
-      cluster.awaitConvergence();
-
-      assertThat(site.runCli(admin, "site", "recover").stderr()).contains("more than 20 restores");
-      assertThatThrownBy(() -> cluster.restoreSite(site, backup))
-          .hasMessageContaining("more than 20 restores");
-      cluster.startSite(site);
-      awaitRecovery(site, admin);
-
-      branch.verifyContent(site);
-      assertThat(branch.tryPush(site, 1).rejections().toString()).contains("more than 20 restores");
-      assertThat(cluster.sumMetric(site, "legate_site_recovering")).isEqualTo(1);
     }
   }
 
@@ -225,12 +194,14 @@ class RestoreTest {
     return main;
   }
 
-  /** The requests reach a recovering replica, which can confirm them only afterwards. */
-  private static void deleteProjectsDuringRecovery(
+  /** A deletion waits for each replica, until that confirms it or is sealed. */
+  private static void recoverWhileDeletingProjects(
       TestCluster cluster, TestSite site, TestUser user) {
     RestClient api = cluster.primary().api(user);
     List<String> paths = new ArrayList<>();
     try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+      CompletableFuture<Void> recovery =
+          CompletableFuture.runAsync(() -> cluster.recoverSite(site), executor);
       await()
           .atMost(ClusterClient.TIMEOUT)
           .pollInterval(Duration.ofMillis(500))
@@ -244,8 +215,9 @@ class RestoreTest {
               paths.add(path);
               executor.execute(() -> api.send("DELETE", path, null));
             }
-            return !site.api(user).get(STATUS_PATH).path("recovering").asBoolean();
+            return recovery.isDone();
           });
+      recovery.join();
     }
     paths.forEach(path ->
         waitUntil("the deletion of " + path, () -> api.send("GET", path, null).status() == 404));
@@ -258,10 +230,6 @@ class RestoreTest {
     api.send("DELETE", project.apiPath(""), null).requireSuccess();
     waitUntil("the deletion", () -> api.send("GET", project.apiPath(""), null).status() == 404);
     return id;
-  }
-
-  private static void awaitRecovery(TestSite site, TestUser user) {
-    waitUntil("recovery", () -> !site.api(user).get(STATUS_PATH).path("recovering").asBoolean());
   }
 
   private Path createBackup(TestCluster cluster, TestSite site) {

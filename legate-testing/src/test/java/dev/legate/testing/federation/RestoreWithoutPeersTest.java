@@ -1,6 +1,7 @@
 package dev.legate.testing.federation;
 
-import static dev.legate.testing.federation.Conditions.waitUntil;
+import java.util.ArrayList;
+import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.legate.testing.benchmark.federation.TrackedBranch;
@@ -14,7 +15,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 class RestoreWithoutPeersTest {
   @Test
-  void administratorWithoutATokenCanEndTheRecovery(@TempDir Path backup) {
+  void administratorWithoutATokenCanPromoteTheRestoredSite(@TempDir Path backup) {
     try (TestCluster cluster = TestCluster.builder().sites("frankfurt").nodesPerSite(1).start()) {
       TestSite site = cluster.primary();
       TestUser admin = cluster.admin();
@@ -29,7 +30,7 @@ class RestoreWithoutPeersTest {
               "node",
               "recover-admin",
               "--config=" + config,
-              "--restores-since-backup=0",
+              "--promote",
               admin.login());
 
       assertThat(result.exitCode()).as(result.stderr()).isZero();
@@ -38,7 +39,7 @@ class RestoreWithoutPeersTest {
   }
 
   @Test
-  void administratorWithoutATokenCanRetireALostReplica(@TempDir Path backup) {
+  void administratorWithoutATokenCanContinueWithoutALostReplica(@TempDir Path backup) {
     try (TestCluster cluster = TestCluster.builder().nodesPerSite(1).start()) {
       TestSite primary = cluster.primary();
       TestUser admin = cluster.admin();
@@ -46,8 +47,7 @@ class RestoreWithoutPeersTest {
       cluster.killSite(cluster.replica());
       cluster.restoreSite(primary, backup);
       cluster.startNode(primary.node(0));
-      waitUntil(
-          "the start", () -> primary.api(admin).get("/api/legate/v1/status").has("recovering"));
+      cluster.awaitState(primary, "detached");
 
       var result =
           primary.runCli(
@@ -55,8 +55,8 @@ class RestoreWithoutPeersTest {
               "node",
               "recover-admin",
               "--config=" + cluster.local().getDirectory().configFile(primary.node(0).name()),
-              "--restores-since-backup=0",
-              "--retire-lost-site=bangalore",
+              "--promote",
+"--lost=bangalore",
               admin.login());
 
       assertThat(result.exitCode()).as(result.stderr()).isZero();
@@ -67,41 +67,32 @@ class RestoreWithoutPeersTest {
   }
 
   @Test
-  void retiredReplicaReturnsTheFinalPushesThatThePrimaryLost(@TempDir Path backup) {
+  void lostReplicaReturnsTheFinalPushesThatThePrimaryLost(@TempDir Path backup) {
     try (TestCluster cluster = TestCluster.builder().nodesPerSite(1).start()) {
       TestSite primary = cluster.primary();
       TestUser admin = cluster.admin();
       TestProject project = cluster.createProjectWithMain(admin);
       cluster.awaitConvergence();
       primary.runCli(admin, "backup", "create", backup.toString()).requireSuccess();
-      new TrackedBranch(admin, project, "frankfurt/late").push(primary);
-      cluster.awaitConvergence();
-      new TrackedBranch(admin, project, "bangalore/late").push(cluster.replica());
-      cluster.awaitConvergence();
+      List<TrackedBranch> branches = new ArrayList<>();
+      for (TestSite site : cluster.sites()) {
+        branches.add(new TrackedBranch(admin, project, site.name() + "/late"));
+        branches.getLast().push(site);
+        cluster.awaitConvergence();
+      }
       cluster.cutLink();
       cluster.restoreSite(primary, backup);
       cluster.startNode(primary.node(0));
-      waitUntil(
-          "the start", () -> primary.api(admin).get("/api/legate/v1/status").has("recovering"));
-      primary
-          .runCli(
-              admin,
-              "site",
-              "retire",
-              "bangalore",
-              "--confirm=bangalore",
-              "--restores-since-backup=0")
-          .requireSuccess();
+      cluster.awaitState(primary, "detached");
+      cluster.promoteSite(primary, cluster.replica());
 
       cluster.healLink();
 
-      waitUntil(
-          "the rescue",
-          () ->
-              primary
-                  .smartHttp(admin, project)
-                  .listRefs("refs/rescue/")
-                  .containsKey("refs/rescue/bangalore/heads/bangalore/late"));
+      cluster.rejoinSite(cluster.replica());
+
+      for (TrackedBranch branch : branches) {
+        cluster.sites().forEach(branch::verifyContent);
+      }
       assertThat(primary.api(admin).get("/api/legate/v1/status").path("stoppedStreams")).isEmpty();
     }
   }

@@ -45,7 +45,7 @@ class TwoReplicaPushTest {
   }
 
   @Test
-  void redirectsWhileTheOwnerRecovers(@TempDir Path directory) {
+  void redirectsWhileTheRestoredOwnerIsDetached(@TempDir Path directory) {
     cluster.awaitConvergence();
     StockGit git = StockGit.clone(directory.resolve("work"), bangalore.remoteUrl(user, project));
     Path backup = directory.resolve("backup.zip");
@@ -53,8 +53,6 @@ class TwoReplicaPushTest {
         .primary()
         .runCli(cluster.admin(), "backup", "create", backup.toString())
         .requireSuccess();
-    // The recovery cannot end without this peer.
-    cluster.killSite(austin);
     cluster.restoreSite(cluster.primary(), backup);
     waitUntil("disconnection", () -> !getStatus(bangalore).at("/peers/0/connected").asBoolean());
     cluster.startNode(cluster.primary().node(0));
@@ -62,7 +60,8 @@ class TwoReplicaPushTest {
 
     assertThat(git.run("push", "-o", "redirect", "origin", "main:frankfurt/x").stderr())
         .contains("-> bangalore/frankfurt/x");
-    assertThat(getStatus(cluster.primary()).path("recovering").asBoolean()).isTrue();
+    assertThat(getStatus(cluster.primary()).path("state").asText()).isEqualTo("detached");
+    cluster.promoteSite(cluster.primary());
   }
 
   private JsonNode getStatus(TestSite site) {

@@ -96,7 +96,7 @@ class BackupTest {
 
   private void assertRestoredHead(Path backup, String expectedId) {
     cluster.restoreSite(site, backup);
-    cluster.startSite(site);
+    cluster.recoverSite(site);
     StockGit clone =
         StockGit.clone(directory.resolve(expectedId), site.remoteUrl(cluster.admin(), project));
     clone.run("fsck", "--strict");

@@ -1,5 +1,6 @@
 package dev.legate.testing.node;
 
+import dev.legate.cluster.backup.BackupSource.Plan;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -45,9 +46,7 @@ class ChangeDuringBackupTest {
       var _ = new BackupWriter(source, new BackupDirectory(directory), 2, _ -> {}).writeBackup();
 
       cluster.restoreSite(site, directory);
-      cluster.startNode(site.node(0));
-      Awaitility.await().atMost(TestCluster.TIMEOUT).until(() -> api.isAvailable("/api/v3/user"));
-      site.runCli(cluster.admin(), "site", "recover", "--restores-since-backup=0").requireSuccess();
+      cluster.promoteSite(site);
       assertThat(api.get(project.apiPath("")).path("default_branch").asText()).isEqualTo("next");
       assertThat(api.get(project.apiPath("/branches/next")).path("protected").asBoolean())
           .as("protected")
@@ -78,9 +77,7 @@ class ChangeDuringBackupTest {
       var _ = new BackupWriter(source, new BackupDirectory(directory), 2, _ -> {}).writeBackup();
 
       cluster.restoreSite(site, directory);
-      cluster.startNode(site.node(0));
-      Awaitility.await().atMost(TestCluster.TIMEOUT).until(() -> api.isAvailable("/api/v3/user"));
-      site.runCli(cluster.admin(), "site", "recover", "--restores-since-backup=0").requireSuccess();
+      cluster.promoteSite(site);
       site.runCli(cluster.admin(), "site", "retire", "bangalore", "--confirm=bangalore")
           .requireSuccess();
       branch.push(site);
@@ -134,9 +131,7 @@ class ChangeDuringBackupTest {
 
       assertThat(copyCount).as("copies of the catalog").hasValue(1);
       cluster.restoreSite(site, directory);
-      cluster.startNode(site.node(0));
-      Awaitility.await().atMost(TestCluster.TIMEOUT).until(() -> api.isAvailable("/api/v3/user"));
-      site.runCli(cluster.admin(), "site", "recover", "--restores-since-backup=0").requireSuccess();
+      cluster.promoteSite(site);
       api.post("/api/legate/v1/deleted-repos/" + projectId + "/restore", null);
       Map<String, String> branch = Map.of("ref", "refs/heads/next", "sha", id);
       assertThat(api.send("POST", project.apiPath("/git/refs"), branch).status())
@@ -166,9 +161,7 @@ class ChangeDuringBackupTest {
               });
       var _ = new BackupWriter(source, new BackupDirectory(directory), 2, _ -> {}).writeBackup();
       cluster.restoreSite(site, directory);
-      cluster.startNode(site.node(0));
-      Awaitility.await().atMost(TestCluster.TIMEOUT).until(() -> api.isAvailable("/api/v3/user"));
-      site.runCli(cluster.admin(), "site", "recover", "--restores-since-backup=0").requireSuccess();
+      cluster.promoteSite(site);
       Map.Entry<Long, TestProject> deleted = Iterables.getOnlyElement(projectsById.entrySet());
 
       api.post("/api/legate/v1/deleted-repos/" + deleted.getKey() + "/restore", null);
@@ -206,9 +199,7 @@ class ChangeDuringBackupTest {
 
       assertThat(copyCount).as("copies of the catalog").hasValue(1);
       cluster.restoreSite(site, directory);
-      cluster.startNode(site.node(0));
-      Awaitility.await().atMost(TestCluster.TIMEOUT).until(() -> api.isAvailable("/api/v3/user"));
-      site.runCli(cluster.admin(), "site", "recover", "--restores-since-backup=0").requireSuccess();
+      cluster.promoteSite(site);
       new TrackedBranch(cluster.admin(), reopened, "topic").push(site);
       for (TestProject project : archived) {
         TrackedBranch branch = new TrackedBranch(cluster.admin(), project, "topic");
@@ -239,9 +230,7 @@ class ChangeDuringBackupTest {
       var _ = new BackupWriter(source, new BackupDirectory(directory), 2, _ -> {}).writeBackup();
 
       cluster.restoreSite(site, directory);
-      cluster.startNode(site.node(0));
-      Awaitility.await().atMost(TestCluster.TIMEOUT).until(() -> api.isAvailable("/api/v3/user"));
-      site.runCli(cluster.admin(), "site", "recover", "--restores-since-backup=0").requireSuccess();
+      cluster.promoteSite(site);
       Map<String, String> branch = Map.of("ref", "refs/heads/next", "sha", id);
       Awaitility.await("the reopening")
           .atMost(TestCluster.TIMEOUT)

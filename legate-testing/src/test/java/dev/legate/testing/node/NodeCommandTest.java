@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import com.google.common.collect.ObjectArrays;
 import dev.legate.cluster.NodeAddress;
 import dev.legate.server.config.NodeConfig;
 import dev.legate.testing.client.StockGit;
@@ -118,7 +117,7 @@ class NodeCommandTest {
       cluster.restoreSite(site, Path.of(backup));
       cluster.startSite(site);
       assertThat(git.listRemoteRefs("origin")).containsEntry("refs/heads/main", backedUpId);
-      site.runCli(admin, "site", "recover", "--restores-since-backup=0").requireSuccess();
+      cluster.promoteSite(site);
       String laterId = git.commitFile("later.txt", "text", "Add a file after the restore");
       await()
           .atMost(TestCluster.TIMEOUT)
@@ -136,8 +135,17 @@ class NodeCommandTest {
       cluster.killSite(site);
       cluster.wipeNode(site.node(1));
       cluster.wipeNode(site.node(2));
-      assertThat(site.runCli(admin, override).stderr()).contains("--accept-data-loss");
-      site.runCli(admin, ObjectArrays.concat(override, "--accept-data-loss")).requireSuccess();
+      assertThat(site.runCli(admin, override).stderr()).contains("legate backup salvage");
+      Path salvaged = directory.resolve("salvaged");
+      site.runCli(
+              admin,
+              "backup",
+              "salvage",
+              "--config=" + getConfigFile(cluster, site.node(0)),
+              "--survivors=frankfurt-1",
+              salvaged.toString())
+          .requireSuccess();
+      cluster.restoreSite(site, salvaged);
       cluster.startSite(site);
 
       StockGit clone =
@@ -147,8 +155,8 @@ class NodeCommandTest {
 
       // The lost nodes may have issued numbers that the last one does not know.
       assertThat(git.tryRun("push", "origin", "HEAD:refs/heads/topic").stderr())
-          .contains("read-only");
-      site.runCli(admin, "site", "recover", "--restores-since-backup=0").requireSuccess();
+          .contains("legate site promote");
+      cluster.promoteSite(site);
       await()
           .atMost(TestCluster.TIMEOUT)
           .until(() -> git.tryRun("push", "origin", "HEAD:refs/heads/topic").isSuccessful());

@@ -30,7 +30,7 @@ class RestoredDraftTest {
       cluster.awaitConvergence();
 
       cluster.restoreSite(site, backup);
-      cluster.startSite(site);
+      cluster.recoverSite(site);
 
       assertThat(site.api(admin).get(draftPath).path("body").asText()).isEqualTo("Unpublished");
       assertThat(cluster.primary().api(admin).get(draftPath).path("body").asText()).isEmpty();

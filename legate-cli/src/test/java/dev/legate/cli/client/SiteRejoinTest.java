@@ -17,18 +17,26 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-class SiteRecoverTest {
+class SiteRejoinTest {
+  private static final String OUTAGE = "{\"message\": \"no leader\"}";
+
   @Test
-  void printsWaitReasonOnce(@TempDir Path directory) throws IOException {
-    String waiting = "{\"recovering\": true, \"recoveryWaitReason\": \"asha/app is incomplete\"}";
-    Iterator<String> responses = List.of("{}", waiting, waiting, "{}").iterator();
+  void printsEachStepOnceAndOutlastsAnOutage(@TempDir Path directory) throws IOException {
+    String sites = "{\"sites\": [{\"site\": \"austin\", \"role\": \"replica\", %s}]}";
+    String waiting =
+        sites.formatted("\"state\": \"rejoining\", \"completedProjects\": 1, \"totalProjects\": 3");
+    String edits = "[{\"site\": \"austin\", \"description\": \"created the user asha\"}]";
+    Iterator<String> responses =
+        List.of(waiting, waiting, waiting, OUTAGE, sites.formatted("\"state\": \"serving\""), edits)
+            .iterator();
     HttpServer server =
         HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
     server.createContext(
         "/",
         exchange -> {
-          byte[] body = responses.next().getBytes(UTF_8);
-          exchange.sendResponseHeaders(200, body.length);
+          String response = responses.next();
+ byte[] body = response.getBytes(UTF_8);
+          exchange.sendResponseHeaders(response.equals(OUTAGE) ? 503 : 200, body.length);
           exchange.getResponseBody().write(body);
           exchange.close();
         });
@@ -40,12 +48,13 @@ class SiteRecoverTest {
               .setErr(new PrintWriter(errors))
               .execute(
                   "site",
-                  "recover",
+                  "rejoin",
+"austin",
                   "--url=http://localhost:" + server.getAddress().getPort(),
                   "--token-file=" + Files.writeString(directory.resolve("token"), "token"));
 
       assertThat(exitCode).isZero();
-      assertThat(errors.toString()).containsOnlyOnce("asha/app is incomplete");
+      assertThat(errors.toString()).containsOnlyOnce("austin is rejoining, 1 of 3 projects").contains("no leader", "created the user asha");
     } finally {
       server.stop(0);
     }
