@@ -118,10 +118,43 @@ paths:
             application/json:
               schema: {type: array, items: {$ref: "#/components/schemas/Verification"}}
         default: {$ref: "#/components/responses/Error"}
+  /unapplied-edits:
+    get:
+      operationId: listUnappliedEdits
+      summary: List the writes of sealed sites that their rescue did not apply, oldest first
+      tags: [Sites]
+      x-access: site_admin
+      parameters:
+        - $ref: "#/components/parameters/page"
+        - $ref: "#/components/parameters/per_page"
+      responses:
+        "200":
+          description: OK
+          content:
+            application/json:
+              schema:
+                type: array
+                items:
+                  type: object
+                  properties:
+                    site: {type: string}
+                    project: {type: [string, "null"]}
+                    user: {type: string}
+                    time: {type: string, format: date-time}
+                    description: {type: string}
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      operationId: dismissUnappliedEdits
+      summary: Empty the list of unapplied edits
+      tags: [Sites]
+      x-access: site_admin
+      responses:
+        "204": {description: Dismissed}
+        default: {$ref: "#/components/responses/Error"}
   /rescue-notices:
     get:
       operationId: listRescueNotices
-      summary: List the caller's pushes that arrived from a retired site or during the deletion of their project
+      summary: List the caller's writes that a rescue did not replay, or that arrived during the deletion of their project
       tags: [Sites]
       x-access: authenticated
       responses:
@@ -139,6 +172,7 @@ paths:
                     ref: {type: string}
                     rescueRef: {type: string}
                     projectDeleted: {type: boolean}
+                    description: {type: string, description: A write that left no rescue ref}
                     objectId: {type: string}
                     time: {type: string, format: date-time}
         default: {$ref: "#/components/responses/Error"}

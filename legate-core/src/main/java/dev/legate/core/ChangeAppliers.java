@@ -42,7 +42,8 @@ public final class ChangeAppliers {
       case DRAFT -> Drafts.applyChange(context, change.getDraft());
       case LFS_LOCK -> LfsLocks.apply(context, change.getLfsLock());
       case SETTING -> SiteSettings.apply(context, change.getSetting());
-      case EARLY_RECORD -> EarlyRecords.apply(context, change.getEarlyRecord());
+      case RESCUE_MARKER -> RescueMarkers.apply(context, change.getRescueMarker());
+case EARLY_RECORD -> EarlyRecords.apply(context, change.getEarlyRecord());
       case KIND_NOT_SET ->
           throw new InvariantViolationException(
               "the record has a change of an unknown kind; upgrade this site");

@@ -29,9 +29,7 @@ final class CommandHandlers {
     if (command.hasJoinSites()) {
       Membership.createIfMissing(context, command.getJoinSites());
     }
-    requireWritable(context.view());
-    Delegations.requireCurrentVersion(context);
-    Membership.adoptIncarnation(context);
+    checkCommand(context);
     switch (command.getKindCase()) {
       case PUSH -> PushHandler.handle(requireOpen(context), command.getPush());
       case REVIEW ->
@@ -99,7 +97,14 @@ final class CommandHandlers {
     }
   }
 
-  private static void requireWritable(ProjectView view) {
+  /** Refuses a command unless this site may append a record to the project now. */
+static void checkCommand(CommandContext context) {
+requireWritable(context.view());
+Delegations.requireCurrentVersion(context);
+Membership.adoptIncarnation(context);
+}
+
+private static void requireWritable(ProjectView view) {
     if (!view.exists()) {
       throw new RefusedException(
           Code.PROJECT_UNKNOWN, "the project has not reached %s yet".formatted(view.site()));

@@ -133,20 +133,16 @@ public final class ShardStateMachine {
         return installSnapshot(buffer, command);
       }
       case DEQUEUE_RESCUE_NOTICE ->
-          Retirement.dequeueNotice(tables, command.getDequeueRescueNotice());
+          RescueContext.dequeueNotice(tables, command.getDequeueRescueNotice());
       case FENCE_DELEGATIONS -> Delegations.raiseFence(tables, command);
       case CLEAR_STREAM_FAULT -> log.setStreamFault("", false);
       case PURGE_PROJECT -> LogRetention.purge(buffer, site, command);
       case FREEZE_HISTORY -> log.setStreamFault(LogRetention.FROZEN_FAULT, /* rolledBack= */ true);
       case DISCARD_HISTORY -> LogRetention.discardHistory(buffer, site, command);
-      case RESCUE_HISTORY -> {
-        requireCurrentPruneEpoch(new LogView(tables), command.getObjects());
-        return runHandler(
-            tables,
-            command,
-            context -> HistoryRescue.handle(tables, context, command.getRescueHistory()));
-      }
-      default -> {
+      case RESCUE_ORPHANS -> {
+return rescueOrphans(tables, command);
+}
+default -> {
         return writeRecord(tables, command);
       }
     }
@@ -199,7 +195,26 @@ public final class ShardStateMachine {
     return accept(records, command.hasObjects());
   }
 
-  /** A snapshot can contain a close request, whose record this site will never receive. */
+  /** Writes one record for each orphan. The first carries the objects of all. */
+private Outcome rescueOrphans(MutableTables tables, Command batch) {
+requireCurrentPruneEpoch(new LogView(tables), batch.getObjects());
+List<LoggedRecord> records = new ArrayList<>();
+for (Orphan orphan : batch.getRescueOrphans().getOrphansList()) {
+if (Rescue.isMissing(new ProjectView(tables, site), orphan.getId())) {
+Command.Builder command = Rescue.createCommand(batch, orphan);
+if (!records.isEmpty()) {
+command.clearObjects();
+}
+records.addAll(runHandler(tables, command.build(), context -> {
+CommandHandlers.checkCommand(context);
+Rescue.rescueOrphan(tables, context, orphan);
+}).records());
+}
+}
+return accept(records, batch.hasObjects() && !records.isEmpty());
+}
+
+/** A snapshot can contain a close request, whose record this site will never receive. */
   private Outcome installSnapshot(WriteBuffer buffer, Command command) {
     ProjectSnapshots.install(buffer, site, command);
     MutableTables tables = new MutableTables(buffer, command.getProjectId());

@@ -29,7 +29,7 @@ import java.util.Set;
 final class AccountHandler {
   private static final int MAX_CREDENTIAL_COUNT = 1000;
 
-  /** Bounds the record that dismisses the notices of one user. */
+  /** Bounds what each push of one user reads. */
   private static final int MAX_RESCUE_NOTICE_COUNT = 1000;
 
   private final CatalogTransaction transaction;
@@ -200,17 +200,16 @@ final class AccountHandler {
   }
 
   void putRescueNotice(RescueNotice notice) {
-    if (catalog.findAccount(notice.getUserId()).isPresent()
-        && catalog.listRescueNotices(notice.getUserId()).size() < MAX_RESCUE_NOTICE_COUNT) {
+    // The administrators' list is the only trace of an edit, so it has no limit.
+if (notice.getUserId() == RescueContext.ADMINISTRATORS_ID || (catalog.findAccount(notice.getUserId()).isPresent()
+&& catalog.listRescueNotices(notice.getUserId()).size() < MAX_RESCUE_NOTICE_COUNT)) {
       transaction.put(CatalogChange.newBuilder().setRescueNotice(notice));
     }
   }
 
   void dismissRescueNotices(long userId) {
-    catalog
-        .listRescueNotices(userId)
-        .forEach(notice -> transaction.remove(CatalogChange.newBuilder().setRescueNotice(notice)));
-  }
+    transaction.removeInSteps(catalog.streamRescueNotices(userId).map(notice -> CatalogChange.newBuilder().setRescueNotice(notice)));
+}
 
   private long createAccount(Account.Builder account) {
     CatalogNames.checkLogin(transaction.context().view(), account.getLogin());

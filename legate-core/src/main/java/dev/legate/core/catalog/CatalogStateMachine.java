@@ -46,7 +46,12 @@ public final class CatalogStateMachine {
     }
   }
 
-  public static void apply(ChangeContext context, CatalogChange change) {
+  /** Adds a project that keeps its ID and its creation time. */
+public static void recreateProject(CommandContext context, Project.Builder project) {
+new ProjectHandler(new CatalogTransaction(context)).putProject(project);
+}
+
+public static void apply(ChangeContext context, CatalogChange change) {
     new CatalogWriter(context).apply(change);
   }
 }

@@ -47,7 +47,8 @@ record CatalogTransaction(CommandContext context, CatalogView catalog) {
   }
 
   /** Returns whether all {@code entities} are removed. If not, it requests another step. */
-  boolean removeInSteps(Stream<CatalogChange.Builder> entities) {
+  @CanIgnoreReturnValue
+boolean removeInSteps(Stream<CatalogChange.Builder> entities) {
     boolean complete = runStep(entities, this::remove).isEmpty();
     if (!complete) {
       requestNextStep(/* firstProjectId= */ 0);

@@ -128,7 +128,12 @@ public final class CatalogView {
     return tables.find(CatalogTables.KEYS_BY_FINGERPRINT, Key.of(fingerprint));
   }
 
-  public SshKey requireSshKey(long userId, long id) {
+  /** Finds a deploy key of any project, at the cost of a scan. */
+public Optional<SshKey> findDeployKey(long id) {
+return tables.stream(CatalogTables.KEYS_BY_FINGERPRINT, Key.EMPTY).filter(key -> key.getDeployKey() && key.getId() == id).findFirst();
+}
+
+public SshKey requireSshKey(long userId, long id) {
     return requireFound(tables.find(CatalogTables.KEYS_BY_USER, Key.of(userId).add(id)), "key", id);
   }
 
@@ -136,7 +141,11 @@ public final class CatalogView {
     return tables.list(CatalogTables.RESCUE_NOTICES, Key.of(userId));
   }
 
-  public List<SshKey> listSshKeys(long userId) {
+  public Stream<RescueNotice> streamRescueNotices(long userId) {
+return tables.stream(CatalogTables.RESCUE_NOTICES, Key.of(userId));
+}
+
+public List<SshKey> listSshKeys(long userId) {
     return tables.list(CatalogTables.KEYS_BY_USER, Key.of(userId));
   }
 
@@ -289,7 +298,12 @@ public final class CatalogView {
     return tables.streamRange(CatalogTables.GRANTS_BY_GRANTEE, prefix.add(firstProjectId), prefix);
   }
 
-  /** Returns what a user or a team has lost in catalog versions after {@code version}. */
+  /** Visits every revocation, with the ID of its subject. */
+public void forEachRevocation(BiConsumer<Long, Revocation> visitor) {
+tables.forEachRow(CatalogTables.REVOCATIONS, (key, row) -> visitor.accept(key.getLong(), row));
+}
+
+/** Returns what a user or a team has lost in catalog versions after {@code version}. */
   public List<Revocation> listRevocationsAfter(long subjectId, long version) {
     Key prefix = Key.of(subjectId);
     return tables.listRange(

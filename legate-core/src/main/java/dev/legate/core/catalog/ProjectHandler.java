@@ -158,7 +158,7 @@ final class ProjectHandler {
     }
   }
 
-  private void putProject(Project.Builder builder) {
+  void putProject(Project.Builder builder) {
     Project project =
         builder.setOwnerLogin(catalog.requireAccount(builder.getOwnerId()).getLogin()).build();
     CatalogNames.checkProjectName(project.getName());

@@ -101,7 +101,16 @@ public class Tables {
         });
   }
 
-  public final <V> List<V> list(Table<V> table, Key prefix) {
+  /** Visits all rows, each with the encoding of its {@link Key}. */
+public final <V> void forEachRow(Table<V> table, BiConsumer<ByteBuffer, V> visitor) {
+int keyOffset = table.encodeKey(projectId, Key.EMPTY).length;
+openRange(table, Key.EMPTY, Key.EMPTY).ifPresent(range -> reader.scan(range.startKey, range.endKey, ScanOrder.ASCENDING, (key, value) -> {
+visitor.accept(ByteBuffer.wrap(key).position(keyOffset).slice(), table.decodeValue(value));
+return true;
+}));
+}
+
+public final <V> List<V> list(Table<V> table, Key prefix) {
     return listRange(table, prefix, prefix, ScanOrder.ASCENDING, Integer.MAX_VALUE);
   }
 

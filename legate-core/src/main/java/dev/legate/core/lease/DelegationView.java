@@ -109,7 +109,10 @@ public final class DelegationView {
   }
 
   private static List<String> listNewBranches(CommandOrBuilder command) {
-    // The entry can be built after the queue was turned off and its scope's row deleted.
+    if (command.hasRescueOrphans()) {
+return Rescue.listNewBranches(command.getRescueOrphans());
+}
+// The entry can be built after the queue was turned off and its scope's row deleted.
     MergeQueueEntry entry = command.getReview().getReplaceQueueEntry().getNext();
     if (!entry.getCommitId().isEmpty()) {
       return List.of(MergeQueueView.formatRef(entry));

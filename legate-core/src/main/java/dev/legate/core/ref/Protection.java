@@ -60,7 +60,8 @@ public final class Protection {
       case PROTECT -> listReservedPatterns(command.getProtect());
       case PROTECT_DEFAULT_BRANCH ->
           listReservedPatterns(createDefaultRule(command.getProtectDefaultBranch()));
-      default -> List.of();
+      case RESCUE_ORPHANS -> command.getRescueOrphans().getOrphansList().stream().flatMap(orphan -> orphan.getAddedRulesList().stream()).flatMap(rule -> listReservedPatterns(rule).stream()).toList();
+default -> List.of();
     };
   }
 

@@ -49,7 +49,11 @@ public final class ReleaseAssets {
         .flatMap(this::findAsset);
   }
 
-  /** Streams the assets of a release by name. */
+  public void forEachAsset(Consumer<ReleaseAsset> visitor) {
+tables.forEach(ASSETS, visitor);
+}
+
+/** Streams the assets of a release by name. */
   public Stream<ReleaseAsset> streamAssets(long releaseId) {
     return tables.stream(IDS_BY_NAME, Key.of(releaseId)).flatMap(id -> findAsset(id).stream());
   }

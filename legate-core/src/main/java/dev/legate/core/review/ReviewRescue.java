@@ -1,242 +1,170 @@
 package dev.legate.core.review;
 
-import dev.legate.core.CommandContext;
-import dev.legate.core.lease.LeaseRows;
-import dev.legate.core.lease.Scopes;
-import dev.legate.core.proto.Comment;
-import dev.legate.core.proto.CommentAnchor;
-import dev.legate.core.proto.LatestVote;
-import dev.legate.core.proto.ProjectRecord;
-import dev.legate.core.proto.Review;
-import dev.legate.core.proto.ReviewChange;
-import dev.legate.core.proto.ReviewEvent;
-import dev.legate.core.proto.ReviewUpdate;
-import dev.legate.core.proto.ReviewUser;
-import dev.legate.core.proto.Revision;
-import dev.legate.core.proto.Verdict;
-import dev.legate.core.proto.Vote;
-import dev.legate.core.proto.WriteStamp;
-import dev.legate.core.ref.RefNames;
-import dev.legate.core.ref.Refs;
-import java.util.List;
-import java.util.Optional;
-
+import dev.legate.core.stream.Streams;
 /**
- * Keeps the reviews and comments of a retired site that returned, as changes of the primary.
- *
- * <p>The site was fenced, so nothing that could permit a merge is kept: no approval, successful
- * status, merge or request to merge when ready.
+ * Keeps an orphan's changes of reviews, statuses and releases. They keep their stamps, which identify
+ * them in both histories. The switch has no default, so each new kind of change needs a decision.
  */
-final class ReviewRescue {
+public final class ReviewRescue {
+  private final RescueContext rescue;
   private final CommandContext context;
   private final ReviewView view;
-  private final ProjectRecord record;
-  private final String retiredSite;
+  private final boolean refsReplayed;
 
-  ReviewRescue(CommandContext context, ProjectRecord record) {
-    this.context = context;
+  /** {@code refsReplayed} is true if the orphan has ref updates, and this history has them too. */
+  public ReviewRescue(RescueContext rescue, boolean refsReplayed) {
+    this.rescue = rescue;
+    this.context = rescue.context();
     this.view = new ReviewView(context.view());
-    this.record = record;
-    this.retiredSite = record.getOrigin();
+    this.refsReplayed = refsReplayed;
   }
 
-  void rescueChange(ReviewChange change) {
+  /** Returns whether the orphan closes {@code review} or renames its source, without a conflict. */
+  public static boolean releasesSourceBranch(RescueContext rescue, Review review) {
+    return rescue.orphan().getReviewChangesList().stream()
+        .filter(late -> late.getReview().getCreated().equals(review.getCreated()))
+        .filter(late -> late.getChange().hasUpdate())
+        .anyMatch(
+            late -> new ReviewUpdateRescue(rescue, late, true).releasesSourceBranch(review));
+  }
+
+  public void rescueChange(OrphanReviewChange late) {
+    ReviewChange change = late.getChange();
+    Optional<Review> review = RescuedReviews.findReview(view, late.getReview());
     switch (change.getKindCase()) {
-      case UPDATE -> {
-        rescueReview(change.getUpdate().getReview());
-        rescueOwnerVote(change.getUpdate().getReview());
-      }
-      case COMMENT -> rescueComment(change.getComment());
-      case RESOLUTION, RELEASE, ASSET ->
-          ReviewEmitter.emit(context, change.getNumber(), change.toBuilder());
-      case STATUS -> {
-        if (RequiredStatuses.isFailing(change.getStatus())) {
-          ReviewEmitter.emit(context, 0, change.toBuilder());
-          MissedStatuses.flagRescuedStatus(context, change.getStatus());
-        }
-      }
-      case LATEST_VOTE -> rescueVeto(change.getNumber(), change.getLatestVote().toBuilder());
-      case ATTENTION,
-          AUTO_MERGE,
-          QUEUE_ENTRY,
-          PURGED_REVISION,
-          MERGE_PREVIEW_ID,
-          EVENT,
-          KIND_NOT_SET -> {}
+      case UPDATE -> new ReviewUpdateRescue(rescue, late, refsReplayed).rescueUpdate(review);
+      case COMMENT ->
+          review.ifPresentOrElse(
+              found -> new CommentRescue(rescue, found, late.getReview()).rescueComment(change.getComment()),
+              () ->
+                  rescue.listUnappliedEdit(
+                      "comment on the missing review #%d: %s"
+                          .formatted(change.getNumber(), change.getComment().getBody())));
+      case RESOLUTION ->
+          review
+              .filter(found -> hasThread(found, change.getResolution().getThreadId()))
+              .ifPresent(found -> emitChange(found.getNumber(), change));
+      case ATTENTION -> review.ifPresent(found -> emitChange(found.getNumber(), change));
+      case STATUS -> rescueStatus(change);
+      case RELEASE -> rescueRelease(change);
+      case ASSET -> rescueAsset(change);
+      case AUTO_MERGE ->
+          review
+              .filter(found -> Reviews.isOpen(found) && !change.getAutoMerge().getCanceled())
+              .filter(_ -> !change.getAutoMerge().getSubmitted())
+              .ifPresent(found ->
+                  RescuedReviews.addNotice(rescue, found, "the request to merge when ready has ended"));
+      // A vote goes with its summary comment.
+      case LATEST_VOTE -> {}
+      // The primary derives these again from its own state.
+      case QUEUE_ENTRY, MERGE_PREVIEW_ID, PURGED_REVISION, EVENT -> {}
+      case null -> throw new AssertionError();
+      case KIND_NOT_SET ->
+          throw new RefusedException(
+              Code.UNAVAILABLE, "an orphan has a review change of an unknown kind; upgrade this site");
     }
   }
 
-  private void rescueVeto(int number, LatestVote.Builder latest) {
-    if (latest.getQueued().getVerdict() == Verdict.REQUEST_CHANGES) {
-      Vote.Builder vote = latest.getQueuedBuilder();
-      vote.setRevision(findSharedRevision(number, vote.getRevision()));
-      ReviewEmitter.emitVote(context, number, latest);
-    }
-  }
-
-  /** The site had lost its lease, so the vote that this record cast counts as a queued one. */
-  private void rescueOwnerVote(Review late) {
-    for (Vote vote : late.getVotesList()) {
-      WriteStamp cast =
-          QueuedVotes.getSummaryStamp(context.view().tables(), late.getNumber(), vote);
-      if (cast.getSite().equals(retiredSite) && cast.getSequence() == record.getSequence()) {
-        // A forwarded vote has its sender's time, and a record of format 4 has no LatestVote.
-        long logicalTime =
-            record.getChangesList().stream()
-                .map(change -> change.getReview().getLatestVote())
-                .filter(latest -> latest.getUserId() == vote.getUser().getId())
-                .mapToLong(LatestVote::getLogicalTime)
-                .findFirst()
-                .orElse(cast.getLogicalTime());
-        rescueVeto(
-            late.getNumber(),
-            LatestVote.newBuilder()
-                .setUserId(vote.getUser().getId())
-                .setLogicalTime(logicalTime)
-                .setQueued(vote));
-      }
-    }
-  }
-
-  private void rescueReview(Review late) {
-    Optional<Review> current = view.findReview(late.getNumber());
-    String notice = "recovered from the retired site " + retiredSite;
-    if (current.isEmpty()) {
-      LeaseRows.setRow(context, Scopes.ofReview(late.getNumber()), context.site());
-      adoptVersion(late, Review.getDefaultInstance());
-    } else if (isNextVersion(late, current.get())) {
-      adoptVersion(late, current.get());
-    } else if (view.hasRevisionWithHead(current.get(), Reviews.getHeadId(late))) {
-      notice = "an edit made at the retired site %s was not applied".formatted(retiredSite);
-    } else {
-      notice = "a revision %s is at %s".formatted(notice, createRescueRef(late));
-    }
-    Review review = view.getReview(late.getNumber());
-    ReviewEvents.emit(context, review, ReviewEvent.Kind.RESCUED, notice);
-    notifyUsers(
-        review.getNumber(), List.of(review.getAuthor(), Reviews.toUser(context.actor())), notice);
-  }
-
-  /** A review that follows a branch cannot take a revision that the branch did not get. */
-  private boolean isNextVersion(Review late, Review current) {
-    return late.getVersion() == current.getVersion() + 1
-        && late.getPreviousUpdate().equals(current.getUpdated())
-        && !Reviews.followsBranch(current)
-        && current.getState() != Review.State.MERGED
-        && view.getOwner(current).equals(context.site());
-  }
-
-  private void adoptVersion(Review late, Review current) {
-    Review.Builder review = detachReview(late).addAllVotes(current.getVotesList());
-    ReviewEmitter.emit(
-        context,
-        late.getNumber(),
-        ReviewChange.newBuilder().setUpdate(ReviewUpdate.newBuilder().setReview(review)));
-  }
-
-  /** Returns {@code late} without its branch, its votes and its merge. */
-  static Review.Builder detachReview(Review late) {
-    Review.Builder review =
-        late.toBuilder().setDetached(!late.getSourceBranch().isEmpty()).clearLoan().clearVotes();
-    // The merge moved only a rescue ref.
-    if (late.getState() == Review.State.MERGED) {
-      review.setState(Review.State.OPEN).clearClosed().clearClosedBy().clearMergeCommitId();
-    }
-    return review.clearMergedBaseId();
-  }
-
-  private String createRescueRef(Review late) {
-    String name =
-        formatRescueRef(retiredSite, late.getNumber(), late.getCurrentRevision().getNumber());
-    Refs.update(context, name, context.view().refs().getObjectId(name), Reviews.getHeadId(late));
-    return name;
-  }
-
-  /** Users cannot write refs/changes/, so no rescued ref has this name. */
-  private static String formatRescueRef(String site, int number, int revision) {
-    return RefNames.RESCUE_PREFIX
-        + site
-        + Reviews.formatRevisionRef(number, revision).substring("refs".length());
-  }
-
-  private void rescueComment(Comment late) {
-    Optional<Comment> current = view.findComment(late.getId());
-    if (current.isPresent()
-        && (current.get().getDeleted()
-            || StampOrder.ASCENDING.compare(current.get().getEdited(), late.getEdited()) > 0)) {
+  /** Keeps the text of a draft. Its vote and its anchors need the revision that they were for. */
+  public void rescueDraft(OrphanDraft late) {
+    Review review = RescuedReviews.findReview(view, late.getReview()).orElse(null);
+    if (review == null) {
       return;
     }
-    ReviewEmitter.emit(
-        context,
-        late.getReviewNumber(),
-        ReviewChange.newBuilder().setComment(adaptToRevisions(late).setOwnerSite(context.site())));
-    notifyUsers(
-        late.getReviewNumber(),
-        List.of(late.getAuthor()),
-        "your comment was recovered from the retired site " + retiredSite);
-  }
-
-  /** A revision that became only a rescue ref leaves its number to another commit. */
-  private Comment.Builder adaptToRevisions(Comment late) {
-    int number = late.getReviewNumber();
-    int revision = late.hasAnchor() ? late.getAnchor().getRevision() : late.getRevision();
-    Comment.Builder comment =
-        findSharedRevision(number, revision) == revision
-            ? late.toBuilder()
-            : toGeneralComment(late, formatRescueRef(retiredSite, number, revision));
-    // The queued vote refers to its summary.
-    if (late.getVerdict() == Verdict.REQUEST_CHANGES) {
-      comment.setKind(late.getKind()).setVerdict(late.getVerdict());
+    IntFunction<Optional<Integer>> findRevision =
+        revision ->
+            revision == 0
+                ? Optional.of(0)
+                : RescuedReviews.findRevision(view, review, late.getReview(), revision);
+    ReviewDraft.Builder draft = late.getDraft().toBuilder().clearComments();
+    findRevision
+        .apply(draft.getRevision())
+        .ifPresentOrElse(draft::setRevision, () -> draft.clearRevision().clearVerdict());
+    for (NewComment comment : late.getDraft().getCommentsList()) {
+      Optional<Integer> revision = findRevision.apply(comment.getAnchor().getRevision());
+      if (comment.getReplyToId() != 0 && hasThread(review, comment.getReplyToId())) {
+        draft.addComments(comment);
+      } else if (comment.getReplyToId() == 0 && revision.isPresent()) {
+        draft.addComments(
+            comment.toBuilder().setAnchor(comment.getAnchor().toBuilder().setRevision(revision.get())));
+      } else {
+        draft.setBody(
+            "%s\n\n%s: %s"
+                .formatted(
+                    draft.getBody(),
+                    comment.hasAnchor() ? CommentRescue.formatAnchor(comment.getAnchor()) : "Reply",
+                    comment.getBody())
+                .strip());
+      }
     }
-    return comment.setRevision(findSharedRevision(number, late.getRevision()));
+    Drafts.writeForSite(context, late.getSite(), review.getNumber(), late.getUserId(),
+hasLaterRecord(late.getSite()) ? mergeDrafts(Drafts.getAtSite(context.view(), late.getSite(), review.getNumber(), late.getUserId()), draft.build()) : draft.build());
+}
+
+/** Returns whether {@code site} has continued from other disks, and so may have a newer draft. */
+private boolean hasLaterRecord(String site) {
+return context.view().log().getApplied().getHeadsMap().entrySet().stream().anyMatch(head -> Streams.getSite(head.getKey()).equals(site) && head.getValue().getSequence() >= rescue.orphan().getSequence());
+}
+
+private static ReviewDraft mergeDrafts(ReviewDraft current, ReviewDraft late) {
+if (current.equals(ReviewDraft.getDefaultInstance())) {
+return late;
+}
+ReviewDraft.Builder merged = current.toBuilder();
+late.getCommentsList().stream().filter(comment -> !current.getCommentsList().contains(comment)).forEach(merged::addComments);
+return current.getBody().contains(late.getBody()) ? merged.build() : merged.setBody((current.getBody() + "\n\n" + late.getBody()).strip()).build();
+}
+
+  private boolean hasThread(Review review, long commentId) {
+    return view.findComment(commentId)
+        .filter(comment ->
+            comment.getReviewNumber() == review.getNumber()
+                && comment.getKind() == Comment.Kind.INLINE)
+        .isPresent();
   }
 
-  /** Returns the latest revision up to {@code maxRevision} that the retired site had too. */
-  private int findSharedRevision(int number, int maxRevision) {
-    return view.listRevisions(number).stream()
-        .filter(revision ->
-            revision.getNumber() <= maxRevision && precedesRecord(revision.getCreated()))
-        .mapToInt(Revision::getNumber)
-        .max()
-        .orElse(Math.min(1, maxRevision));
+  /** A failure only blocks merges, so it counts whoever reported it. */
+  private void rescueStatus(ReviewChange change) {
+    CommitStatus status = change.getStatus();
+    if (!rescue.orphan().getWritePermitted() && !RequiredStatuses.isFailing(status)) {
+      rescue.listUnappliedEdit(
+          "status %s of commit %s".formatted(status.getContext(), status.getCommitId()));
+    } else if (view.findStatus(status.getCommitId(), status.getId())
+        .filter(stored -> stored.getCreated().equals(status.getCreated()))
+        .isEmpty()) {
+      emitChange(0, change);
+      MissedStatuses.flagRescuedStatus(context, status);
+    }
   }
 
-  private boolean precedesRecord(WriteStamp stamp) {
-    return stamp.getSite().equals(retiredSite)
-        || stamp.getSequence() <= record.getDependenciesOrDefault(stamp.getSite(), 0);
+  private void rescueRelease(ReviewChange change) {
+    Release release = change.getRelease();
+    if (rescue.orphan().getWritePermitted()
+        && new Releases(context.view())
+            .findRelease(release.getId()).stream()
+                .allMatch(stored -> stored.getCreated().equals(release.getCreated()))) {
+      emitChange(0, change);
+    } else {
+      rescue.listUnappliedEdit(
+          "release of %s: %s\n\n%s"
+              .formatted(release.getTagName(), release.getName(), release.getBody()));
+    }
   }
 
-  /**
-   * Replaces the anchor, the thread and the verdict with a line of text that names {@code commit}.
-   */
-  static Comment.Builder toGeneralComment(Comment comment, String commit) {
-    CommentAnchor anchor = comment.getAnchor();
-    String subject =
-        switch (comment.getVerdict()) {
-          case APPROVE -> "Approval of";
-          case REQUEST_CHANGES -> "Request for changes to";
-          default ->
-              comment.hasAnchor()
-                  ? "Comment on `%s%s` in"
-                      .formatted(
-                          anchor.getPath(), anchor.getLine() > 0 ? ":" + anchor.getLine() : "")
-                  : "Comment on";
-        };
-    return comment.toBuilder()
-        .setKind(Comment.Kind.GENERAL)
-        .setBody(
-            comment.getDeleted()
-                ? ""
-                : "%s `%s`:\n\n%s".formatted(subject, commit, comment.getBody()))
-        .clearAnchor()
-        .clearThreadId()
-        .clearSummaryId()
-        .clearVerdict();
+  private void rescueAsset(ReviewChange change) {
+    ReleaseAsset asset = change.getAsset();
+    if (rescue.orphan().getWritePermitted()
+        && new ReleaseAssets(context.view())
+            .findAsset(asset.getId()).stream()
+                .allMatch(stored -> stored.getCreated().equals(asset.getCreated()))) {
+      emitChange(0, change);
+    } else {
+      rescue.listUnappliedEdit(
+          "release asset %s, which is the LFS object %s".formatted(asset.getName(), asset.getSha256()));
+    }
   }
 
-  private void notifyUsers(int number, List<ReviewUser> users, String notice) {
-    AttentionSet attention = new AttentionSet(context, number);
-    users.stream().filter(user -> user.getId() != 0).forEach(user -> attention.add(user, notice));
-    attention.emitChanges();
+  private void emitChange(int number, ReviewChange change) {
+    ReviewEmitter.emit(context, number, change.toBuilder());
   }
 }

@@ -96,6 +96,6 @@ public final class Dependencies {
   static boolean isOvertakable(ProjectRecord record) {
     return record.hasFootprint()
         && record.getFormatVersion() == FormatVersion.CURRENT
-        && record.getChangesList().stream().noneMatch(Change::hasSite);
+        && record.getChangesList().stream().noneMatch(change -> change.hasSite() || change.hasRescueMarker());
   }
 }

@@ -50,7 +50,7 @@ public final class VersionVectors {
   }
 
   /** Counts the records that {@code other} includes and {@code vector} does not. */
-  static long countUncovered(VersionVector vector, VersionVector other) {
+  public static long countUncovered(VersionVector vector, VersionVector other) {
     long count = 0;
     for (Map.Entry<String, StreamHead> entry : other.getHeadsMap().entrySet()) {
       count += Math.max(0, entry.getValue().getSequence() - getSequence(vector, entry.getKey()));

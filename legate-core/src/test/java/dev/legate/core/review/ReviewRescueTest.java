@@ -1,152 +1,270 @@
 package dev.legate.core.review;
 
-import static org.assertj.core.api.Assertions.assertThat;
+import static dev.legate.core.TestSite.formatId;
+import static dev.legate.core.review.ReviewCommands.ASHA;
+import static dev.legate.core.review.ReviewCommands.BEN;
+import static dev.legate.core.review.ReviewCommands.CHEN;
+import static dev.legate.core.review.ReviewCommands.buildBranchPush;
+import static dev.legate.core.review.ReviewCommands.buildCommand;
+import static dev.legate.core.review.ReviewCommands.buildEdit;
+import static dev.legate.core.review.ReviewCommands.buildInlineComment;
+import static dev.legate.core.review.ReviewCommands.buildMerge;
+import static dev.legate.core.review.ReviewCommands.buildReply;
+import static dev.legate.core.review.ReviewCommands.buildStatus;
+import static dev.legate.core.review.ReviewCommands.buildVote;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
 
-import dev.legate.core.TestSite;
-import dev.legate.core.TwoSiteFixture;
-import dev.legate.core.proto.Change;
-import dev.legate.core.proto.Command;
-import dev.legate.core.proto.Comment;
-import dev.legate.core.proto.RefState;
-import dev.legate.core.proto.ReviewChange;
-import dev.legate.core.proto.Verdict;
-import dev.legate.core.proto.Vote;
-import dev.legate.core.site.HistoryRescue;
-import java.util.ArrayList;
-import java.util.List;
-import org.junit.jupiter.api.Test;
-
+/** Each case runs with the orphans' records, and with only their rows. */
+@ParameterizedClass(name = "byRows={0}")
+@ValueSource(booleans = {false, true})
 class ReviewRescueTest extends TwoSiteFixture {
+  private static final String BRANCH = "bangalore/topic";
+
+  @Parameter private boolean byRows;
+
   @Test
-  void rescuedCommentNamesARevisionOfItsReview() {
-    int number = bangalore.accept(buildRevision(2)).getReviews(0).getNumber();
-    bangalore.deliverTo(frankfurt);
-    bangalore.accept(buildRevision(3));
-    Command.Builder publish = Command.newBuilder().setActor(TestSite.ADMIN);
-    publish
-        .getReviewBuilder()
-        .setNumber(number)
-        .getPublishBuilder()
-        .addCommentsBuilder()
-        .setBody("Text")
-        .getAnchorBuilder()
-        .setPath("file")
-        .setStartLine(1)
-        .setLine(1);
-    bangalore.accept(publish);
-    frankfurt.accept(Command.newBuilder().setRetireSite("bangalore"));
+  void newReviewKeepsItsNumberBranchRevisionsThreadsAndApproval() {
+    int number = pushRevision(bangalore, 2);
+    long threadId = getCreatedId(bangalore.accept(buildInlineComment(CHEN, number, "Why?")));
+    pushRevision(bangalore, 3);
+    long replyId = getCreatedId(bangalore.accept(buildReply(ASHA, number, threadId, "Because")));
+    bangalore.accept(buildVote(BEN, number, Verdict.APPROVE));
+    bangalore.accept(buildStatus(BEN, 3, "ci", CommitStatus.State.SUCCESS));
+    Review expected = new ReviewView(bangalore.view()).getReview(number);
+    sealBangalore();
 
-    bangalore.buildDeliveries(frankfurt).forEach(frankfurt::accept);
+    rescueSite(bangalore);
 
-    List<Change> changes = new ArrayList<>();
-    frankfurt.view().log().scan(1, logged -> changes.addAll(logged.record().getChangesList()));
-    Comment rescued =
-        changes.stream()
-            .map(Change::getReview)
-            .filter(ReviewChange::hasComment)
-            .findFirst()
-            .orElseThrow()
-            .getComment();
-    assertThat(rescued.getRevision())
-        .as("revision of the rescued comment")
-        .isLessThanOrEqualTo(
-            new ReviewView(frankfurt.view()).getReview(number).getCurrentRevision().getNumber());
-    assertThat(rescued.hasAnchor()).isFalse();
-    assertThat(rescued.getBody())
-        .isEqualTo(
-            "Comment on `file:1` in `%s`:\n\nText",
-            frankfurt.view().refs().list("refs/rescue/bangalore/changes/").getFirst().getName());
+    Review review = getView().getReview(number);
+    assertThat(review.getId()).isEqualTo(expected.getId());
+    assertThat(Reviews.followsBranch(review)).isTrue();
+    assertThat(getView().listRevisions(number))
+        .map(Revision::getHeadId)
+        .containsExactly(formatId(2), formatId(3));
+    assertThat(getView().listThreads(number).getFirst().comments())
+        .map(Comment::getId)
+        .containsExactly(threadId, replyId);
+    assertThat(review.getVotesList())
+        .extracting(Vote::getUser, Vote::getVerdict, Vote::getRevision)
+        .containsExactly(tuple(BEN, Verdict.APPROVE, 2));
+    assertThat(getView().listLatestStatuses(formatId(3))).hasSize(1);
+    assertThat(frankfurt.view().refs().list("refs/rescue/")).isEmpty();
   }
 
   @Test
-  void rescuedVetoOfTheOwnerReplacesADeliveredApproval() {
-    int number = bangalore.accept(buildRevision(2)).getReviews(0).getNumber();
-    bangalore.accept(buildVote(number, 77, Verdict.APPROVE));
+  void approvalAndInlineCommentOfALostRevisionDoNotReachTheRevisionWithItsNumber() {
+    int number = openSharedReview();
+    pushRevision(bangalore, 3);
+    bangalore.accept(buildInlineComment(CHEN, number, "Text"));
+    bangalore.accept(buildVote(BEN, number, Verdict.APPROVE));
+    bangalore.accept(buildVote(CHEN, number, Verdict.REQUEST_CHANGES));
+    sealBangalore();
+    pushRevision(frankfurt, 4);
+
+    rescueSite(bangalore);
+
+    Review review = getView().getReview(number);
+    assertThat(Reviews.getHeadId(review)).isEqualTo(formatId(4));
+    assertThat(review.getVotesList())
+        .extracting(Vote::getUser, Vote::getVerdict)
+        .containsExactly(tuple(CHEN, Verdict.REQUEST_CHANGES));
+    assertThat(listBodies(number))
+        .containsExactly(
+            "Comment on `a.txt:1` in `%s`:\n\nText".formatted(formatId(3)),
+            "Approval of `%s`:".formatted(formatId(3)),
+            "Request for changes to `%s`:".formatted(formatId(3)));
+    assertThat(getView().listThreads(number)).isEmpty();
+    assertThat(frankfurt.view().refs().list("refs/rescue/bangalore/changes/"))
+        .map(RefState::getObjectId)
+        .containsExactly(formatId(3));
+    assertThat(getView().listAttention(number))
+        .filteredOn(entry -> entry.getUser().equals(ASHA))
+        .hasSize(1);
+  }
+
+  @Test
+  void vetoReplacesADeliveredApproval() {
+    int number = openSharedReview();
+    bangalore.accept(buildVote(BEN, number, Verdict.APPROVE));
     bangalore.deliverTo(frankfurt);
-    bangalore.accept(buildVote(number, 77, Verdict.REQUEST_CHANGES));
-    bangalore.accept(buildVote(number, 78, Verdict.APPROVE));
-    frankfurt.accept(Command.newBuilder().setRetireSite("bangalore"));
+    bangalore.accept(buildVote(BEN, number, Verdict.REQUEST_CHANGES));
+    sealBangalore();
 
-    bangalore.buildDeliveries(frankfurt).forEach(frankfurt::accept);
+    rescueSite(bangalore);
 
-    assertThat(new ReviewView(frankfurt.view()).getReview(number).getVotesList())
-        .extracting(Vote::getVerdict)
+    assertThat(getView().getReview(number).getVotesList())
+        .map(Vote::getVerdict)
         .containsExactly(Verdict.REQUEST_CHANGES);
   }
 
   @Test
-  void rescuedVetoDoesNotReplaceALaterVote() {
-    int number = bangalore.accept(buildRevision(2)).getReviews(0).getNumber();
-    bangalore.deliverTo(frankfurt);
-    bangalore.accept(buildVote(number, 77, Verdict.REQUEST_CHANGES));
-    frankfurt.accept(Command.newBuilder().setRetireSite("bangalore"));
-    frankfurt.timeMillis = bangalore.timeMillis + 60_000;
-    frankfurt.accept(buildVote(number, 77, Verdict.APPROVE));
+  void editsOfDifferentFieldsAreMergedAndAConflictingOneIsKeptAsText() {
+    int number = openSharedReview();
+    bangalore.accept(buildEdit(number, ReviewEdit.newBuilder().setTitle("Late title")));
+    bangalore.accept(buildEdit(number, ReviewEdit.newBuilder().setDescription("Late text")));
+    bangalore.accept(buildEdit(number, ReviewEdit.newBuilder().addAddedLabels("urgent")));
+    pushRevision(bangalore, 3);
+    sealBangalore();
+    frankfurt.accept(buildEdit(number, ReviewEdit.newBuilder().setDescription("Kept text")));
 
-    bangalore.buildDeliveries(frankfurt).forEach(frankfurt::accept);
+    rescueSite(bangalore);
 
-    assertThat(new ReviewView(frankfurt.view()).getReview(number).getVotesList())
-        .extracting(Vote::getVerdict)
-        .containsExactly(Verdict.APPROVE);
+    Review review = getView().getReview(number);
+    assertThat(review.getTitle()).isEqualTo("Late title");
+    assertThat(review.getDescription()).isEqualTo("Kept text");
+    assertThat(review.getLabelsList()).containsExactly("urgent");
+    assertThat(Reviews.getHeadId(review)).isEqualTo(formatId(3));
+    assertThat(listBodies(number)).containsExactly("Description that was not applied:\n\nLate text");
   }
 
   @Test
-  void divergedHistoryKeepsItsRevisionAndVetoOnce() {
-    int number = bangalore.accept(buildRevision(2)).getReviews(0).getNumber();
+  void reviewWhoseBranchNameWasTakenIsDetached() {
+    int number = pushRevision(bangalore, 2);
+    pushRevision(bangalore, 3);
+    sealBangalore();
+    int otherNumber = pushRevision(frankfurt, 4);
+
+    rescueSite(bangalore);
+
+    assertThat(getView().listOpenBySource(BRANCH))
+        .extracting(Review::getNumber, Reviews::getHeadId)
+        .containsExactly(tuple(otherNumber, formatId(4)));
+    assertThat(getView().getReview(number).getDetached()).isTrue();
+    assertThat(Reviews.getHeadId(getView().getReview(number))).isEqualTo(formatId(3));
+  }
+
+  @Test
+  void replayedPushAdvancesAReviewThatWasOpenedSince() {
+    bangalore.accept(bangalore.buildPush(BRANCH, 2));
     bangalore.deliverTo(frankfurt);
-    bangalore.accept(buildRevision(3));
-    Command.Builder veto =
-        Command.newBuilder().setActor(TestSite.ADMIN.toBuilder().setUserId(77).setLogin("ravi"));
-    veto.getReviewBuilder()
-        .setNumber(number)
-        .getPublishBuilder()
-        .setBody("No")
-        .setVerdict(Verdict.REQUEST_CHANGES);
-    bangalore.accept(veto);
-    Command.Builder rescue = Command.newBuilder();
-    HistoryRescue.forEachItem(
-        bangalore.view(),
-        item -> {
-          if (HistoryRescue.isMissing(frankfurt.view(), "bangalore", item)) {
-            rescue.getRescueHistoryBuilder().setSite("bangalore").addItems(item);
-          }
-        });
+    bangalore.accept(bangalore.buildPush(BRANCH, 3));
+    sealBangalore();
+    int number = pushRevision(frankfurt, 2);
 
-    frankfurt.accept(rescue);
+    rescueSite(bangalore);
 
-    assertThat(frankfurt.accept(rescue).getSequence()).as("record of the repeat").isZero();
-    assertThat(frankfurt.view().refs().list("refs/rescue/"))
-        .extracting(RefState::getObjectId)
-        .containsExactly(TestSite.formatId(3), TestSite.formatId(3));
-    ReviewView view = new ReviewView(frankfurt.view());
-    assertThat(view.listNumbers()).containsExactly(number);
-    Vote vote = Reviews.findVote(view.getReview(number), 77).orElseThrow();
-    assertThat(vote.getVerdict()).isEqualTo(Verdict.REQUEST_CHANGES);
-    assertThat(view.getComment(vote.getSummaryId()).getBody()).endsWith("No");
+    assertThat(Reviews.getHeadId(getView().getReview(number))).isEqualTo(formatId(3));
   }
 
-  private static Command.Builder buildVote(int number, long userId, Verdict verdict) {
-    Command.Builder vote =
+  @Test
+  void mergeIntoAProtectedBranchLeavesTheReviewOpenWithItsBranch() {
+    int number = frankfurt.accept(buildBranchPush(frankfurt, "topic", 2)).getReviews(0).getNumber();
+    frankfurt.accept(buildVote(BEN, number, Verdict.APPROVE));
+    TestSite lost = copyFrankfurt();
+    lost.accept(buildMerge(lost, number, _ -> {}));
+    lost.accept(lost.buildPush("topic", 0));
+
+    rescueSite(lost);
+
+    assertThat(Reviews.isOpen(getView().getReview(number))).isTrue();
+    assertThat(frankfurt.view().refs().list("refs/"))
+        .extracting(RefState::getName, RefState::getObjectId)
+        .containsExactly(
+            tuple("refs/heads/main", formatId(1)),
+            tuple("refs/heads/topic", formatId(2)),
+            tuple("refs/rescue/frankfurt/heads/main", formatId(1_000_000 + number)));
+    assertThat(getView().listAttention(number).getFirst().getReason())
+        .contains("the merge into main");
+  }
+
+  @Test
+  void deletionOfAnUnchangedBranchClosesItsReview() {
+    int number = openSharedReview();
+    bangalore.accept(bangalore.buildPush(BRANCH, 0));
+    sealBangalore();
+
+    rescueSite(bangalore);
+
+    assertThat(frankfurt.view().refs().find("refs/heads/" + BRANCH)).isEmpty();
+    assertThat(getView().getReview(number).getState()).isEqualTo(Review.State.CLOSED);
+  }
+
+  @Test
+  void editAndDeletionOfDeliveredCommentsAreKept() {
+    int number = openSharedReview();
+    long editedId = getCreatedId(bangalore.accept(buildInlineComment(CHEN, number, "First")));
+    long deletedId = getCreatedId(bangalore.accept(buildInlineComment(CHEN, number, "Secret")));
+    bangalore.deliverTo(frankfurt);
+    bangalore.accept(
+        buildCommand(
+            CHEN,
+            number,
+            command -> command.getEditCommentBuilder().setCommentId(editedId).setBody("Second")));
+    bangalore.accept(buildCommand(CHEN, number, command -> command.setDeleteCommentId(deletedId)));
+    sealBangalore();
+
+    rescueSite(bangalore);
+
+    assertThat(listBodies(number)).containsExactly("Second");
+  }
+
+  @Test
+  void draftKeepsItsTextButNotItsApprovalOfALostRevision() {
+    int number = openSharedReview();
+    pushRevision(bangalore, 3);
+    ReviewDraft.Builder draft = ReviewDraft.newBuilder().setRevision(2).setVerdict(Verdict.APPROVE);
+    draft.addCommentsBuilder().setBody("Old").getAnchorBuilder().setPath("a").setRevision(1);
+    draft.addCommentsBuilder().setBody("New").getAnchorBuilder().setPath("b").setRevision(2);
+    bangalore.accept(
         Command.newBuilder()
-            .setActor(TestSite.ADMIN.toBuilder().setUserId(userId).setLogin("user" + userId));
-    vote.getReviewBuilder()
-        .setNumber(number)
-        .getPublishBuilder()
-        .setBody("Text")
-        .setVerdict(verdict);
-    return vote;
+            .setWriteDraft(
+                WriteDraft.newBuilder().setNumber(number).setUserId(BEN.getId()).setDraft(draft)));
+    sealBangalore();
+    pushRevision(frankfurt, 4);
+
+    rescueSite(bangalore);
+
+    ReviewDraft rescued = Drafts.getAtSite(frankfurt.view(), "bangalore", number, BEN.getId());
+    assertThat(rescued.getVerdict()).isEqualTo(Verdict.NO_VERDICT);
+    assertThat(rescued.getCommentsList()).map(NewComment::getBody).containsExactly("Old");
+    assertThat(rescued.getBody()).isEqualTo("`b`: New");
   }
 
-  private Command.Builder buildRevision(int commit) {
-    Command.Builder push = bangalore.buildPush("bangalore/topic", commit);
-    push.getPushBuilder()
-        .getUpdatesBuilder(0)
-        .getReviewUploadBuilder()
-        .setCreate(true)
-        .setTargetBranch("main")
-        .addCommitsBuilder()
-        .setId(TestSite.formatId(commit))
-        .setSubject("Subject");
-    return push;
+  private int openSharedReview() {
+    int number = pushRevision(bangalore, 2);
+    bangalore.deliverTo(frankfurt);
+    return number;
+  }
+
+  private static int pushRevision(TestSite site, int commit) {
+    return site.accept(buildBranchPush(site, BRANCH, commit)).getReviews(0).getNumber();
+  }
+
+  private void sealBangalore() {
+    frankfurt.timeMillis += 60_000;
+    frankfurt.accept(Command.newBuilder().setRetireSite("bangalore"));
+  }
+
+  /** Returns the disks of a primary that goes on writing beside {@code frankfurt}. */
+  private TestSite copyFrankfurt() {
+    TestSite lost = new TestSite(frankfurt.name);
+    lost.store = frankfurt.store.copy();
+    return lost;
+  }
+
+  /** Also checks that a repeat has no effect. */
+  private void rescueSite(TestSite site) {
+    if (byRows) {
+      TestRescues.dropLog(site.store, TestSite.PROJECT_ID);
+    }
+    TestRescues.rescueSite(site, frankfurt);
+    long position = frankfurt.view().log().state().getPosition();
+    TestRescues.rescueSite(site, frankfurt);
+    assertThat(frankfurt.view().log().state().getPosition()).isEqualTo(position);
+  }
+
+  private ReviewView getView() {
+    return new ReviewView(frankfurt.view());
+  }
+
+  private List<String> listBodies(int number) {
+    return getView().listCommentHeaders(number).stream()
+        .map(header -> getView().loadBody(header).getBody())
+        .toList();
+  }
+
+  private static long getCreatedId(CommandResult result) {
+    return result.getReviews(0).getCreatedIds(0);
   }
 }

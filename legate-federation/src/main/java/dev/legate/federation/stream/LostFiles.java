@@ -10,7 +10,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 
 /** Keeps a project's lost files from blocking the delivery of its records. */
-record LostFiles(SiteLog cluster, long projectId) {
+public record LostFiles(SiteLog cluster, long projectId) {
   /**
    * Replaces a lost pack with the IDs of the record's tips, for which the receiver then asks. Omits
    * a lost LFS object, which both sites report until it is uploaded again.
@@ -22,7 +22,7 @@ record LostFiles(SiteLog cluster, long projectId) {
     return omitLfsObjects(lacksPack ? Records.referToObjects(record) : payload);
   }
 
-  ObjectPayload omitLfsObjects(ObjectPayload payload) {
+  public ObjectPayload omitLfsObjects(ObjectPayload payload) {
     if (payload.getFilesCount() == 0) {
       return payload;
     }

@@ -121,7 +121,7 @@ public final class Payloads {
     return Streams.stream(rawIds).map(RawIds::decode).toList();
   }
 
-  static ObjectPayload buildClosure(
+  public static ObjectPayload buildClosure(
       ProjectObjects objects, Collection<ObjectId> tips, Collection<ObjectId> receiverIds) {
     try {
       return tips.isEmpty()

@@ -42,6 +42,7 @@ final class RescueNoticeRoutes {
         .put("ref", notice.getRef())
         .put("rescueRef", notice.getRescueRef())
         .put("objectId", notice.getObjectId())
-        .put("time", Instant.ofEpochMilli(notice.getRescuedAtMillis()).toString());
+        .put("description", notice.getDescription())
+.put("time", Instant.ofEpochMilli(notice.getRescuedAtMillis()).toString());
   }
 }

@@ -15,8 +15,8 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * Tells users which of their pushes arrived late: from a retired site, which saved them under other
- * refs, or in a project that was being deleted, where they kept their refs. A late comment has the
+ * Tells users which of their pushes arrived late: from a sealed site, whose rescue did not replay
+ * them, or in a project that was being deleted, where they kept their refs. A late comment has the
  * scope of its review instead of a ref.
  */
 public final class RescueNotices {
@@ -33,7 +33,10 @@ public final class RescueNotices {
     }
 
     public String describeSubject() {
-      return Scopes.parseReviewNumber(notice.getRef())
+      if (!notice.getDescription().isEmpty()) {
+return notice.getDescription();
+}
+return Scopes.parseReviewNumber(notice.getRef())
           .map(number -> "comment on review #" + number)
           .orElse(notice.getRef());
     }
@@ -41,8 +44,7 @@ public final class RescueNotices {
     /** Completes a sentence about the subject. */
     public String describeOutcome() {
       if (!isProjectDeleted()) {
-        return "is saved as %s, because %s was retired or its history was replaced"
-            .formatted(notice.getRescueRef(), notice.getSite());
+        return (notice.getRescueRef().isEmpty() ? "was not applied" : "is saved as " + notice.getRescueRef()) + " when %s rejoined".formatted(notice.getSite());
       }
       return project.getPurged()
           ? "was erased with the project"
@@ -66,7 +68,7 @@ public final class RescueNotices {
         .map(notice -> new Entry(view.requireProject(notice.getProjectId()), notice))
         .filter(entry ->
             entry.isProjectDeleted()
-                || (!entry.notice().getRescueRef().equals(entry.notice().getRef())
+                || ((!entry.notice().getRescueRef().equals(entry.notice().getRef()) || !entry.notice().getDescription().isEmpty())
                     && authorizer.findAccess(user, entry.project().getId()).isPresent()))
         .toList();
   }

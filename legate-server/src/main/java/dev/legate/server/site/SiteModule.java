@@ -30,7 +30,8 @@ public final class SiteModule {
     new SiteRoutes(federation, catalog).register(routes);
     new ReplicationRoutes(cluster, federation, federation.getHistoryReplacer()).register(routes);
     new RescueNoticeRoutes(rescueNotices).register(routes);
-    new LeaseRoutes(cluster, federation).register(routes);
+    new UnappliedEditRoutes(catalog).register(routes);
+new LeaseRoutes(cluster, federation).register(routes);
     new LeaseDefaultRoutes(federation.leaseDefaults(), catalog).register(routes);
   }
 }

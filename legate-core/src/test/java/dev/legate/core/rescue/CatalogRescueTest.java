@@ -1,4 +1,4 @@
-package dev.legate.federation.admin;
+package dev.legate.core.rescue;
 
 import static dev.legate.core.ProjectView.CATALOG_ID;
 import static dev.legate.core.RefusedException.requireAccepted;
@@ -23,11 +23,10 @@ import dev.legate.core.proto.Command;
 import dev.legate.core.proto.Grant.Role;
 import dev.legate.core.proto.JoinSites;
 import dev.legate.core.proto.Project;
-import dev.legate.testsupport.ExpectedFailure;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-class RevocationReplayerTest {
+class CatalogRescueTest {
   private long timeMillis;
   private final History common = createHistory();
   private final long adminId = common.executeText("create_user {login: 'root' site_admin: true}");
@@ -41,7 +40,7 @@ class RevocationReplayerTest {
   private final History kept = new History(new WriteBuffer(common.store));
 
   @Test
-  void revokesCredentialsAndThoseIssuedSinceTheRollback() {
+  void revokesCredentialsAndThoseIssuedSinceTheFork() {
     long tokenId = common.executeText("create_token {user_id: %d hash: 'old'}", userId);
     long keyId = common.executeText("add_ssh_key {user_id: %d fingerprint: 'old'}", userId);
     long reusedId = lost.executeText("create_token {user_id: %d hash: 'lost'}", userId);
@@ -53,7 +52,7 @@ class RevocationReplayerTest {
         .isEqualTo(reusedId);
     kept.executeText("create_token {user_id: %d hash: 'child' issuer_id: %d}", userId, tokenId);
 
-    replayRevocations();
+    rescueCatalog();
 
     assertThat(kept.catalog.listTokens(userId))
         .map(token -> token.getHash())
@@ -87,7 +86,7 @@ class RevocationReplayerTest {
     lost.executeText("update_project {id: %d visibility: PRIVATE}", projectId);
     putGrant(lost, userId, Role.NONE);
 
-    replayRevocations();
+    rescueCatalog();
 
     assertThat(getKeptRole(userId)).isEqualTo(Role.NONE);
     assertThat(kept.catalog.listMemberships(userId)).hasSize(1);
@@ -101,12 +100,12 @@ class RevocationReplayerTest {
     lost.executeText("update_account {id: %d suspended: true}", userId);
     lost.executeText("update_account {id: %d suspended: false}", userId);
 
-    replayRevocations();
+    rescueCatalog();
     assertThat(getKeptRole(userId)).isEqualTo(Role.READ);
     assertThat(kept.catalog.requireAccount(userId).getSuspended()).isFalse();
 
     putGrant(kept, userId, Role.WRITE);
-    replayRevocations();
+    rescueCatalog();
     assertThat(getKeptRole(userId)).isEqualTo(Role.WRITE);
   }
 
@@ -116,7 +115,7 @@ class RevocationReplayerTest {
     lost.executeText("update_account {id: %d suspended: true}", reusedId);
     assertThat(kept.executeText("create_user {login: 'kept'}")).isEqualTo(reusedId);
 
-    replayRevocations();
+    rescueCatalog();
 
     assertThat(kept.catalog.requireAccount(reusedId).getSuspended()).isFalse();
   }
@@ -137,15 +136,15 @@ class RevocationReplayerTest {
     }
     assertThat(kept.executeText("create_user {login: 'other'}")).isEqualTo(successorId);
 
-    replayRevocations();
+    rescueCatalog();
 
-    long placeholderId = kept.catalog.requireUser("rollback-placeholder-1").getId();
+    long placeholderId = kept.catalog.requireUser("rescue-placeholder-1").getId();
     assertThat(kept.catalog.listActiveSiteAdminIds()).containsExactly(placeholderId);
     assertThat(kept.catalog.requireAccount(adminId).getSuspended()).isTrue();
     assertThat(kept.catalog.listMemberships(adminId)).isEmpty();
-    assertThat(kept.catalog.streamProjects("rollback-placeholder-1"))
+    assertThat(kept.catalog.streamProjects("rescue-placeholder-1"))
         .map(project -> project.getName())
-        .containsExactly("ledger", "ledger-1");
+        .containsExactly("ledger", "ledger-rescued-1");
   }
 
   @Test
@@ -154,7 +153,7 @@ class RevocationReplayerTest {
     transferProject(lost, organizationId);
     transferProject(kept, userId);
 
-    replayRevocations();
+    rescueCatalog();
 
     assertThat(getKeptOwnerId()).as("owner after the later transfer").isEqualTo(userId);
   }
@@ -165,7 +164,7 @@ class RevocationReplayerTest {
     transferProject(kept, adminId);
     transferProject(kept, organizationId);
 
-    replayRevocations();
+    rescueCatalog();
 
     assertThat(getKeptOwnerId()).as("owner after the later transfer").isEqualTo(organizationId);
   }
@@ -173,16 +172,16 @@ class RevocationReplayerTest {
   @Test
   void repeatsTransferThatOnlyASecondReplicaHas() {
     transferProject(lost, userId);
-    replayRevocations();
+    rescueCatalog();
     transferProject(lost, adminId);
 
-    replayRevocations();
+    rescueCatalog();
 
     assertThat(getKeptOwnerId()).isEqualTo(adminId);
   }
 
   @Test
-  void removesGrantsThatARemovedMemberReceivedAfterTheRollback() {
+  void removesGrantsThatARemovedMemberReceivedAfterTheFork() {
     String membership = "{user_id: %d organization_id: %d}".formatted(userId, organizationId);
     common.executeText("put_membership %s", membership);
     putGrant(common, userId, Role.WRITE);
@@ -197,7 +196,7 @@ class RevocationReplayerTest {
       kept.executeText("put_grant {project_id: %d grantee_id: %d role: ADMIN}", id, userId);
     }
 
-    replayRevocations();
+    rescueCatalog();
 
     assertThat(List.of(projectId, reusedId, foreignId))
         .map(id -> kept.catalog.getGrantedRole(id, userId))
@@ -214,13 +213,13 @@ class RevocationReplayerTest {
     putGrant(lost, userId, Role.WRITE);
     transferProject(lost, adminId);
 
-    replayRevocations();
+    rescueCatalog();
 
     assertThat(getKeptRole(userId)).isEqualTo(Role.WRITE);
   }
 
   @Test
-  void departureThatKeptGrantsKeepsThoseFromAfterTheRollback() {
+  void departureThatKeptGrantsKeepsThoseFromAfterTheFork() {
     String membership = "{user_id: %d organization_id: %d}".formatted(userId, organizationId);
     common.executeText("put_membership %s", membership);
     putGrant(common, userId, Role.WRITE);
@@ -228,7 +227,7 @@ class RevocationReplayerTest {
     long laterId = kept.executeText("create_project {owner_id: %d name: 'new'}", organizationId);
     kept.executeText("put_grant {project_id: %d grantee_id: %d role: WRITE}", laterId, userId);
 
-    replayRevocations();
+    rescueCatalog();
 
     assertThat(kept.catalog.getGrantedRole(laterId, userId)).isEqualTo(Role.WRITE);
     assertThat(kept.catalog.listMemberships(userId)).isEmpty();
@@ -244,7 +243,7 @@ class RevocationReplayerTest {
         kept.executeText("create_project {owner_id: %d name: 'ledger'}", organizationId);
     kept.executeText("update_project {id: %d name: 'renamed'}", renamedId);
 
-    replayRevocations();
+    rescueCatalog();
 
     assertThat(kept.catalog.findProjectByFormerName("bank", "ledger"))
         .map(Project::getId)
@@ -265,7 +264,7 @@ class RevocationReplayerTest {
         kept.executeText("create_project {owner_id: %d name: 'ledger'}", organizationId);
     kept.executeText("put_grant {project_id: %d grantee_id: %d role: WRITE}", successorId, userId);
 
-    replayRevocations();
+    rescueCatalog();
 
     assertThat(getKeptRole(userId)).as("role in the deleted project").isEqualTo(Role.READ);
     assertThat(kept.catalog.requireProject(projectId).getVisibility())
@@ -286,7 +285,7 @@ class RevocationReplayerTest {
     assertThat(kept.executeText("create_project {owner_id: %d name: 'new'}", organizationId))
         .isEqualTo(reusedId);
 
-    replayRevocations();
+    rescueCatalog();
 
     assertThat(listKeptSettings("purge/")).as("settings").containsExactly("requested");
   }
@@ -301,24 +300,119 @@ class RevocationReplayerTest {
     lost.writeSetting(prefix + 3, "");
     kept.writeSetting(prefix + 3, "reused");
 
-    replayRevocations();
+    rescueCatalog();
 
     assertThat(listKeptSettings(prefix)).as("settings").containsExactly("unchanged", "reused");
   }
 
   @Test
-  @ExpectedFailure(journal = "bugs/catalog-stays-stopped.md", message = "webhook after the replay")
   void repeatsEditOfWebhook() {
     String prefix = "webhook/" + projectId + "/";
     common.writeSetting(prefix + 1, "active");
     lost.writeSetting(prefix + 1, "inactive");
 
-    replayRevocations();
+    rescueCatalog();
 
     assertThat(listKeptSettings(prefix)).as("webhook after the replay").containsExactly("inactive");
   }
 
-  private List<String> listKeptSettings(String prefix) {
+  @Test
+void recreatesNewProjectAsPrivateUnderItsIdAndAFreeName() {
+// The two histories issue different IDs, as two incarnations do.
+lost.executeText("create_user {login: 'unused'}");
+long id = lost.executeText("create_project {owner_id: %d name: 'new' visibility: INTERNAL}", organizationId);
+lost.executeText("put_grant {project_id: %d grantee_id: %d role: WRITE}", id, userId);
+kept.executeText("create_project {owner_id: %d name: 'new'}", organizationId);
+
+rescueCatalog();
+
+Project project = kept.catalog.requireProject(id);
+assertThat(CatalogNames.formatFullName(project)).isEqualTo("bank/new-rescued-1");
+assertThat(project.getVisibility()).isEqualTo(Project.Visibility.PRIVATE);
+assertThat(kept.catalog.listGrantsInProject(id)).isEmpty();
+}
+
+@Test
+void recreatesProjectWithAReusedIdUnderANewOne() {
+long reusedId = lost.executeText("create_project {owner_id: %d name: 'lost'}", organizationId);
+assertThat(kept.executeText("create_project {owner_id: %d name: 'kept'}", organizationId)).isEqualTo(reusedId);
+
+rescueCatalog();
+
+assertThat(kept.catalog.requireProject(reusedId).getName()).isEqualTo("kept");
+assertThat(ProjectRescue.findCopyId(kept.view, "frankfurt", reusedId).map(kept.catalog::requireProject)).map(Project::getName).contains("lost");
+}
+
+@Test
+void listsNewCredentialsAndGrantsWithoutApplyingThem() {
+lost.executeText("create_token {user_id: %d hash: 'secret' note: 'ci'}", userId);
+putGrant(lost, userId, Role.WRITE);
+lost.executeText("update_account {id: %d site_admin: true}", userId);
+
+rescueCatalog();
+
+assertThat(kept.catalog.listTokens(userId)).isEmpty();
+assertThat(getKeptRole(userId)).isEqualTo(Role.NONE);
+assertThat(kept.catalog.listActiveSiteAdminIds()).containsExactly(adminId);
+assertThat(TestRescues.listUnappliedEdits(kept.store)).containsExactly("token \"ci\" of ben", "role write for ben in bank/ledger", "account login=ben, site_admin=true");
+}
+
+@Test
+void replaysRevocationsFromRowsIfTheLogIsGone() {
+long revokedId = common.executeText("create_token {user_id: %d hash: 'revoked'}", userId);
+common.executeText("create_token {user_id: %d hash: 'valid'}", userId);
+long keyId = common.executeText("add_ssh_key {user_id: %d fingerprint: 'deploy' deploy_key: true}", projectId);
+putGrant(common, userId, Role.WRITE);
+lost.executeText("delete_token {user_id: %d id: %d}", userId, revokedId);
+lost.executeText("delete_ssh_key {user_id: %d id: %d}", projectId, keyId);
+putGrant(lost, userId, Role.READ);
+lost.executeText("update_account {id: %d suspended: true}", userId);
+long newId = lost.executeText("create_project {owner_id: %d name: 'new'}", organizationId);
+lost.writeSetting("purge/" + projectId + "/a", "requested");
+TestRescues.dropLog(lost.store, CATALOG_ID);
+
+rescueCatalog();
+
+assertThat(kept.catalog.listTokens(userId)).map(AccessToken::getHash).containsExactly("valid");
+assertThat(kept.catalog.listSshKeys(projectId)).isEmpty();
+assertThat(getKeptRole(userId)).isEqualTo(Role.READ);
+assertThat(kept.catalog.requireAccount(userId).getSuspended()).isTrue();
+assertThat(kept.catalog.requireProject(newId).getName()).isEqualTo("new");
+assertThat(listKeptSettings("purge/")).containsExactly("requested");
+}
+
+@Test
+void laggingCopyDoesNotRepeatAWithdrawnPurge() {
+String key = "purge/" + projectId + "/a";
+lost.writeSetting(key, "requested");
+Command.Builder lagging = TestRescues.buildRescue(lost.view, kept.view);
+lost.writeSetting(key, "");
+rescueCatalog();
+
+kept.executeCommand(lagging);
+
+assertThat(listKeptSettings("purge/")).isEmpty();
+}
+
+@Test
+void permitsAReplayOnlyWhileTheAuthorHasAccessAndEveryCredential() {
+putGrant(common, userId, Role.WRITE);
+long tokenId = common.executeText("create_token {user_id: %d hash: 'a'}", userId);
+Orphan push = Orphan.newBuilder().setSite("frankfurt").setActor(Actor.newBuilder().setUserId(userId).setLogin("ben")).setCatalogVersion(common.catalog.getVersion()).build();
+assertThat(Rescue.isWritePermitted(kept.view, projectId, push)).isTrue();
+
+for (Consumer<History> revocation : List.<Consumer<History>>of(
+history -> putGrant(history, userId, Role.READ),
+history -> history.executeText("update_account {id: %d suspended: true}", userId),
+history -> history.writeSetting("suspension/" + userId, "ben"),
+history -> history.executeText("delete_token {user_id: %d id: %d}", userId, tokenId))) {
+History history = new History(new WriteBuffer(common.store));
+revocation.accept(history);
+assertThat(Rescue.isWritePermitted(history.view, projectId, push)).isFalse();
+}
+}
+
+private List<String> listKeptSettings(String prefix) {
     return new SiteSettings(kept.view).list(prefix).stream().map(ByteString::toStringUtf8).toList();
   }
 
@@ -340,11 +434,9 @@ class RevocationReplayerTest {
         .getProjectRole(id, kept.catalog.requireProject(projectId));
   }
 
-  private void replayRevocations() {
-    new LostRevocations(lost.view)
-        .listRevocations(common.catalog.getVersion())
-        .forEach(new RevocationReplayer(() -> kept.view, kept::executeCommand)::replayRevocation);
-  }
+  private void rescueCatalog() {
+    kept.executeCommand(TestRescues.buildRescue(lost.view, kept.view));
+}
 
   private History createHistory() {
     History history = new History(new WriteBuffer(new MemoryStore()));

@@ -1,4 +1,4 @@
-package dev.legate.federation.admin;
+package dev.legate.federation.rescue;
 
 import static dev.legate.core.ProjectView.CATALOG_ID;
 
@@ -61,9 +61,7 @@ public final class RescueNotifier {
         notice ->
             site.newCommand(CATALOG_ID)
                 .setRequestId(
-                    "rescue/%d/%d/%s"
-                        .formatted(
-                            notice.getProjectId(), notice.getSequence(), notice.getRescueRef()))
+                    "rescue/" + Hashing.sha256().hashBytes(notice.toByteArray()))
                 .setCatalog(CatalogCommand.newBuilder().setPutRescueNotice(notice)));
     submitAll(
         notices, notice -> site.newCommand(notice.getProjectId()).setDequeueRescueNotice(notice));

@@ -1,0 +1,74 @@
+package dev.legate.core.rescue;
+
+/** Describes a catalog change well enough for an administrator to repeat it. */
+final class CatalogEdits {
+  private CatalogEdits() {}
+
+  /** The description names no secret. {@code catalog} is the copy that has {@code change}. */
+  static Optional<String> describeEdit(CatalogView catalog, CatalogChange change) {
+    return switch (change.getEntityCase()) {
+      case ACCOUNT -> Optional.of("account " + formatFields(change.getAccount()));
+      case TOKEN ->
+          Optional.of(
+              "token \"%s\" of %s"
+                  .formatted(
+                      change.getToken().getNote(), getName(catalog, change.getToken().getUserId())));
+      case SSH_KEY ->
+          Optional.of(
+              "SSH key %s of %s"
+                  .formatted(
+                      change.getSshKey().getFingerprint(),
+                      getName(catalog, change.getSshKey().getUserId())));
+      case TEAM ->
+          Optional.of(
+              "team of %s: %s"
+                  .formatted(
+                      getName(catalog, change.getTeam().getOrganizationId()),
+                      formatFields(change.getTeam())));
+      case MEMBERSHIP -> Optional.of(describeMembership(catalog, change.getMembership()));
+      case PROJECT -> Optional.of("project " + formatFields(change.getProject()));
+      case GRANT ->
+          Optional.of(
+              "role %s for %s in %s"
+                  .formatted(
+                      Ascii.toLowerCase(change.getGrant().getRole().name()),
+                      getName(catalog, change.getGrant().getGranteeId()),
+                      getName(catalog, change.getGrant().getProjectId())));
+      case RESCUE_NOTICE -> describeNotice(change);
+      case ENTITY_NOT_SET -> Optional.of("a catalog change of an unknown kind");
+    };
+  }
+
+  private static String describeMembership(CatalogView catalog, Membership member) {
+    return "%s as %s of %s"
+        .formatted(
+            getName(catalog, member.getUserId()),
+            member.getAdmin() ? "an owner" : "a member",
+            getName(
+                catalog, member.getTeamId() == 0 ? member.getOrganizationId() : member.getTeamId()));
+  }
+
+  /** The orphan's site was a primary that had listed an edit itself. */
+  private static Optional<String> describeNotice(CatalogChange change) {
+    RescueNotice notice = change.getRescueNotice();
+    return Optional.of(notice.getDescription())
+        .filter(description -> !description.isEmpty() && !change.getRemoved())
+        .filter(_ -> notice.getUserId() == RescueContext.ADMINISTRATORS_ID);
+  }
+
+  private static String getName(CatalogView catalog, long entityId) {
+    return catalog
+        .findAccount(entityId)
+        .map(Account::getLogin)
+        .or(() -> catalog.findProject(entityId).map(CatalogNames::formatFullName))
+        .or(() -> catalog.findTeam(entityId).map(team -> "team " + team.getSlug()))
+        .orElse("ID " + entityId);
+  }
+
+  private static String formatFields(Message entity) {
+    return entity.getAllFields().entrySet().stream()
+        .filter(field -> !field.getKey().getName().matches("(.*_)?(id|millis|version)"))
+        .map(field -> field.getKey().getName() + "=" + field.getValue())
+        .collect(joining(", "));
+  }
+}

@@ -1,0 +1,141 @@
+package dev.legate.core.rescue;
+
+import dev.legate.core.stream.Streams;
+/**
+ * Rebuilds the orphans of a copy from its rows, if its log no longer reaches the fork. Most rows name
+ * the record that wrote them, so they regain their grouping and their order.
+ */
+final class OrphanRows {
+  private static final int PROJECTS_PER_ORPHAN = 100;
+
+  private record RecordId(String site, long sequence) {}
+
+  private final ProjectView copy;
+  private final Fork fork;
+  private final OrphanConverter converter;
+  private final Map<RecordId, ProjectRecord.Builder> records = new LinkedHashMap<>();
+
+  OrphanRows(ProjectView copy, Fork fork, OrphanConverter converter) {
+    this.copy = copy;
+    this.fork = fork;
+    this.converter = converter;
+    copy.refs().forEachWrittenName(this::addRefUpdates);
+    OrphanReviews.forEachRow(copy, this::addReviewChange);
+  }
+
+  /** Visits the rebuilt records in causal order, each with an ID that is derived from its bytes. */
+  void forEachRecord(BiConsumer<String, ProjectRecord> visitor) {
+    records.values().stream()
+        .map(ProjectRecord.Builder::build)
+        .sorted(
+            Comparator.comparingLong(ProjectRecord::getLogicalTime)
+                .thenComparingLong(ProjectRecord::getSequence))
+        .forEach(record -> visitor.accept(Orphans.computeHash(record.toByteString()), record));
+  }
+
+  /** Visits the rows that name no record, restrictions first. The primary skips those that it has. */
+  void forEachUnorderedOrphan(Consumer<Orphan> visitor) {
+    Consumer<Orphan.Builder> sender = orphan -> visitor.accept(addHeader(orphan));
+    if (copy.state().getProtectionRulesCount() > 0) {
+      sender.accept(Orphan.newBuilder().addAllAddedRules(copy.state().getProtectionRulesList()));
+    }
+    new SiteSettings(copy)
+        .listRowsOfAllSites()
+        .forEach(setting ->
+            sender.accept(
+                Orphan.newBuilder().addSettings(converter.describeSetting(setting)).setLogicalTime(setting.getLogicalTime())));
+    if (copy.projectId() == ProjectView.CATALOG_ID) {
+      forEachCatalogOrphan(sender);
+    }
+    copy.scanLfsObjects(object -> {
+      sender.accept(Orphan.newBuilder().addLfsObjects(object));
+      return true;
+    });
+  }
+
+  /** Visits the site's drafts, which follow the reviews that they belong to. */
+  void forEachDraft(Consumer<Orphan> visitor) {
+    OrphanReviews.listDrafts(copy)
+        .forEach(draft -> visitor.accept(addHeader(Orphan.newBuilder().addDrafts(draft))));
+  }
+
+  private void forEachCatalogOrphan(Consumer<Orphan.Builder> sender) {
+    CatalogView catalog = new CatalogView(copy);
+    LostRevocations revocations = new LostRevocations(catalog);
+    catalog.forEachRevocation((subjectId, row) -> {
+      if (mayBeOrphan(row.getCatalogVersion())) {
+        sender.accept(
+            Orphan.newBuilder()
+                .addAllRevocations(revocations.listForRow(subjectId, row))
+                .setSequence(row.getCatalogVersion())
+                .setTimeMillis(row.getTimeMillis()));
+      }
+    });
+    Iterators.partition(catalog.streamProjectsById(ProjectView.CATALOG_ID).iterator(), PROJECTS_PER_ORPHAN)
+        .forEachRemaining(projects ->
+            sender.accept(
+                Orphan.newBuilder()
+                    .addAllNewProjects(Lists.transform(projects, converter::describeProject))));
+    if (mayBeOrphan(catalog.getVersion())) {
+sender.accept(Orphan.newBuilder().addUnappliedEdits("the new accounts, credentials and permissions, and the archiving and other edits of projects, up to catalog version %d, whose records are older than cluster.recordRetention".formatted(catalog.getVersion())));
+}
+}
+
+/** A catalog version is a sequence number of the site that was the primary then. */
+private boolean mayBeOrphan(long version) {
+return copy.state().getSitesList().stream().map(SiteState::getName).anyMatch(site -> VersionVectors.covers(copy.log().getApplied(), site, version) && fork.isOrphan(site, version));
+}
+
+private Orphan addHeader(Orphan.Builder orphan) {
+    orphan.setSite(copy.site());
+    return orphan.setId(Orphans.computeHash(orphan.build().toByteString())).build();
+  }
+
+  private void addRefUpdates(String name) {
+    long logicalTime = 0;
+    for (RefHistoryEntry entry :
+        copy.refs()
+            .streamHistoryBackward(name)
+            .takeWhile(update -> fork.isOrphan(update.getSite(), update.getSequence()))
+            .toList()
+            .reversed()) {
+      // A history entry has no logical time, and clocks can go back.
+      logicalTime = Math.max(logicalTime, entry.getTimeMillis() * 1000);
+      ProjectRecord.Builder record = getRecord(entry.getSite(), entry.getSequence());
+      record
+          .setActor(Actor.newBuilder().setUserId(entry.getUserId()).setLogin(entry.getUser()))
+          .setTimeMillis(entry.getTimeMillis())
+          .setLogicalTime(Math.max(record.getLogicalTime(), logicalTime))
+          // Deletions go first, as in a push that replaces "a" with "a/b".
+          .addChangesBuilder(entry.getNewId().isEmpty() ? 0 : record.getChangesCount())
+          .getRefBuilder()
+          .setName(name)
+          .setOldId(entry.getOldId())
+          .setNewId(entry.getNewId())
+          .setVersion(entry.getVersion())
+          .setRenamedFrom(entry.getRenamedFrom())
+          .setRenamedTo(entry.getRenamedTo())
+          .setMerge(entry.getMerge());
+    }
+  }
+
+  private void addReviewChange(OrphanReviews.Row row) {
+    WriteStamp stamp = row.stamp();
+    if (fork.isOrphan(stamp.getSite(), stamp.getSequence())) {
+      ProjectRecord.Builder record = getRecord(stamp.getSite(), stamp.getSequence());
+      if (!record.hasActor()) {
+        record.getActorBuilder().setUserId(row.user().getId()).setLogin(row.user().getLogin());
+      }
+      record
+          .setTimeMillis(stamp.getTimeMillis())
+          .setLogicalTime(stamp.getLogicalTime())
+          .addChanges(Change.newBuilder().setReview(row.change()));
+    }
+  }
+
+  private ProjectRecord.Builder getRecord(String site, long sequence) {
+    return records.computeIfAbsent(
+        new RecordId(site, sequence),
+        _ -> ProjectRecord.newBuilder().setOrigin(site).setSequence(sequence));
+  }
+}

@@ -1,0 +1,106 @@
+package dev.legate.core.rescue;
+
+/**
+ * Replays an orphan's ref updates by compare-and-set, or else saves them as rescue refs. The updates
+ * of one record may be an atomic push or a merge, so they share one outcome.
+ */
+final class RefRescue {
+  private final RescueContext rescue;
+  private final CommandContext context;
+  private final ProjectView view;
+  private final List<RefChange> changes;
+
+  RefRescue(RescueContext rescue) {
+    this.rescue = rescue;
+    this.context = rescue.context();
+    this.view = context.view();
+    this.changes =
+        rescue.orphan().getRefChangesList().stream().filter(change -> !isPresent(change)).toList();
+  }
+
+  /** Returns whether the orphan has ref updates, and all of them are now in this history. */
+  boolean rescueRefs() {
+    if (changes.isEmpty()) {
+      return rescue.orphan().getRefChangesCount() > 0;
+    }
+    if (rescue.isWritePermitted() && changes.stream().allMatch(this::isReplayable)) {
+      changes.forEach(change -> Refs.update(context, change.toBuilder().clearRecreation()));
+      return true;
+    }
+    changes.forEach(this::saveChange);
+    return false;
+  }
+
+  /** Moves the reviews of the replayed branches that the orphan's history did not have. */
+  void updateOtherReviews() {
+    for (RefChange change : changes) {
+      if (RefNames.isBranch(change.getName()) && !change.getNewId().isEmpty()) {
+        ReviewStateMachine.handleBranchUpdate(
+            context,
+            RefUpdate.newBuilder()
+                .setName(change.getName())
+                .setOldId(change.getOldId())
+                .setNewId(change.getNewId())
+                .build());
+      }
+    }
+  }
+
+  /** The author may have pushed the same commit again at a surviving site. */
+  private boolean isPresent(RefChange change) {
+    return view.refs().getObjectId(change.getName()).equals(change.getNewId())
+        || view.refs().listHistory(change.getName(), change.getVersion(), 1).stream()
+            .anyMatch(entry ->
+                entry.getOldId().equals(change.getOldId())
+                    && entry.getNewId().equals(change.getNewId()));
+  }
+
+  private boolean isReplayable(RefChange change) {
+    String name = change.getName();
+    RefState current = view.refs().getState(name);
+    return current.getVersion() + 1 == change.getVersion()
+        && current.getObjectId().equals(change.getOldId())
+        && !view.isProtected(name)
+        && !Protection.isQueueRef(view, name)
+        && !ScopeQueries.isSiteScope(view, name)
+        && view.leases().getOwner(name).equals(context.site())
+        && (!change.getOldId().isEmpty() || isCreatable(name))
+        && (!change.getNewId().isEmpty() || isDeletable(name));
+  }
+
+  private boolean isCreatable(String name) {
+    return view.refs().findConflictingRef(name).stream()
+            .allMatch(conflicting -> isDeletedByOrphan(conflicting.getName()))
+        && view.refs().stream(name + "/").allMatch(below -> isDeletedByOrphan(below.getName()))
+        && view.leases().listRowsBelow(name).stream()
+            .allMatch(row -> row.getSite().equals(context.site()));
+  }
+
+  private boolean isDeletedByOrphan(String name) {
+    return changes.stream()
+        .anyMatch(change -> change.getName().equals(name) && change.getNewId().isEmpty());
+  }
+
+  /** A review whose merge was not kept, or that has changed since, still needs its branch. */
+  private boolean isDeletable(String name) {
+    return !RefNames.isBranch(name)
+        || new ReviewView(view)
+            .listOpenBySource(RefNames.shortenBranch(name)).stream()
+                .allMatch(review -> ReviewRescue.releasesSourceBranch(rescue, review));
+  }
+
+  private void saveChange(RefChange change) {
+    if (Protection.isQueueRef(view, change.getName())) {
+      // The merge queue builds its commits again.
+      return;
+    }
+    if (change.getNewId().isEmpty()) {
+      rescue.listUnappliedEdit("deletion of " + change.getName());
+      return;
+    }
+    String rescueRef = rescue.saveCommit(change.getName(), change.getOldId(), change.getNewId());
+    if (rescue.orphan().getActor().getUserId() != RescueContext.ADMINISTRATORS_ID) {
+      rescue.notifyAuthor(change, rescueRef);
+    }
+  }
+}

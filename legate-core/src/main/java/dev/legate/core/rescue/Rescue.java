@@ -1,0 +1,83 @@
+package dev.legate.core.rescue;
+
+/** Rewrites an orphan as a record of the primary that conflicts with nothing in its history. */
+public final class Rescue {
+  private Rescue() {}
+
+  /** Returns whether {@code primary} has neither rescued {@code orphanId} nor applied it early. */
+  public static boolean isMissing(ProjectView primary, String orphanId) {
+    return !RescueMarkers.contains(primary, orphanId)
+        && !EarlyRecords.wasAppliedEarly(primary, Orphans.getRecordHash(orphanId));
+  }
+
+  /** Returns the command under which the primary writes the record for {@code orphan}. */
+  public static Command.Builder createCommand(Command batch, Orphan orphan) {
+    // The orphan's stamps are kept, so later writes need a greater logical time.
+    long timeMillis = Math.max(batch.getTimeMillis(), orphan.getLogicalTime() / 1000 + 1);
+    return batch.toBuilder()
+        .clearKind()
+        .clearRequestId()
+        .setActor(orphan.getActor())
+        .setTimeMillis(timeMillis);
+  }
+
+  public static void rescueOrphan(MutableTables tables, CommandContext context, Orphan orphan) {
+    context.requirePrimary("a rescue");
+RescueContext rescue = new RescueContext(tables, context, orphan);
+    RescueMarkers.emit(context, orphan.getId(), /* copyId= */ 0);
+    orphan.getSettingsList().forEach(setting -> rescueSetting(rescue, setting));
+    orphan.getAddedRulesList().forEach(rule -> ProtectionRescue.replayRule(rescue, rule));
+    orphan.getRevocationsList().forEach(new RevocationReplay(rescue)::replayRevocation);
+    orphan.getNewProjectsList().forEach(project -> ProjectRescue.recreateProject(rescue, project));
+    orphan.getUnappliedEditsList().forEach(rescue::listUnappliedEdit);
+    for (LfsObject object : orphan.getLfsObjectsList()) {
+      if (context.view().findLfsObject(object.getSha256()).isEmpty()) {
+        context.emit(Change.newBuilder().setLfsObject(object));
+      }
+    }
+    RefRescue refs = new RefRescue(rescue);
+    boolean refsReplayed = refs.rescueRefs();
+    ReviewRescue reviews = new ReviewRescue(rescue, refsReplayed);
+    orphan.getReviewChangesList().forEach(reviews::rescueChange);
+    orphan.getDraftsList().forEach(reviews::rescueDraft);
+    if (refsReplayed) {
+      refs.updateOtherReviews();
+    }
+  }
+
+  /** A setting must not pass to another entity that has since got the same ID. */
+private static void rescueSetting(RescueContext rescue, OrphanSetting late) {
+long creationMillis = CatalogEntities.getCreationMillis(new CatalogView(rescue.context().view()), SiteSettings.getEntityId(late.getSetting()));
+if (creationMillis == 0 || creationMillis == late.getEntityCreatedAtMillis()) {
+SiteSettings.rescue(rescue.context(), late.getSetting());
+} else {
+rescue.listUnappliedEdit("setting " + late.getSetting().getKey());
+}
+}
+
+/**
+ * Returns whether the author of {@code orphan} may write to the project, by the primary's {@code catalog}. A record does not name its credential, so any that the author has lost since counts.
+ */
+public static boolean isWritePermitted(ProjectView catalog, long projectId, Orphan orphan) {
+CatalogView view = new CatalogView(catalog);
+SiteSettings settings = new SiteSettings(catalog);
+long userId = orphan.getActor().getUserId();
+if (userId == 0 || view.listSshKeys(projectId).stream().anyMatch(key -> key.getId() == userId)) {
+return true;
+}
+Account user = view.findAccount(userId).filter(account -> account.getLogin().equals(orphan.getActor().getLogin())).orElse(null);
+return user != null && !user.getSuspended()
+&& Stream.of(catalog.site(), orphan.getSite()).noneMatch(site -> settings.isSetAtSite(site, "suspension/" + userId))
+&& view.listRevocationsAfter(userId, orphan.getCatalogVersion()).stream().map(Revocation::getReason).noneMatch(Set.of("token_revoked", "key_removed")::contains)
+&& (user.getSiteAdmin() || view.findProject(projectId).filter(project -> new Authorizations(view).getProjectRole(userId, project).getNumber() >= Grant.Role.WRITE_VALUE).isPresent());
+}
+
+/** Returns the branches that {@code batch} may create. */
+  public static List<String> listNewBranches(OrphanBatch batch) {
+    return batch.getOrphansList().stream()
+        .flatMap(orphan -> orphan.getRefChangesList().stream())
+        .filter(change -> change.getOldId().isEmpty() && RefNames.isBranch(change.getName()))
+        .map(RefChange::getName)
+        .toList();
+  }
+}

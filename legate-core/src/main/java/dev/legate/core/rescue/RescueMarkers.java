@@ -1,0 +1,27 @@
+package dev.legate.core.rescue;
+
+/** Makes a rescue idempotent. The rows are replicated, so they hold at a later primary too. */
+public final class RescueMarkers {
+  /** Keyed by {@code RescueMarker.id}; the value is its {@code copy_id}. */
+  private static final Table<Long> MARKERS = Table.ofLongs(0x64);
+
+  private RescueMarkers() {}
+
+  public static boolean contains(ProjectView view, String id) {
+    return findCopyId(view, id).isPresent();
+  }
+
+  public static Optional<Long> findCopyId(ProjectView view, String id) {
+    return view.tables().find(MARKERS, Key.of(id));
+  }
+
+  public static void emit(CommandContext context, String id, long copyId) {
+    context.emit(
+        Change.newBuilder().setRescueMarker(RescueMarker.newBuilder().setId(id).setCopyId(copyId)));
+  }
+
+  public static void apply(ChangeContext context, RescueMarker marker) {
+    context.checkFromPrimary("a rescue");
+    context.tables().put(MARKERS, Key.of(marker.getId()), marker.getCopyId());
+  }
+}

@@ -1,0 +1,142 @@
+package dev.legate.core.review;
+
+/** Reads from a site's copy what {@link ReviewRescue} needs to know of that history. */
+public final class OrphanReviews {
+  /** A stored value as the change that would write it, with its record and its author. */
+  public record Row(ReviewChange change, WriteStamp stamp, ReviewUser user) {}
+
+  private OrphanReviews() {}
+
+  public static OrphanReviewChange describeChange(ProjectView copy, ReviewChange change) {
+    OrphanReviewChange.Builder described = OrphanReviewChange.newBuilder().setChange(change);
+    if (change.getNumber() != 0) {
+      Comment comment = change.getComment();
+      OrphanReview.Builder review =
+          describeReview(
+              copy,
+              change.getNumber(),
+              Stream.of(comment.getRevision(), comment.getAnchor().getRevision()));
+      if (change.hasUpdate()) {
+        review.addAllPreviousEvents(
+            listLastEvents(
+                new ReviewView(copy),
+                change.getNumber(),
+                change.getUpdate().getReview().getUpdated().getLogicalTime()));
+      }
+      described.setReview(review);
+    }
+    return described.build();
+  }
+
+  public static OrphanDraft describeDraft(ProjectView copy, String site, int number, long userId) {
+    ReviewDraft draft = Drafts.getAtSite(copy, site, number, userId);
+    Stream<Integer> revisions =
+        Stream.concat(
+            Stream.of(draft.getRevision()),
+            draft.getCommentsList().stream().map(comment -> comment.getAnchor().getRevision()));
+    return OrphanDraft.newBuilder()
+        .setSite(site)
+        .setUserId(userId)
+        .setDraft(draft)
+        .setReview(describeReview(copy, number, revisions))
+        .build();
+  }
+
+  /** Returns the drafts of the copy's own site. */
+  public static List<OrphanDraft> listDrafts(ProjectView copy) {
+    List<OrphanDraft> drafts = new ArrayList<>();
+    Drafts.forEachKey(
+        copy, (number, userId) -> drafts.add(describeDraft(copy, copy.site(), number, userId)));
+    return drafts;
+  }
+
+  /** Visits the rows of all reviews, statuses and releases, each review before its comments. */
+  public static void forEachRow(ProjectView copy, Consumer<Row> visitor) {
+    ReviewView view = new ReviewView(copy);
+    for (int number : view.listNumbers()) {
+      forEachUpdate(view, view.getReview(number), visitor);
+      for (Comment header : view.listAllCommentHeaders(number)) {
+        // A reply needs its thread, so an edited comment also goes with the record that created it.
+        Stream.of(header.getCreated(), header.getEdited())
+            .filter(stamp -> stamp.getLogicalTime() > 0)
+            .map(stamp ->
+                new Row(
+                    newChange(number).setComment(view.loadBody(header)).build(),
+                    stamp,
+                    header.getAuthor()))
+            .forEach(visitor);
+      }
+      for (ThreadResolution row : copy.tables().list(ReviewTables.RESOLUTIONS, Key.of(number))) {
+        visitor.accept(
+            new Row(newChange(number).setResolution(row).build(), row.getStamp(), row.getUser()));
+      }
+    }
+    view.forEachStatus(row ->
+        visitor.accept(
+            new Row(newChange(0).setStatus(row).build(), row.getCreated(), row.getCreator())));
+    copy.tables()
+        .forEach(
+            ReviewTables.RELEASES,
+            row ->
+                visitor.accept(
+                    new Row(
+                        newChange(0).setRelease(row).build(), row.getUpdated(), row.getAuthor())));
+    new ReleaseAssets(copy)
+        .forEachAsset(row ->
+            visitor.accept(
+                new Row(newChange(0).setAsset(row).build(), row.getUpdated(), row.getUploader())));
+  }
+
+  /** Returns the last event of each kind before {@code logicalTime}. */
+  static List<ReviewEvent> listLastEvents(ReviewView view, int number, long logicalTime) {
+    Map<ReviewEvent.Kind, ReviewEvent> eventsByKind = new EnumMap<>(ReviewEvent.Kind.class);
+    view.streamEvents(number)
+        .takeWhile(event -> event.getStamp().getLogicalTime() < logicalTime)
+        .forEach(event ->
+            eventsByKind.put(
+                event.getKind(),
+                ReviewEvent.newBuilder()
+                    .setKind(event.getKind())
+                    .setStamp(event.getStamp())
+                    .build()));
+    return List.copyOf(eventsByKind.values());
+  }
+
+  /** Rebuilds the update of each record from its events. Each has the review's last text. */
+  private static void forEachUpdate(ReviewView view, Review last, Consumer<Row> visitor) {
+    view.streamEvents(last.getNumber())
+        .collect(groupingBy(ReviewEvent::getStamp, LinkedHashMap::new, toList()))
+        .forEach((stamp, events) -> {
+          Review.Builder review =
+              last.toBuilder()
+                  .setUpdated(stamp)
+                  .setCurrentRevision(view.getRevision(last, events.getLast().getRevision()));
+          if (stamp.getLogicalTime() < last.getClosed().getLogicalTime()) {
+            review.setState(Review.State.OPEN);
+          }
+          ReviewUpdate.Builder update =
+              ReviewUpdate.newBuilder().setReview(review).addAllEvents(events);
+          visitor.accept(
+              new Row(
+                  newChange(last.getNumber()).setUpdate(update).build(),
+                  stamp,
+                  events.getFirst().getActor()));
+        });
+  }
+
+  private static OrphanReview.Builder describeReview(
+      ProjectView copy, int number, Stream<Integer> revisionNumbers) {
+    OrphanReview.Builder review = OrphanReview.newBuilder().setNumber(number);
+    new ReviewView(copy).findReview(number).map(Review::getCreated).ifPresent(review::setCreated);
+    revisionNumbers
+        .distinct()
+        .flatMap(revision ->
+            copy.tables().find(ReviewTables.REVISIONS, Key.of(number).add(revision)).stream())
+        .forEach(review::addRevisions);
+    return review;
+  }
+
+  private static ReviewChange.Builder newChange(int number) {
+    return ReviewChange.newBuilder().setNumber(number);
+  }
+}

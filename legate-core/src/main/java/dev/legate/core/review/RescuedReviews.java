@@ -1,0 +1,51 @@
+package dev.legate.core.review;
+
+/** Finds the primary's counterparts of an orphan's review and revisions, by their stamps. */
+final class RescuedReviews {
+  private RescuedReviews() {}
+
+  static Optional<Review> findReview(ReviewView view, OrphanReview late) {
+    return view.findReview(late.getNumber())
+        .filter(review -> review.getCreated().equals(late.getCreated()))
+        .or(() ->
+            RescueMarkers.findCopyId(view.project(), formatMarkerId(late))
+                .map(number -> view.getReview(number.intValue())));
+  }
+
+  /** Returns the number at the primary of the revision that had {@code number} in {@code late}. */
+  static Optional<Integer> findRevision(
+      ReviewView view, Review review, OrphanReview late, int number) {
+    return late.getRevisionsList().stream()
+        .filter(revision -> revision.getNumber() == number)
+        .findFirst()
+        .flatMap(revision -> findRevision(view, review, revision));
+  }
+
+  static Optional<Integer> findRevision(ReviewView view, Review review, Revision late) {
+    return view.listRevisions(review.getNumber()).stream()
+        .filter(revision -> revision.getCreated().equals(late.getCreated()))
+        .map(Revision::getNumber)
+        .findFirst();
+  }
+
+  /** Names the marker of a review that needed a new number. */
+  static String formatMarkerId(OrphanReview late) {
+    return formatMarkerId("review", late.getNumber(), late.getCreated());
+  }
+
+  static String formatMarkerId(String kind, long id, WriteStamp created) {
+    return "%s/%d/%d".formatted(kind, id, created.getLogicalTime());
+  }
+
+  /** Adds {@code text} to the timeline, and asks for the attention of the authors. */
+  static void addNotice(RescueContext rescue, Review review, String text) {
+    CommandContext context = rescue.context();
+    String notice = "rescued from %s: %s".formatted(rescue.orphan().getSite(), text);
+    ReviewEvents.emit(context, review, ReviewEvent.Kind.RESCUED, notice);
+    AttentionSet attention = new AttentionSet(context, review.getNumber());
+    Stream.of(review.getAuthor(), Reviews.toUser(context.actor()))
+        .filter(user -> user.getId() != 0)
+        .forEach(user -> attention.add(user, notice));
+    attention.emitChanges();
+  }
+}

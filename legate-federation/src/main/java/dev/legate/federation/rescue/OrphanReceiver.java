@@ -1,0 +1,110 @@
+package dev.legate.federation.rescue;
+
+/** Serves an {@link OrphanUploader} at the primary. */
+public final class OrphanReceiver {
+  static final SiteMethod<Empty, PrimaryHistory> DESCRIBE =
+      new SiteMethod<>("DescribeHistory", Empty.parser(), PrimaryHistory.parser());
+  static final SiteMethod<RecordQuery, BoolValue> HAS_RECORD =
+      new SiteMethod<>("HasRecord", RecordQuery.parser(), BoolValue.parser());
+  static final SiteMethod<OrphanIds, OrphanIds> SELECT_MISSING =
+      new SiteMethod<>("SelectMissingOrphans", OrphanIds.parser(), OrphanIds.parser());
+  static final SiteMethod<Command, Empty> RESCUE =
+      new SiteMethod<>("RescueOrphans", Command.parser(), Empty.parser());
+
+  private static final int MAX_BRANCH_TIP_COUNT = 1000;
+
+  private final SiteLog cluster;
+  private final CommandRouter router;
+
+  public OrphanReceiver(SiteLog cluster, CommandRouter router) {
+    this.cluster = cluster;
+    this.router = router;
+  }
+
+  public void registerMethods(SiteTransport transport) {
+    transport.register(
+        DESCRIBE, Callers.PEERS, (sender, projectId, _) -> describeHistory(sender, projectId));
+    transport.register(
+        HAS_RECORD,
+        Callers.PEERS,
+        (_, projectId, query) ->
+            BoolValue.of(
+                cluster.read(
+                    projectId, view -> Fork.hasRecord(view, query.getStream(), query.getHead()))));
+    transport.register(
+        SELECT_MISSING, Callers.PEERS, (_, projectId, ids) -> selectMissing(projectId, ids));
+    transport.register(
+        RESCUE, Callers.PEERS, (_, projectId, command) -> commitRescue(projectId, command));
+  }
+
+  private PrimaryHistory describeHistory(String sender, long projectId) {
+    ProjectView catalog = cluster.syncCatalog();
+    long copyId = ProjectRescue.findCopyId(catalog, sender, projectId).orElse(0L);
+    boolean erased =
+        projectId != CATALOG_ID
+            && copyId == 0
+            && new CatalogView(catalog).findProject(projectId).map(Project::getPurged).orElse(true);
+    return PrimaryHistory.newBuilder()
+        .setApplied(cluster.read(projectId, Fork::getReceived))
+        .setCopyId(copyId)
+        .setErased(erased)
+        .build();
+  }
+
+  private OrphanIds selectMissing(long projectId, OrphanIds request) {
+    try (ProjectHandle project = cluster.read(projectId)) {
+      return OrphanIds.newBuilder()
+          .addAllIds(
+              Iterables.filter(request.getIdsList(), id -> Rescue.isMissing(project.view(), id)))
+          .addAllBranchTips(Closures.listBranchTips(project.objects(), MAX_BRANCH_TIP_COUNT))
+          .build();
+    }
+  }
+
+  private Empty commitRescue(long projectId, Command received) {
+    ProjectView catalog = cluster.syncCatalog();
+    Command.Builder command =
+        Command.newBuilder()
+            .setProjectId(projectId)
+            .setRescueOrphans(received.getRescueOrphans())
+            .setObjects(received.getObjects());
+    boolean hasPurgedObject;
+    try (ProjectHandle project = cluster.read(projectId)) {
+      command.getObjectsBuilder().setPruneEpoch(project.view().log().state().getPruneEpoch());
+      if (Payloads.findMissing(project.objects(), received.getObjects(), Set.of()).isPresent()) {
+        throw new RefusedException(
+            Code.UNAVAILABLE, "the primary lacks objects or files that the orphans need");
+      }
+      hasPurgedObject = hasPurgedObject(catalog, project, received.getObjects());
+    }
+    for (Orphan.Builder orphan : command.getRescueOrphansBuilder().getOrphansBuilderList()) {
+      orphan.setWritePermitted(
+          Rescue.isWritePermitted(catalog, projectId, orphan.build())
+              && !(hasPurgedObject && orphan.getRefChangesCount() > 0));
+    }
+    requireAccepted(router.execute(command.build()));
+    return Empty.getDefaultInstance();
+  }
+
+  /** A replay must not put a purged object back on a branch, where every clone would get it. */
+  private static boolean hasPurgedObject(
+      ProjectView catalog, ProjectHandle project, ObjectPayload payload) {
+    Set<ObjectId> purgedIds =
+        new SiteSettings(catalog)
+            .listAtAllSites("purge/%d/".formatted(project.view().projectId())).stream()
+                .map(value -> ObjectId.fromString(Messages.parse(Purge.parser(), value).getObjectId()))
+                .collect(toSet());
+    try {
+      for (StoredFile file : payload.getFilesList()) {
+        if (!purgedIds.isEmpty()
+            && file.getKind() == StoredFile.Kind.PACK
+            && !Collections.disjoint(purgedIds, Closures.listIds(project.objects(), file))) {
+          return true;
+        }
+      }
+      return false;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}

@@ -1,0 +1,128 @@
+package dev.legate.federation.rescue;
+
+import dev.legate.federation.link.Route;
+/** Sends the primary the orphans in this site's copy of a project, with their objects. */
+public final class OrphanUploader {
+  private static final int MAX_BATCH_ORPHAN_COUNT = 200;
+  private static final int MAX_BATCH_BYTES = 256 << 10;
+
+  private final SiteLog cluster;
+  private final Scheduler scheduler;
+  private final SiteTransport transport;
+
+  public OrphanUploader(SiteLog cluster, Scheduler scheduler, SiteTransport transport) {
+    this.cluster = cluster;
+    this.scheduler = scheduler;
+    this.transport = transport;
+  }
+
+  /**
+   * Runs on a node that holds the copy, which must take no further records. A repeat sends only what
+   * the primary still lacks.
+   *
+   * @return the copy's version vector, once {@code primary} has committed the rescue of all orphans
+   */
+  public VersionVector rescueProject(long projectId, String primary) {
+    try (ProjectHandle project = cluster.read(projectId)) {
+      LogView log = project.view().log();
+      Route route = transport.openRoute(primary, projectId);
+      PrimaryHistory history = route.send(OrphanReceiver.DESCRIBE, Empty.getDefaultInstance());
+      if (history.getErased()) {
+        return log.getApplied();
+      }
+      Fork fork =
+          Fork.find(
+              log,
+              history.getApplied(),
+              (stream, head) ->
+                  route
+                      .send(
+                          OrphanReceiver.HAS_RECORD,
+                          RecordQuery.newBuilder().setStream(stream).setHead(head).build())
+                      .getValue());
+      if (fork.isAtStart() && history.getCopyId() != 0) {
+        uploadOrphans(project, Fork.AT_START, transport.openRoute(primary, history.getCopyId()));
+      } else {
+        uploadOrphans(project, fork, route);
+      }
+      return log.getApplied();
+    }
+  }
+
+  private void uploadOrphans(ProjectHandle project, Fork fork, Route route) {
+    try (ObjectReader reader = project.objects().newReader()) {
+      Orphans orphans = new Orphans(project.view(), fork, id -> hasObject(reader, id));
+      List<Orphan> batch = new ArrayList<>();
+      AtomicLong byteCount = new AtomicLong();
+      orphans.forEachOrphan(orphan -> {
+        batch.add(orphan);
+        if (byteCount.addAndGet(orphan.getSerializedSize()) >= MAX_BATCH_BYTES
+            || batch.size() == MAX_BATCH_ORPHAN_COUNT) {
+          uploadBatch(project, orphans, route, batch);
+          batch.clear();
+          byteCount.set(0);
+        }
+      });
+      if (!batch.isEmpty()) {
+        uploadBatch(project, orphans, route, batch);
+      }
+    }
+  }
+
+  private void uploadBatch(ProjectHandle project, Orphans orphans, Route route, List<Orphan> batch) {
+    OrphanIds missing =
+        route.send(
+            OrphanReceiver.SELECT_MISSING,
+            OrphanIds.newBuilder().addAllIds(Lists.transform(batch, Orphan::getId)).build());
+    Set<String> missingIds = Set.copyOf(missing.getIdsList());
+    List<Orphan> selected =
+        batch.stream().filter(orphan -> missingIds.contains(orphan.getId())).toList();
+    if (selected.isEmpty()) {
+      return;
+    }
+    ObjectPayload payload = buildPayload(project, orphans, selected, missing.getBranchTipsList());
+    Flow flow = new Flow();
+    Blocking.await(
+        FileTransfer.sendAll(
+            project.objects()::files,
+            scheduler,
+            route,
+            payload.getFilesList(),
+            chunkBytes -> route.link().flowControl().acquireLive(flow, chunkBytes),
+            (_, _) -> {}));
+    route.sendBulk(
+        OrphanReceiver.RESCUE,
+        Command.newBuilder()
+            .setRescueOrphans(OrphanBatch.newBuilder().addAllOrphans(selected))
+            .setObjects(payload)
+            .build());
+    Closures.discardPayload(project.objects(), payload);
+  }
+
+  private ObjectPayload buildPayload(
+      ProjectHandle project, Orphans orphans, List<Orphan> batch, List<ByteString> primaryTips) {
+    List<ObjectId> tips =
+        batch.stream()
+            .flatMap(orphan -> orphans.listTipIds(orphan).stream())
+            .distinct()
+            .map(ObjectId::fromString)
+            .toList();
+    ObjectPayload.Builder payload =
+        Payloads.buildClosure(project.objects(), tips, Lists.transform(primaryTips, RawIds::decode))
+            .toBuilder();
+    batch.stream()
+        .flatMap(orphan -> orphan.getLfsObjectsList().stream())
+        .distinct()
+        .map(object -> FileStore.describeLfsObject(object.getSha256(), object.getSize()))
+        .forEach(payload::addFiles);
+    return new LostFiles(cluster, project.view().projectId()).omitLfsObjects(payload.build());
+  }
+
+  private static boolean hasObject(ObjectReader reader, String id) {
+    try {
+      return reader.has(ObjectId.fromString(id));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}

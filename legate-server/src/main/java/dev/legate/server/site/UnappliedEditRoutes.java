@@ -1,0 +1,44 @@
+package dev.legate.server.site;
+
+/** The writes that a rescue did not apply, which an administrator can repeat. */
+final class UnappliedEditRoutes {
+  private static final String PATH = SiteModule.API_PATH + "/unapplied-edits";
+
+  private final Catalog catalog;
+
+  UnappliedEditRoutes(Catalog catalog) {
+    this.catalog = catalog;
+  }
+
+  void register(Routes routes) {
+    routes.get(PATH, AccessRule.SITE_ADMIN, this::listEdits);
+    routes.delete(PATH, AccessRule.SITE_ADMIN, this::dismissEdits);
+  }
+
+  private void listEdits(RequestContext request) {
+    CatalogView view = catalog.syncView();
+    request.respondPage(
+        view.streamRescueNotices(RescueContext.ADMINISTRATORS_ID)
+            .sorted(Comparator.comparingLong(RescueNotice::getWrittenAtMillis)),
+        notice -> toJson(view, notice));
+  }
+
+  private void dismissEdits(RequestContext request) {
+    catalog.execute(
+        request.principal().toActor(),
+        CatalogCommand.newBuilder().setDismissRescueNotices(RescueContext.ADMINISTRATORS_ID),
+        request.requestId());
+    request.respondNoContent();
+  }
+
+  private static ObjectNode toJson(CatalogView view, RescueNotice notice) {
+    return Json.object()
+        .put("site", notice.getSite())
+        .put(
+            "project",
+            view.findProject(notice.getProjectId()).map(CatalogNames::formatFullName).orElse(null))
+        .put("user", notice.getLogin())
+        .put("time", Instant.ofEpochMilli(notice.getWrittenAtMillis()).toString())
+        .put("description", notice.getDescription());
+  }
+}
