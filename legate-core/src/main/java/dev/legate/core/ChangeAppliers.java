@@ -1,5 +1,7 @@
 package dev.legate.core;
 
+import dev.legate.core.rescue.RescueMarkers;
+
 import dev.legate.core.catalog.CatalogStateMachine;
 import dev.legate.core.kv.Key;
 import dev.legate.core.lease.Delegations;

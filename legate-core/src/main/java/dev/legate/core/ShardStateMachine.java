@@ -1,5 +1,9 @@
 package dev.legate.core;
 
+import dev.legate.core.proto.Orphan;
+import dev.legate.core.rescue.Rescue;
+import dev.legate.core.rescue.RescueContext;
+
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNullElse;
 
@@ -23,7 +27,7 @@ import dev.legate.core.proto.StoredFile;
 import dev.legate.core.request.RequestTable;
 import dev.legate.core.review.LentReviews;
 import dev.legate.core.review.ReviewLoans;
-import dev.legate.core.site.HistoryRescue;
+
 import dev.legate.core.site.Membership;
 import dev.legate.core.site.Retirement;
 import dev.legate.core.stream.Divergence;

@@ -1,5 +1,7 @@
 package dev.legate.core;
 
+import dev.legate.core.proto.ProjectRecordOrBuilder;
+
 import com.google.common.base.Splitter;
 import com.google.protobuf.ByteString;
 import dev.legate.core.kv.Key;

@@ -1,5 +1,8 @@
 package dev.legate.federation;
 
+import dev.legate.federation.repair.ContentRepairer;
+import dev.legate.federation.rescue.OrphanReceiver;
+
 import com.google.common.base.Stopwatch;
 import com.google.protobuf.Message;
 import dev.legate.cluster.SiteCluster;
@@ -14,7 +17,7 @@ import dev.legate.federation.admin.DigestExchange;
 import dev.legate.federation.admin.HistoryReplacer;
 import dev.legate.federation.admin.LostProjects;
 import dev.legate.federation.admin.PrimaryAuthorizer;
-import dev.legate.federation.admin.RescueNotifier;
+import dev.legate.federation.rescue.RescueNotifier;
 import dev.legate.federation.admin.SiteMembership;
 import dev.legate.federation.admin.SiteMonitor;
 import dev.legate.federation.admin.SiteRecovery;
@@ -32,7 +35,7 @@ import dev.legate.federation.placement.PersonalScopes;
 import dev.legate.federation.site.LocalSite;
 import dev.legate.federation.site.ProjectWatcher;
 import dev.legate.federation.stream.EarlyDelivery;
-import dev.legate.federation.stream.HistoryUploader;
+import dev.legate.federation.rescue.OrphanUploader;
 import dev.legate.federation.stream.StreamReceiver;
 import dev.legate.federation.stream.StreamScheduler;
 import dev.legate.federation.write.CallOrdering;
@@ -75,6 +78,7 @@ public final class FederationNode implements Federation, AutoCloseable {
   private final SiteRecovery recovery;
   private final StartupCheck startupCheck;
   private final SiteMembership membership;
+private final ContentRepairer repairer;
 
   public FederationNode(
       FederationConfig config,
@@ -128,7 +132,10 @@ public final class FederationNode implements Federation, AutoCloseable {
             meters);
     new ForwardReceiver(site, cluster, config, scheduler, router, handoffs).registerMethods(calls);
 
-    delegator = new Delegator(site, cluster, config, scheduler, clock, links, calls, initializer);
+    repairer = new ContentRepairer(site, cluster, scheduler, transport, router);
+cluster.addRecordListener(repairer);
+new OrphanReceiver(cluster, router).registerMethods(transport);
+delegator = new Delegator(site, cluster, config, scheduler, clock, links, calls, initializer);
     personalScopes = new PersonalScopes(site, cluster, scheduler, clock, links, router, delegator);
     activity = new ActivityObserver(site, cluster, config, scheduler, delegator, meters);
     leaseDefaults = new LeaseDefaults(site, cluster, scheduler, links, calls, router);
@@ -146,7 +153,7 @@ public final class FederationNode implements Federation, AutoCloseable {
             cluster,
             transport,
             digests,
-            new HistoryUploader(site, cluster, scheduler, transport, receiver),
+            new OrphanUploader(cluster, scheduler, transport),
             new LostProjects(site, cluster, transport, initializer));
     recovery =
         new SiteRecovery(site, cluster, scheduler, transport, digests, historyReplacer, meters);
@@ -177,7 +184,8 @@ public final class FederationNode implements Federation, AutoCloseable {
     monitor.start();
     verifier.start();
     recovery.start();
-    new RescueNotifier(site, cluster, scheduler).start();
+    repairer.start(scheduler);
+new RescueNotifier(site, cluster, scheduler).start();
     new StreamResumer(site, cluster).start(scheduler);
   }
 

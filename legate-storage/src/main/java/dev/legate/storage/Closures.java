@@ -1,5 +1,7 @@
 package dev.legate.storage;
 
+import org.eclipse.jgit.lib.ObjectReader;
+
 import com.google.protobuf.ByteString;
 import dev.legate.core.ProjectView;
 import dev.legate.core.kv.Tables;
@@ -81,8 +83,7 @@ public final class Closures {
       throws IOException {
     Set<ObjectId> tips = collectTips(view.refs()::scan);
     Set<ObjectId> revisionIds = collectTips(view.refs()::scanReviewRefs);
-    Set<ObjectId> missingIds =
-        Set.copyOf(project.findMissing(revisionIds.stream().map(RawIds::encode).toList()));
+    Set<ObjectId> missingIds = listMissingRevisions(project, view);
     if (!missingIds.isEmpty()) {
       if (isLost(project, view.log().state(), missingIds)) {
         revisionIds.removeAll(missingIds);
@@ -94,7 +95,26 @@ public final class Closures {
     return tips;
   }
 
-  /** Objects are also absent during a project snapshot, and after a move to another shard. */
+  /** Returns the commits that the review refs of {@code view} name, and this copy lacks. */
+public static Set<ObjectId> listMissingRevisions(ProjectObjects project, ProjectView view) throws IOException {
+Set<ObjectId> missingIds = new LinkedHashSet<>();
+try (ObjectReader reader = project.newReader()) {
+view.refs().scanReviewRefs("", ref -> {
+ObjectId id = ObjectId.fromString(ref.getObjectId());
+try {
+if (!reader.has(id)) {
+missingIds.add(id);
+}
+return true;
+} catch (IOException e) {
+throw new UncheckedIOException(e);
+}
+});
+}
+return missingIds;
+}
+
+/** Objects are also absent during a project snapshot, and after a move to another shard. */
   private static boolean isLost(ProjectObjects project, LogState log, Set<ObjectId> ids) {
     return log.getNextSnapshotChunk() == 0
         && project.getShard().getMaintenance().getScrubber().isMissingInAllCopies(project, ids)

@@ -1,5 +1,7 @@
 package dev.legate.core.catalog;
 
+import dev.legate.core.rescue.RescueContext;
+
 import static dev.legate.core.catalog.CatalogTransaction.requireAbsent;
 
 import com.google.common.collect.ArrayListMultimap;

@@ -1,5 +1,7 @@
 package dev.legate.core.catalog;
 
+import dev.legate.core.proto.Project;
+
 import dev.legate.core.ChangeContext;
 import dev.legate.core.CommandContext;
 import dev.legate.core.ProjectView;

@@ -1,5 +1,7 @@
 package dev.legate.core.catalog;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+
 import dev.legate.core.CommandContext;
 import dev.legate.core.RefusedException;
 import dev.legate.core.proto.CatalogChange;

@@ -1,5 +1,7 @@
 package dev.legate.core.catalog;
 
+import java.util.function.BiConsumer;
+
 import static dev.legate.core.catalog.CatalogTables.createNameKey;
 import static dev.legate.core.catalog.CatalogTables.createProjectKey;
 

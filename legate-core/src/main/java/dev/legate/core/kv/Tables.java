@@ -1,5 +1,8 @@
 package dev.legate.core.kv;
 
+import java.util.function.BiConsumer;
+import java.nio.ByteBuffer;
+
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;

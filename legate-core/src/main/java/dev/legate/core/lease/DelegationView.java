@@ -1,5 +1,7 @@
 package dev.legate.core.lease;
 
+import dev.legate.core.rescue.Rescue;
+
 import dev.legate.core.ProjectView;
 import dev.legate.core.kv.Key;
 import dev.legate.core.kv.Table;

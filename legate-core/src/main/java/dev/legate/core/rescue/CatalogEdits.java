@@ -1,5 +1,16 @@
 package dev.legate.core.rescue;
 
+import dev.legate.core.proto.Account;
+import com.google.common.base.Ascii;
+import dev.legate.core.proto.CatalogChange;
+import dev.legate.core.catalog.CatalogNames;
+import dev.legate.core.catalog.CatalogView;
+import dev.legate.core.proto.Membership;
+import com.google.protobuf.Message;
+import java.util.Optional;
+import dev.legate.core.proto.RescueNotice;
+import static java.util.stream.Collectors.joining;
+
 /** Describes a catalog change well enough for an administrator to repeat it. */
 final class CatalogEdits {
   private CatalogEdits() {}

@@ -1,5 +1,16 @@
 package dev.legate.core.rescue;
 
+import dev.legate.core.proto.Account;
+import com.google.common.base.Ascii;
+import dev.legate.core.proto.CatalogCommand;
+import dev.legate.core.catalog.CatalogStateMachine;
+import dev.legate.core.catalog.CatalogView;
+import dev.legate.core.CommandContext;
+import dev.legate.core.proto.Project;
+import dev.legate.core.proto.Revocation;
+import java.util.stream.Stream;
+import dev.legate.core.proto.Team;
+
 /** Identifies catalog entities across two histories, and resolves their conflicts. */
 final class CatalogEntities {
   /** No sign-in yields an external ID with this prefix. */

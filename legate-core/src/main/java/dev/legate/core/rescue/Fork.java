@@ -1,5 +1,16 @@
 package dev.legate.core.rescue;
 
+import java.util.function.BiPredicate;
+import com.google.protobuf.ByteString;
+import dev.legate.core.stream.LogView;
+import java.util.Optional;
+import dev.legate.core.ProjectView;
+import dev.legate.core.proto.SiteState;
+import dev.legate.core.proto.StreamHead;
+import dev.legate.core.proto.StreamIndexEntry;
+import dev.legate.core.proto.VersionVector;
+import dev.legate.core.stream.VersionVectors;
+
 import dev.legate.core.stream.Streams;
 /**
  * Where a site's copy of a project diverges from the primary's history.

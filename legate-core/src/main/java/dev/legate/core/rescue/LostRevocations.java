@@ -1,5 +1,20 @@
 package dev.legate.core.rescue;
 
+import dev.legate.core.proto.Account;
+import dev.legate.core.proto.CatalogChange;
+import dev.legate.core.catalog.CatalogView;
+import java.util.stream.Collectors;
+import dev.legate.core.proto.Grant;
+import dev.legate.core.proto.Project.Lifecycle;
+import java.util.List;
+import dev.legate.core.proto.LostRevocation;
+import dev.legate.core.proto.Membership;
+import java.util.Optional;
+import java.util.function.Predicate;
+import dev.legate.core.proto.Project;
+import dev.legate.core.proto.Revocation;
+import java.util.stream.Stream;
+
 import dev.legate.core.proto.LostRevocation.Kind;
 /** Finds in a copy of the catalog the access that orphans revoked and its history never restored. */
 final class LostRevocations {

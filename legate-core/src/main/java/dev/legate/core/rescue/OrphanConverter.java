@@ -1,5 +1,40 @@
 package dev.legate.core.rescue;
 
+import java.util.ArrayList;
+import dev.legate.core.proto.CatalogChange;
+import dev.legate.core.catalog.CatalogView;
+import dev.legate.core.proto.Change;
+import dev.legate.core.proto.Refusal.Code;
+import dev.legate.core.proto.DraftChange;
+import dev.legate.core.review.Drafts;
+import java.util.HashMap;
+import java.util.List;
+import dev.legate.core.proto.LostRevocation;
+import java.util.Map;
+import dev.legate.core.proto.NewProject;
+import java.util.Optional;
+import dev.legate.core.proto.Orphan;
+import dev.legate.core.review.OrphanReviews;
+import dev.legate.core.proto.OrphanSetting;
+import java.util.function.Predicate;
+import dev.legate.core.proto.Project;
+import dev.legate.core.proto.ProjectRecord;
+import dev.legate.core.ProjectView;
+import dev.legate.core.proto.ProtectionChange;
+import dev.legate.core.proto.ProtectionRule;
+import dev.legate.core.stream.Records;
+import dev.legate.core.proto.RefChange;
+import dev.legate.core.RefusedException;
+import dev.legate.core.proto.ReviewChange;
+import dev.legate.core.review.ReviewView;
+import dev.legate.core.review.Reviews;
+import dev.legate.core.proto.Revision;
+import java.util.Set;
+import dev.legate.core.proto.SiteChange;
+import dev.legate.core.proto.SiteSetting;
+import dev.legate.core.SiteSettings;
+import static java.util.stream.Collectors.toSet;
+
 /**
  * Decides for each kind of change what the primary gets of it, and adds what only the site's copy
  * knows. Its switch has no default, so a new kind of change does not compile without a decision.

@@ -1,5 +1,25 @@
 package dev.legate.core.rescue;
 
+import dev.legate.core.proto.Actor;
+import java.util.function.BiConsumer;
+import dev.legate.core.catalog.CatalogView;
+import dev.legate.core.proto.Change;
+import java.util.Comparator;
+import java.util.function.Consumer;
+import com.google.common.collect.Iterators;
+import java.util.LinkedHashMap;
+import com.google.common.collect.Lists;
+import java.util.Map;
+import dev.legate.core.proto.Orphan;
+import dev.legate.core.review.OrphanReviews;
+import dev.legate.core.proto.ProjectRecord;
+import dev.legate.core.ProjectView;
+import dev.legate.core.proto.RefHistoryEntry;
+import dev.legate.core.SiteSettings;
+import dev.legate.core.proto.SiteState;
+import dev.legate.core.stream.VersionVectors;
+import dev.legate.core.proto.WriteStamp;
+
 import dev.legate.core.stream.Streams;
 /**
  * Rebuilds the orphans of a copy from its rows, if its log no longer reaches the fork. Most rows name

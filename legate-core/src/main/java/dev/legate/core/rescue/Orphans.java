@@ -1,5 +1,23 @@
 package dev.legate.core.rescue;
 
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiConsumer;
+import com.google.protobuf.ByteString;
+import dev.legate.core.proto.Change;
+import java.util.function.Consumer;
+import com.google.common.hash.Hashing;
+import java.util.List;
+import dev.legate.core.stream.LoggedRecord;
+import dev.legate.core.Messages;
+import dev.legate.core.proto.Orphan;
+import java.util.function.Predicate;
+import dev.legate.core.proto.ProjectRecord;
+import dev.legate.core.ProjectView;
+import dev.legate.core.proto.RefChange;
+import com.google.common.base.Splitter;
+import java.util.stream.Stream;
+import dev.legate.core.stream.VersionVectors;
+
 /** Reads the orphans of a site's copy of a project, in the order in which to rescue them. */
 public final class Orphans {
   private static final String RESTRICTIONS_SUFFIX = "/restrictions";

@@ -1,5 +1,15 @@
 package dev.legate.core.rescue;
 
+import dev.legate.core.catalog.CatalogNames;
+import dev.legate.core.catalog.CatalogStateMachine;
+import dev.legate.core.catalog.CatalogView;
+import dev.legate.core.CommandContext;
+import dev.legate.core.proto.Project.Lifecycle;
+import dev.legate.core.proto.NewProject;
+import java.util.Optional;
+import dev.legate.core.proto.Project;
+import dev.legate.core.ProjectView;
+
 /** Recreates the catalog entry of a project that only an orphan's history has. */
 public final class ProjectRescue {
   private ProjectRescue() {}

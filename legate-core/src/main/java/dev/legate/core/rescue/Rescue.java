@@ -1,5 +1,28 @@
 package dev.legate.core.rescue;
 
+import dev.legate.core.proto.Account;
+import dev.legate.core.catalog.Authorizations;
+import dev.legate.core.catalog.CatalogView;
+import dev.legate.core.proto.Change;
+import dev.legate.core.proto.Command;
+import dev.legate.core.CommandContext;
+import dev.legate.core.stream.EarlyRecords;
+import dev.legate.core.proto.Grant;
+import dev.legate.core.proto.LfsObject;
+import java.util.List;
+import dev.legate.core.kv.MutableTables;
+import dev.legate.core.proto.Orphan;
+import dev.legate.core.proto.OrphanBatch;
+import dev.legate.core.proto.OrphanSetting;
+import dev.legate.core.ProjectView;
+import dev.legate.core.proto.RefChange;
+import dev.legate.core.ref.RefNames;
+import dev.legate.core.review.ReviewRescue;
+import dev.legate.core.proto.Revocation;
+import java.util.Set;
+import dev.legate.core.SiteSettings;
+import java.util.stream.Stream;
+
 /** Rewrites an orphan as a record of the primary that conflicts with nothing in its history. */
 public final class Rescue {
   private Rescue() {}

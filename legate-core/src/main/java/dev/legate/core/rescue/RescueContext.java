@@ -1,5 +1,19 @@
 package dev.legate.core.rescue;
 
+import dev.legate.core.CommandContext;
+import dev.legate.core.kv.Key;
+import dev.legate.core.kv.MutableTables;
+import dev.legate.core.proto.Orphan;
+import dev.legate.core.ProjectView;
+import dev.legate.core.proto.RefChange;
+import dev.legate.core.ref.RefNames;
+import dev.legate.core.ref.RefView;
+import dev.legate.core.ref.Refs;
+import dev.legate.core.proto.RescueNotice;
+import java.util.Set;
+import dev.legate.core.ShardView;
+import java.util.TreeSet;
+
 /** The record that rescues one orphan, and the ways to keep what cannot be applied. */
 public final class RescueContext {
   /** The recipient of the notices that all site administrators see. */

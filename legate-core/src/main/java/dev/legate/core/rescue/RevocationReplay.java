@@ -1,5 +1,28 @@
 package dev.legate.core.rescue;
 
+import dev.legate.core.proto.AccessToken;
+import dev.legate.core.proto.Account;
+import java.util.function.BiPredicate;
+import dev.legate.core.proto.CatalogChange;
+import dev.legate.core.proto.CatalogCommand;
+import dev.legate.core.catalog.CatalogNames;
+import dev.legate.core.proto.CatalogResult;
+import dev.legate.core.catalog.CatalogStateMachine;
+import dev.legate.core.catalog.CatalogView;
+import dev.legate.core.proto.Refusal.Code;
+import dev.legate.core.CommandContext;
+import dev.legate.core.proto.CredentialId;
+import dev.legate.core.proto.Grant;
+import dev.legate.core.proto.Project.Lifecycle;
+import java.util.List;
+import dev.legate.core.proto.LostRevocation;
+import dev.legate.core.proto.Membership;
+import dev.legate.core.proto.Project;
+import dev.legate.core.RefusedException;
+import dev.legate.core.proto.SshKey;
+import dev.legate.core.proto.UpdateAccount;
+import dev.legate.core.proto.UpdateProject;
+
 import dev.legate.core.proto.LostRevocation.Kind;
 /** Repeats an orphan's revocations, as far as the primary's catalog gives more access. */
 final class RevocationReplay {

@@ -1,5 +1,19 @@
 package dev.legate.core.review;
 
+import dev.legate.core.CommandContext;
+import dev.legate.core.proto.Comment;
+import dev.legate.core.proto.CommentAnchor;
+import dev.legate.core.proto.LatestVote;
+import java.util.Optional;
+import dev.legate.core.proto.OrphanReview;
+import dev.legate.core.rescue.RescueContext;
+import dev.legate.core.rescue.RescueMarkers;
+import dev.legate.core.proto.Review;
+import dev.legate.core.proto.ReviewChange;
+import dev.legate.core.proto.Revision;
+import dev.legate.core.proto.Verdict;
+import dev.legate.core.proto.Vote;
+
 /** Keeps an orphan's comments on one review, and the votes that they carry. */
 final class CommentRescue {
   private final CommandContext context;

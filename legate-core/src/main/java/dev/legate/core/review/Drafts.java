@@ -1,5 +1,10 @@
 package dev.legate.core.review;
 
+import java.util.function.BiConsumer;
+import java.nio.ByteBuffer;
+import dev.legate.core.proto.ProjectRecordOrBuilder;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.google.protobuf.ByteString;
 import com.google.protobuf.BytesValue;
 import dev.legate.core.ChangeContext;

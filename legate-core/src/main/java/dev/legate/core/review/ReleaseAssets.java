@@ -1,5 +1,7 @@
 package dev.legate.core.review;
 
+import java.util.function.Consumer;
+
 import com.google.common.base.CharMatcher;
 import dev.legate.core.CommandContext;
 import dev.legate.core.ProjectView;

@@ -1,5 +1,16 @@
 package dev.legate.core.review;
 
+import dev.legate.core.CommandContext;
+import java.util.Optional;
+import dev.legate.core.proto.OrphanReview;
+import dev.legate.core.rescue.RescueContext;
+import dev.legate.core.rescue.RescueMarkers;
+import dev.legate.core.proto.Review;
+import dev.legate.core.proto.ReviewEvent;
+import dev.legate.core.proto.Revision;
+import java.util.stream.Stream;
+import dev.legate.core.proto.WriteStamp;
+
 /** Finds the primary's counterparts of an orphan's review and revisions, by their stamps. */
 final class RescuedReviews {
   private RescuedReviews() {}

@@ -1,5 +1,22 @@
 package dev.legate.core.review;
 
+import dev.legate.core.proto.Refusal.Code;
+import dev.legate.core.CommandContext;
+import dev.legate.core.proto.Comment;
+import dev.legate.core.proto.CommitStatus;
+import java.util.function.IntFunction;
+import dev.legate.core.proto.NewComment;
+import java.util.Optional;
+import dev.legate.core.proto.OrphanDraft;
+import dev.legate.core.proto.OrphanReviewChange;
+import dev.legate.core.RefusedException;
+import dev.legate.core.proto.Release;
+import dev.legate.core.proto.ReleaseAsset;
+import dev.legate.core.rescue.RescueContext;
+import dev.legate.core.proto.Review;
+import dev.legate.core.proto.ReviewChange;
+import dev.legate.core.proto.ReviewDraft;
+
 import dev.legate.core.stream.Streams;
 /**
  * Keeps an orphan's changes of reviews, statuses and releases. They keep their stamps, which identify

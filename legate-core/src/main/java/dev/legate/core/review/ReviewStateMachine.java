@@ -90,11 +90,6 @@ public final class ReviewStateMachine {
     }
   }
 
-  /** Keeps a change from a retired site's late {@code record} by emitting the primary's own. */
-  public static void rescue(CommandContext context, ProjectRecord record, ReviewChange change) {
-    new ReviewRescue(context, record).rescueChange(change);
-  }
-
   /** Indexes the row of a snapshot with {@code key}, if it can lead to a merge. */
   public static void indexSnapshotRow(MutableTables project, String site, byte[] key) {
     Stream.of(ReviewTables.AUTO_MERGES, ReviewTables.QUEUE_ENTRIES)

@@ -1,5 +1,35 @@
 package dev.legate.core.review;
 
+import java.util.ArrayList;
+import com.google.common.base.Ascii;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import dev.legate.core.CommandContext;
+import java.util.function.Function;
+import dev.legate.core.lease.LeaseRows;
+import java.util.List;
+import java.util.Optional;
+import dev.legate.core.proto.OrphanReview;
+import dev.legate.core.proto.OrphanReviewChange;
+import java.util.function.Predicate;
+import dev.legate.core.ref.RefNames;
+import dev.legate.core.rescue.RescueContext;
+import dev.legate.core.rescue.RescueMarkers;
+import dev.legate.core.proto.Review;
+import dev.legate.core.proto.ReviewChange;
+import dev.legate.core.proto.ReviewEvent;
+import dev.legate.core.number.ReviewNumbers;
+import dev.legate.core.proto.ReviewOrBuilder;
+import dev.legate.core.proto.ReviewUpdate;
+import dev.legate.core.proto.ReviewUser;
+import dev.legate.core.proto.Revision;
+import dev.legate.core.lease.Scopes;
+import java.util.Set;
+import com.google.common.collect.Sets;
+import java.util.stream.Stream;
+import java.util.TreeSet;
+import dev.legate.core.proto.WriteStamp;
+import static java.util.stream.Collectors.toSet;
+
 import dev.legate.core.proto.ReviewEvent.Kind;
 /**
  * Merges one orphaned version of a review into the primary's. Each event is a compare-and-set of the

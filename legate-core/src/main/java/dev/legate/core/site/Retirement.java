@@ -58,8 +58,6 @@ public final class Retirement {
       if (change.hasRef() && !change.getRef().getNewId().isEmpty()) {
         String name = chooseRescueName(context.view(), record, change.getRef().getName());
         saveRef(tables, context, record, change.getRef(), name);
-      } else if (change.hasReview() && !concernsLostReview(context.view(), change.getReview())) {
-        ReviewStateMachine.rescue(context, record, change.getReview());
       } else if (change.hasLfsObject() || requestsPurge(change)) {
         context.emit(change);
       }
@@ -70,18 +68,6 @@ public final class Retirement {
   private static boolean requestsPurge(Change change) {
     return !change.getSetting().getValue().isEmpty()
         && SiteSettings.getFeature(change.getSetting()).equals("purge");
-  }
-
-  /** A primary that retired the site during a recovery lacks the reviews since its backup. */
-  private static boolean concernsLostReview(ProjectView view, ReviewChange change) {
-    return (change.hasComment() || change.hasResolution() || change.hasLatestVote())
-        && new ReviewView(view).findReview(change.getNumber()).isEmpty();
-  }
-
-  public static void dequeueNotice(MutableTables tables, RescueNotice notice) {
-    tables
-        .withProject(ShardView.SHARD_TABLES_ID)
-        .delete(ShardView.QUEUED_RESCUE_NOTICES, createQueueKey(notice));
   }
 
   /** Points {@code rescueRef} to the commit of {@code change}, and notifies its author. */

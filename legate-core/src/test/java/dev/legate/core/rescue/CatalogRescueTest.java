@@ -1,5 +1,11 @@
 package dev.legate.core.rescue;
 
+import dev.legate.core.proto.AccessToken;
+import dev.legate.core.proto.Actor;
+import dev.legate.core.catalog.CatalogNames;
+import java.util.function.Consumer;
+import dev.legate.core.proto.Orphan;
+
 import static dev.legate.core.ProjectView.CATALOG_ID;
 import static dev.legate.core.RefusedException.requireAccepted;
 import static org.assertj.core.api.Assertions.assertThat;

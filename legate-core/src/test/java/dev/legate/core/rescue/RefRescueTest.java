@@ -1,5 +1,22 @@
 package dev.legate.core.rescue;
 
+import dev.legate.core.proto.ApplyEarly;
+import dev.legate.core.proto.Command;
+import dev.legate.core.proto.Comment;
+import dev.legate.core.proto.Forwarding;
+import java.util.List;
+import dev.legate.core.proto.ProtectionRule;
+import dev.legate.core.proto.RefHistoryEntry;
+import dev.legate.core.proto.RefState;
+import dev.legate.core.proto.RescueNotice;
+import dev.legate.core.review.ReviewView;
+import dev.legate.core.ShardView;
+import org.junit.jupiter.api.Test;
+import dev.legate.core.TestSite;
+import dev.legate.core.TwoSiteFixture;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
+
 import static dev.legate.core.TestSite.formatId;
 
 class RefRescueTest extends TwoSiteFixture {

@@ -1,5 +1,18 @@
 package dev.legate.core.rescue;
 
+import dev.legate.core.proto.Command;
+import dev.legate.core.kv.KeyValueReader;
+import java.util.List;
+import dev.legate.core.kv.MemoryStore;
+import dev.legate.core.proto.OrphanBatch;
+import dev.legate.core.ProjectView;
+import dev.legate.core.proto.RescueNotice;
+import dev.legate.core.ShardView;
+import dev.legate.core.kv.Table;
+import dev.legate.core.TestSite;
+import dev.legate.core.kv.WriteBuffer;
+import static org.assertj.core.api.Assertions.assertThat;
+
 /** Runs a rescue between two stores, as the uploader and the primary do over the link. */
 public final class TestRescues {
   private TestRescues() {}

@@ -1,5 +1,27 @@
 package dev.legate.core.review;
 
+import dev.legate.core.proto.Command;
+import dev.legate.core.proto.CommandResult;
+import dev.legate.core.proto.Comment;
+import dev.legate.core.proto.CommitStatus;
+import java.util.List;
+import dev.legate.core.proto.NewComment;
+import dev.legate.core.proto.RefState;
+import dev.legate.core.proto.Review;
+import dev.legate.core.proto.ReviewDraft;
+import dev.legate.core.proto.ReviewEdit;
+import dev.legate.core.proto.Revision;
+import org.junit.jupiter.api.Test;
+import dev.legate.core.rescue.TestRescues;
+import dev.legate.core.TestSite;
+import dev.legate.core.TwoSiteFixture;
+import org.junit.jupiter.params.provider.ValueSource;
+import dev.legate.core.proto.Verdict;
+import dev.legate.core.proto.Vote;
+import dev.legate.core.proto.WriteDraft;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
+
 import static dev.legate.core.TestSite.formatId;
 import static dev.legate.core.review.ReviewCommands.ASHA;
 import static dev.legate.core.review.ReviewCommands.BEN;

@@ -21,7 +21,7 @@ import dev.legate.core.proto.VersionVector;
 import dev.legate.federation.SiteMethod;
 import dev.legate.federation.link.SiteTransport;
 import dev.legate.federation.site.LocalSite;
-import dev.legate.federation.stream.HistoryUploader;
+import dev.legate.federation.rescue.OrphanUploader;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -41,7 +41,7 @@ public final class HistoryReplacer {
   private final SiteLog cluster;
   private final SiteTransport transport;
   private final DigestExchange digests;
-  private final HistoryUploader uploader;
+  private final OrphanUploader uploader;
   private final LostProjects lostProjects;
 
   public HistoryReplacer(
@@ -49,7 +49,7 @@ public final class HistoryReplacer {
       SiteLog cluster,
       SiteTransport transport,
       DigestExchange digests,
-      HistoryUploader uploader,
+      OrphanUploader uploader,
       LostProjects lostProjects) {
     this.site = site;
     this.cluster = cluster;
@@ -95,8 +95,8 @@ public final class HistoryReplacer {
     }
     long targetId = lost ? lostProjects.requestRescueTarget(actor, projectId) : projectId;
     freezeHistory(projectId);
-    try (ProjectHandle project = cluster.read(projectId)) {
-      uploader.uploadHistory(project, targetId);
+    uploader.rescueProject(targetId, site.topology().getPrimary());
+try (ProjectHandle project = cluster.read(projectId)) {
       site.writeLocal(
           CATALOG_ID,
           LocalEntries.putMessage(

@@ -41,7 +41,7 @@ final class LegacySettingsPublisher {
    * Deletes the local hooks that a restore brought back, if the recovered settings are complete
    * without them. Format 3 kept no record of a deletion.
    */
-  static void deleteObsoleteHooks(LocalSite site, SiteLog log) {
+  private void deleteObsoleteHooks() {
     ProjectView catalog = log.syncCatalog();
     if (new SiteSettings(catalog).find(HOOKS_PUBLISHED_KEY).isPresent()) {
       for (String key : catalog.local().list(HOOK_PREFIX).keySet()) {
@@ -54,8 +54,9 @@ final class LegacySettingsPublisher {
     if (finished || !site.isCoordinator() || site.isRecovering() || site.isRetired()) {
       return;
     }
-    SiteSettings settings = new SiteSettings(log.syncCatalog());
-    for (String prefix : List.of(HOOK_PREFIX, "suspension/")) {
+    deleteObsoleteHooks();
+SiteSettings settings = new SiteSettings(log.syncCatalog());
+for (String prefix : List.of(HOOK_PREFIX, "suspension/")) {
       log.catalog()
           .local()
           .list(prefix)

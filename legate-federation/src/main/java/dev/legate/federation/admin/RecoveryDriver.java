@@ -45,7 +45,6 @@ final class RecoveryDriver implements Recovery.Environment {
   private final DigestExchange digests;
   private final HistoryReplacer replacer;
   private final CatalogReplacer catalogReplacer;
-  private final LfsRecovery lfsRecovery;
   private final Recovery recovery = new Recovery(this);
 
   RecoveryDriver(
@@ -62,7 +61,6 @@ final class RecoveryDriver implements Recovery.Environment {
     this.log = log;
     this.transport = transport;
     this.digests = digests;
-    this.lfsRecovery = new LfsRecovery(site, log, scheduler, transport, this::listRequiredPeers);
     transport.register(
         ANNOUNCE_INCARNATION,
         SiteTransport.Callers.PEERS_OF_ANY_INCARNATION,
@@ -207,8 +205,6 @@ final class RecoveryDriver implements Recovery.Environment {
   }
 
   private void finishRecovery(boolean writable) {
-    LegacySettingsPublisher.deleteObsoleteHooks(site, log);
-    lfsRecovery.recoverObjects(listProjectIds());
     if (writable) {
       LifecycleRepair.repairProjects(site, log);
     }

@@ -1,5 +1,40 @@
 package dev.legate.federation.rescue;
 
+import java.util.ArrayList;
+import java.util.concurrent.atomic.AtomicLong;
+import dev.legate.federation.site.Blocking;
+import com.google.protobuf.ByteString;
+import dev.legate.storage.Closures;
+import dev.legate.core.proto.Command;
+import com.google.protobuf.Empty;
+import dev.legate.storage.FileStore;
+import dev.legate.federation.stream.FileTransfer;
+import dev.legate.federation.link.SendWindow.Flow;
+import dev.legate.core.rescue.Fork;
+import java.io.IOException;
+import java.util.List;
+import com.google.common.collect.Lists;
+import dev.legate.core.stream.LogView;
+import dev.legate.federation.stream.LostFiles;
+import org.eclipse.jgit.lib.ObjectId;
+import dev.legate.core.proto.ObjectPayload;
+import org.eclipse.jgit.lib.ObjectReader;
+import dev.legate.core.proto.Orphan;
+import dev.legate.core.proto.OrphanBatch;
+import dev.legate.federation.proto.OrphanIds;
+import dev.legate.core.rescue.Orphans;
+import dev.legate.federation.stream.Payloads;
+import dev.legate.federation.proto.PrimaryHistory;
+import dev.legate.cluster.ProjectHandle;
+import dev.legate.storage.pack.RawIds;
+import dev.legate.federation.proto.RecordQuery;
+import dev.legate.storage.scheduler.Scheduler;
+import java.util.Set;
+import dev.legate.cluster.SiteLog;
+import dev.legate.federation.link.SiteTransport;
+import java.io.UncheckedIOException;
+import dev.legate.core.proto.VersionVector;
+
 import dev.legate.federation.link.Route;
 /** Sends the primary the orphans in this site's copy of a project, with their objects. */
 public final class OrphanUploader {

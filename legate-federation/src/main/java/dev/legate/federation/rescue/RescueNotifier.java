@@ -1,5 +1,7 @@
 package dev.legate.federation.rescue;
 
+import com.google.common.hash.Hashing;
+
 import static dev.legate.core.ProjectView.CATALOG_ID;
 
 import dev.legate.cluster.ShardHandle;

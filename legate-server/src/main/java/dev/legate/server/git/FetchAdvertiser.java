@@ -1,5 +1,8 @@
 package dev.legate.server.git;
 
+import dev.legate.cluster.ProjectHandle;
+import java.util.Set;
+
 import dev.legate.core.ProjectView;
 import dev.legate.core.ref.RefNames;
 import java.io.IOException;
@@ -32,7 +35,8 @@ final class FetchAdvertiser {
           + " "
           + PacketLines.AGENT;
 
-  private final ProjectView view;
+  private final ProjectHandle project;
+private final MissingRevisions missingRevisions;
   private final RefListing listing;
   private final String headTarget;
   private final OutputStream output;
@@ -41,8 +45,9 @@ final class FetchAdvertiser {
   /** In version 0, what follows the first ref. */
   private String pendingCapabilities = "";
 
-  FetchAdvertiser(ProjectView view, RefListing listing, String defaultBranch, OutputStream output) {
-    this.view = view;
+  FetchAdvertiser(ProjectHandle project, MissingRevisions missingRevisions, RefListing listing, String defaultBranch, OutputStream output) {
+    this.project = project;
+this.missingRevisions = missingRevisions;
     this.listing = listing;
     this.headTarget = RefNames.BRANCH_PREFIX + defaultBranch;
     this.output = output;
@@ -101,7 +106,9 @@ final class FetchAdvertiser {
         writeRefLine(ref.peeledId().name() + " " + name + "^{}");
       }
     }
-    reviewPrefixes.forEach(this::writeReviewRefs);
+    for (String prefix : reviewPrefixes) {
+writeReviewRefs(prefix);
+}
     if (!pendingCapabilities.isEmpty()) {
       writeRefLine(ObjectId.zeroId().name() + " capabilities^{}");
     }
@@ -136,13 +143,17 @@ final class FetchAdvertiser {
     pendingCapabilities = "";
   }
 
-  private void writeReviewRefs(String prefix) {
-    view.refs()
+  /** Omits a ref that cannot be fetched, which would fail every {@code git clone --mirror}. */
+private void writeReviewRefs(String prefix) throws IOException {
+Set<String> missingIds = missingRevisions.listCommitIds(project);
+project.view().refs()
         .scanReviewRefs(
             prefix,
             ref -> {
               try {
-                writeRefLine(ref.getObjectId() + " " + ref.getName());
+                if (!missingIds.contains(ref.getObjectId())) {
+writeRefLine(ref.getObjectId() + " " + ref.getName());
+}
                 return true;
               } catch (IOException e) {
                 throw new UncheckedIOException(e);

@@ -1,5 +1,6 @@
-package dev.legate.federation.admin;
+package dev.legate.federation.repair;
 
+import dev.legate.federation.link.Route;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
 import com.google.common.io.ByteStreams;
@@ -63,9 +64,9 @@ final class LfsDownloader {
         (_, projectId, chunk) -> readChunk(projectId, chunk));
   }
 
-  /** Stores {@code file} in its shard, unless each of {@code peers} answers that it lacks it. */
-  void downloadFile(List<String> peers, long projectId, StoredFile file) {
-    if (peers.stream().anyMatch(peer -> tryDownload(transport.openRoute(peer, projectId), file))) {
+  /** Stores {@code file} in its shard, unless {@code peer} answers that it lacks it. */
+  void downloadFile(String peer, long projectId, StoredFile file) {
+    if (tryDownload(transport.openRoute(peer, projectId), file)) {
       cluster.replicateFiles(projectId, ObjectPayload.newBuilder().addFiles(file).build());
     }
   }
@@ -133,7 +134,7 @@ final class LfsDownloader {
     throw new RefusedException(Code.NOT_FOUND, "no intact copy of LFS object " + file.getSha256());
   }
 
-  /** Ignores a node that is down, or one file would keep the caller's whole site unavailable. */
+  /** Ignores a node that is down, because the caller asks again later. */
   private boolean obtainIntactCopy(FileKey key) {
     try {
       cluster.getObjects(key.projectId()).files().verifyLfsObject(key.file());
