@@ -1,5 +1,7 @@
 package dev.legate.core.review;
 
+import java.util.stream.IntStream;
+
 import dev.legate.core.CommandContext;
 import java.util.Optional;
 import dev.legate.core.proto.OrphanReview;
@@ -32,9 +34,10 @@ final class RescuedReviews {
         .flatMap(revision -> findRevision(view, review, revision));
   }
 
-  static Optional<Integer> findRevision(ReviewView view, Review review, Revision late) {
-    return view.listRevisions(review.getNumber()).stream()
-        .filter(revision -> revision.getCreated().equals(late.getCreated()))
+  private static Optional<Integer> findRevision(ReviewView view, Review review, Revision late) {
+    // A rescue numbers revisions anew only if it skips one, which lowers the later numbers.
+return IntStream.iterate(Math.min(late.getNumber(), review.getCurrentRevision().getNumber()), number -> number > 0, number -> number - 1).mapToObj(number -> view.getRevision(review, number)).takeWhile(revision -> revision.getCreated().getLogicalTime() >= late.getCreated().getLogicalTime())
+.filter(revision -> revision.getCreated().equals(late.getCreated()))
         .map(Revision::getNumber)
         .findFirst();
   }

@@ -105,9 +105,8 @@ final class ReviewUpdateRescue {
   }
 
   private void mergeInto(Review current) {
-    if (view.streamEvents(current.getNumber())
-        .anyMatch(event -> lateEvents.stream().anyMatch(other -> isSameEvent(event, other)))) {
-      return;
+    if (lateEvents.stream().anyMatch(event -> ReviewChanges.hasEvent(view, current.getNumber(), event))) {
+return;
     }
     Review.Builder next = current.toBuilder();
     List<ReviewEvent> appliedEvents = new ArrayList<>();
@@ -132,10 +131,6 @@ final class ReviewUpdateRescue {
           appliedEvents);
     }
     refusedEvents.forEach(event -> keepRefusedEvent(next.build(), event));
-  }
-
-  private static boolean isSameEvent(ReviewEvent event, ReviewEvent other) {
-    return event.getStamp().equals(other.getStamp()) && event.getIndex() == other.getIndex();
   }
 
   private boolean isWritable(Review current) {

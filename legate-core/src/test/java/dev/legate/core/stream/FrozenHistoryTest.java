@@ -1,12 +1,12 @@
 package dev.legate.core.stream;
 
+import dev.legate.core.rescue.TestRescues;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.legate.core.TwoSiteFixture;
 import dev.legate.core.proto.Command;
 import dev.legate.core.proto.Refusal.Code;
-import dev.legate.core.proto.RescueItem;
-import dev.legate.core.site.HistoryRescue;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -41,15 +41,13 @@ class FrozenHistoryTest extends TwoSiteFixture {
     bangalore.expectRefusal(frankfurt.buildAcknowledgement(), Code.STREAM_FAULT);
 
     bangalore.accept(Command.newBuilder().setFreezeHistory(true));
-    List<RescueItem> items = new ArrayList<>();
-    HistoryRescue.forEachItem(bangalore.view(), items::add);
-    bangalore.accept(Command.newBuilder().setDiscardHistory(bangalore.view().log().getApplied()));
+    TestRescues.rescueSite(bangalore, frankfurt);
+bangalore.accept(Command.newBuilder().setDiscardHistory(bangalore.view().log().getApplied()));
     frankfurt.buildDeliveries(bangalore).forEach(bangalore::accept);
 
-    assertThat(items)
-        .isNotEmpty()
-        .noneMatch(item -> HistoryRescue.isMissing(frankfurt.view(), bangalore.name, item));
-    assertThat(bangalore.view().log().getApplied()).isEqualTo(frankfurt.view().log().getApplied());
+    assertThat(frankfurt.view().refs().list("refs/rescue/")).isEmpty();
+assertThat(frankfurt.view().refs().getState("refs/heads/topic").getVersion()).isOne();
+assertThat(bangalore.view().log().getApplied()).isEqualTo(frankfurt.view().log().getApplied());
     bangalore.accept(frankfurt.buildAcknowledgement());
   }
 }
