@@ -1,7 +1,5 @@
 package dev.legate.core;
 
-import dev.legate.core.rescue.RescueMarkers;
-
 import dev.legate.core.catalog.CatalogStateMachine;
 import dev.legate.core.kv.Key;
 import dev.legate.core.lease.Delegations;
@@ -10,6 +8,7 @@ import dev.legate.core.number.ReviewNumbers;
 import dev.legate.core.proto.Change;
 import dev.legate.core.ref.Protection;
 import dev.legate.core.ref.Refs;
+import dev.legate.core.rescue.RescueMarkers;
 import dev.legate.core.review.Drafts;
 import dev.legate.core.review.ReviewStateMachine;
 import dev.legate.core.site.Membership;
@@ -45,7 +44,7 @@ public final class ChangeAppliers {
       case LFS_LOCK -> LfsLocks.apply(context, change.getLfsLock());
       case SETTING -> SiteSettings.apply(context, change.getSetting());
       case RESCUE_MARKER -> RescueMarkers.apply(context, change.getRescueMarker());
-case EARLY_RECORD -> EarlyRecords.apply(context, change.getEarlyRecord());
+      case EARLY_RECORD -> EarlyRecords.apply(context, change.getEarlyRecord());
       case KIND_NOT_SET ->
           throw new InvariantViolationException(
               "the record has a change of an unknown kind; upgrade this site");

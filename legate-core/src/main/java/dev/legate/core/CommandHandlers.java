@@ -98,13 +98,13 @@ final class CommandHandlers {
   }
 
   /** Refuses a command unless this site may append a record to the project now. */
-static void checkCommand(CommandContext context) {
-requireWritable(context.view());
-Delegations.requireCurrentVersion(context);
-Membership.adoptIncarnation(context);
-}
+  static void checkCommand(CommandContext context) {
+    requireWritable(context.view());
+    Delegations.requireCurrentVersion(context);
+    Membership.adoptIncarnation(context);
+  }
 
-private static void requireWritable(ProjectView view) {
+  private static void requireWritable(ProjectView view) {
     if (!view.exists()) {
       throw new RefusedException(
           Code.PROJECT_UNKNOWN, "the project has not reached %s yet".formatted(view.site()));

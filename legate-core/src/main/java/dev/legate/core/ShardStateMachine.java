@@ -1,9 +1,5 @@
 package dev.legate.core;
 
-import dev.legate.core.proto.Orphan;
-import dev.legate.core.rescue.Rescue;
-import dev.legate.core.rescue.RescueContext;
-
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNullElse;
 
@@ -20,16 +16,17 @@ import dev.legate.core.proto.Change;
 import dev.legate.core.proto.Command;
 import dev.legate.core.proto.CommandResult;
 import dev.legate.core.proto.ObjectPayload;
+import dev.legate.core.proto.Orphan;
 import dev.legate.core.proto.ProjectRecord;
 import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.proto.Review;
 import dev.legate.core.proto.StoredFile;
 import dev.legate.core.request.RequestTable;
+import dev.legate.core.rescue.Rescue;
+import dev.legate.core.rescue.RescueContext;
 import dev.legate.core.review.LentReviews;
 import dev.legate.core.review.ReviewLoans;
-
 import dev.legate.core.site.Membership;
-import dev.legate.core.site.Retirement;
 import dev.legate.core.stream.Divergence;
 import dev.legate.core.stream.LogRetention;
 import dev.legate.core.stream.LogView;
@@ -144,9 +141,9 @@ public final class ShardStateMachine {
       case FREEZE_HISTORY -> log.setStreamFault(LogRetention.FROZEN_FAULT, /* rolledBack= */ true);
       case DISCARD_HISTORY -> LogRetention.discardHistory(buffer, site, command);
       case RESCUE_ORPHANS -> {
-return rescueOrphans(tables, command);
-}
-default -> {
+        return rescueOrphans(tables, command);
+      }
+      default -> {
         return writeRecord(tables, command);
       }
     }
@@ -200,25 +197,30 @@ default -> {
   }
 
   /** Writes one record for each orphan. The first carries the objects of all. */
-private Outcome rescueOrphans(MutableTables tables, Command batch) {
-requireCurrentPruneEpoch(new LogView(tables), batch.getObjects());
-List<LoggedRecord> records = new ArrayList<>();
-for (Orphan orphan : batch.getRescueOrphans().getOrphansList()) {
-if (Rescue.isMissing(new ProjectView(tables, site), orphan.getId())) {
-Command.Builder command = Rescue.createCommand(batch, orphan);
-if (!records.isEmpty()) {
-command.clearObjects();
-}
-records.addAll(runHandler(tables, command.build(), context -> {
-CommandHandlers.checkCommand(context);
-Rescue.rescueOrphan(tables, context, orphan);
-}).records());
-}
-}
-return accept(records, batch.hasObjects() && !records.isEmpty());
-}
+  private Outcome rescueOrphans(MutableTables tables, Command batch) {
+    requireCurrentPruneEpoch(new LogView(tables), batch.getObjects());
+    List<LoggedRecord> records = new ArrayList<>();
+    for (Orphan orphan : batch.getRescueOrphans().getOrphansList()) {
+      if (Rescue.isMissing(new ProjectView(tables, site), orphan.getId())) {
+        Command.Builder command = Rescue.createCommand(batch, orphan);
+        if (!records.isEmpty()) {
+          command.clearObjects();
+        }
+        records.addAll(
+            runHandler(
+                    tables,
+                    command.build(),
+                    context -> {
+                      CommandHandlers.checkCommand(context);
+                      Rescue.rescueOrphan(tables, context, orphan);
+                    })
+                .records());
+      }
+    }
+    return accept(records, batch.hasObjects() && !records.isEmpty());
+  }
 
-/** A snapshot can contain a close request, whose record this site will never receive. */
+  /** A snapshot can contain a close request, whose record this site will never receive. */
   private Outcome installSnapshot(WriteBuffer buffer, Command command) {
     ProjectSnapshots.install(buffer, site, command);
     MutableTables tables = new MutableTables(buffer, command.getProjectId());

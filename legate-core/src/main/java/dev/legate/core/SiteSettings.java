@@ -1,13 +1,12 @@
 package dev.legate.core;
 
-import dev.legate.core.proto.ProjectRecordOrBuilder;
-
 import com.google.common.base.Splitter;
 import com.google.protobuf.ByteString;
 import dev.legate.core.kv.Key;
 import dev.legate.core.kv.Table;
 import dev.legate.core.proto.Change;
 import dev.legate.core.proto.LocalMutation;
+import dev.legate.core.proto.ProjectRecordOrBuilder;
 import dev.legate.core.proto.SiteSetting;
 import dev.legate.core.proto.SiteState;
 import dev.legate.core.proto.StreamHead;
@@ -63,30 +62,37 @@ public final class SiteSettings {
   }
 
   public boolean isSetAtSite(String site, String key) {
-return findRow(site, key).filter(setting -> !setting.getValue().isEmpty()).isPresent();
-}
+    return findRow(site, key).filter(setting -> !setting.getValue().isEmpty()).isPresent();
+  }
 
-/** Finds a site's setting, even a deleted one. */
-public Optional<SiteSetting> findRow(String site, String key) {
-return view.tables().find(SETTINGS, Key.of(site + "/" + key));
-}
+  /** Finds a site's setting, even a deleted one. */
+  public Optional<SiteSetting> findRow(String site, String key) {
+    return view.tables().find(SETTINGS, Key.of(site + "/" + key));
+  }
 
-/** Returns the settings of all sites, including deleted ones, each with its site. */
-public List<SiteSetting> listRowsOfAllSites() {
-return view.state().getSitesList().stream().map(SiteState::getName).flatMap(site -> view.tables().list(SETTINGS, Key.ofPrefix(site + "/")).stream().map(setting -> setting.toBuilder().setSite(site).build())).toList();
-}
+  /** Returns the settings of all sites, including deleted ones, each with its site. */
+  public List<SiteSetting> listRowsOfAllSites() {
+    return view.state().getSitesList().stream()
+        .map(SiteState::getName)
+        .flatMap(site ->
+            view.tables().list(SETTINGS, Key.ofPrefix(site + "/")).stream()
+                .map(setting -> setting.toBuilder().setSite(site).build()))
+        .toList();
+  }
 
-/** Returns the site whose setting {@code record} changes. */
-public static String getSite(ProjectRecordOrBuilder record, SiteSetting setting) {
-return setting.getSite().isEmpty() ? record.getOrigin() : setting.getSite();
-}
+  /** Returns the site whose setting {@code record} changes. */
+  public static String getSite(ProjectRecordOrBuilder record, SiteSetting setting) {
+    return setting.getSite().isEmpty() ? record.getOrigin() : setting.getSite();
+  }
 
-/** Writes an orphan's setting for its site, unless this history has a later value. */
-public static void rescue(CommandContext context, SiteSetting late) {
-if (new SiteSettings(context.view()).findRow(late.getSite(), late.getKey()).stream().allMatch(current -> current.getLogicalTime() < late.getLogicalTime())) {
-context.emit(Change.newBuilder().setSetting(late));
-}
-}
+  /** Writes an orphan's setting for its site, unless this history has a later value. */
+  public static void rescue(CommandContext context, SiteSetting late) {
+    if (new SiteSettings(context.view())
+        .findRow(late.getSite(), late.getKey()).stream()
+            .allMatch(current -> current.getLogicalTime() < late.getLogicalTime())) {
+      context.emit(Change.newBuilder().setSetting(late));
+    }
+  }
 
   /** Returns the values whose key starts with {@code prefix}, in key order. */
   public List<ByteString> list(String prefix) {
@@ -117,15 +123,19 @@ context.emit(Change.newBuilder().setSetting(late));
     context.emit(
         Change.newBuilder()
             .setSetting(
-                SiteSetting.newBuilder().setKey(mutation.getKey()).setValue(mutation.getValue()).setLogicalTime(context.logicalTime())));
+                SiteSetting.newBuilder()
+                    .setKey(mutation.getKey())
+                    .setValue(mutation.getValue())
+                    .setLogicalTime(context.logicalTime())));
   }
 
   static void apply(ChangeContext context, SiteSetting setting) {
     if (!setting.getSite().isEmpty()) {
-context.checkFromPrimary("a rescued setting");
-}
-// A retired site cannot delete its settings, so the primary's deletion covers them.
-if (setting.getValue().isEmpty() && setting.getSite().isEmpty()
+      context.checkFromPrimary("a rescued setting");
+    }
+    // A retired site cannot delete its settings, so the primary's deletion covers them.
+    if (setting.getValue().isEmpty()
+        && setting.getSite().isEmpty()
         && context.record().getFormatVersion() >= 5
         && context.record().getOrigin().equals(context.view().state().getPrimary())) {
       context.view().state().getSitesList().stream()
@@ -136,7 +146,8 @@ if (setting.getValue().isEmpty() && setting.getSite().isEmpty()
     }
     context
         .tables()
-        .put(SETTINGS, Key.of(getSite(context.record(), setting) + "/" + setting.getKey()), setting);
+        .put(
+            SETTINGS, Key.of(getSite(context.record(), setting) + "/" + setting.getKey()), setting);
   }
 
   private static List<String> splitKey(SiteSetting setting) {

@@ -1,8 +1,5 @@
 package dev.legate.federation;
 
-import dev.legate.federation.repair.ContentRepairer;
-import dev.legate.federation.rescue.OrphanReceiver;
-
 import com.google.common.base.Stopwatch;
 import com.google.protobuf.Message;
 import dev.legate.cluster.SiteCluster;
@@ -17,7 +14,6 @@ import dev.legate.federation.admin.DigestExchange;
 import dev.legate.federation.admin.HistoryReplacer;
 import dev.legate.federation.admin.LostProjects;
 import dev.legate.federation.admin.PrimaryAuthorizer;
-import dev.legate.federation.rescue.RescueNotifier;
 import dev.legate.federation.admin.SiteMembership;
 import dev.legate.federation.admin.SiteMonitor;
 import dev.legate.federation.admin.SiteRecovery;
@@ -32,10 +28,13 @@ import dev.legate.federation.placement.Delegator;
 import dev.legate.federation.placement.LeaseDefaults;
 import dev.legate.federation.placement.LeaseReconciler;
 import dev.legate.federation.placement.PersonalScopes;
+import dev.legate.federation.repair.ContentRepairer;
+import dev.legate.federation.rescue.OrphanReceiver;
+import dev.legate.federation.rescue.OrphanUploader;
+import dev.legate.federation.rescue.RescueNotifier;
 import dev.legate.federation.site.LocalSite;
 import dev.legate.federation.site.ProjectWatcher;
 import dev.legate.federation.stream.EarlyDelivery;
-import dev.legate.federation.rescue.OrphanUploader;
 import dev.legate.federation.stream.StreamReceiver;
 import dev.legate.federation.stream.StreamScheduler;
 import dev.legate.federation.write.CallOrdering;
@@ -78,7 +77,7 @@ public final class FederationNode implements Federation, AutoCloseable {
   private final SiteRecovery recovery;
   private final StartupCheck startupCheck;
   private final SiteMembership membership;
-private final ContentRepairer repairer;
+  private final ContentRepairer repairer;
 
   public FederationNode(
       FederationConfig config,
@@ -133,9 +132,9 @@ private final ContentRepairer repairer;
     new ForwardReceiver(site, cluster, config, scheduler, router, handoffs).registerMethods(calls);
 
     repairer = new ContentRepairer(site, cluster, scheduler, transport, router);
-cluster.addRecordListener(repairer);
-new OrphanReceiver(cluster, router).registerMethods(transport);
-delegator = new Delegator(site, cluster, config, scheduler, clock, links, calls, initializer);
+    cluster.addRecordListener(repairer);
+    new OrphanReceiver(cluster, router).registerMethods(transport);
+    delegator = new Delegator(site, cluster, config, scheduler, clock, links, calls, initializer);
     personalScopes = new PersonalScopes(site, cluster, scheduler, clock, links, router, delegator);
     activity = new ActivityObserver(site, cluster, config, scheduler, delegator, meters);
     leaseDefaults = new LeaseDefaults(site, cluster, scheduler, links, calls, router);
@@ -185,7 +184,7 @@ delegator = new Delegator(site, cluster, config, scheduler, clock, links, calls,
     verifier.start();
     recovery.start();
     repairer.start(scheduler);
-new RescueNotifier(site, cluster, scheduler).start();
+    new RescueNotifier(site, cluster, scheduler).start();
     new StreamResumer(site, cluster).start(scheduler);
   }
 

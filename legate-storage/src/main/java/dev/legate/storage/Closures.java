@@ -1,7 +1,5 @@
 package dev.legate.storage;
 
-import org.eclipse.jgit.lib.ObjectReader;
-
 import com.google.protobuf.ByteString;
 import dev.legate.core.ProjectView;
 import dev.legate.core.kv.Tables;
@@ -30,6 +28,7 @@ import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import org.eclipse.jgit.errors.MissingObjectException;
 import org.eclipse.jgit.lib.ObjectId;
+import org.eclipse.jgit.lib.ObjectReader;
 
 /** Builds packs from the store for another site that lacks objects. */
 public final class Closures {
@@ -96,25 +95,29 @@ public final class Closures {
   }
 
   /** Returns the commits that the review refs of {@code view} name, and this copy lacks. */
-public static Set<ObjectId> listMissingRevisions(ProjectObjects project, ProjectView view) throws IOException {
-Set<ObjectId> missingIds = new LinkedHashSet<>();
-try (ObjectReader reader = project.newReader()) {
-view.refs().scanReviewRefs("", ref -> {
-ObjectId id = ObjectId.fromString(ref.getObjectId());
-try {
-if (!reader.has(id)) {
-missingIds.add(id);
-}
-return true;
-} catch (IOException e) {
-throw new UncheckedIOException(e);
-}
-});
-}
-return missingIds;
-}
+  public static Set<ObjectId> listMissingRevisions(ProjectObjects project, ProjectView view)
+      throws IOException {
+    Set<ObjectId> missingIds = new LinkedHashSet<>();
+    try (ObjectReader reader = project.newReader()) {
+      view.refs()
+          .scanReviewRefs(
+              "",
+              ref -> {
+                ObjectId id = ObjectId.fromString(ref.getObjectId());
+                try {
+                  if (!reader.has(id)) {
+                    missingIds.add(id);
+                  }
+                  return true;
+                } catch (IOException e) {
+                  throw new UncheckedIOException(e);
+                }
+              });
+    }
+    return missingIds;
+  }
 
-/** Objects are also absent during a project snapshot, and after a move to another shard. */
+  /** Objects are also absent during a project snapshot, and after a move to another shard. */
   private static boolean isLost(ProjectObjects project, LogState log, Set<ObjectId> ids) {
     return log.getNextSnapshotChunk() == 0
         && project.getShard().getMaintenance().getScrubber().isMissingInAllCopies(project, ids)

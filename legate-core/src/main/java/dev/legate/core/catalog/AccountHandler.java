@@ -1,7 +1,5 @@
 package dev.legate.core.catalog;
 
-import dev.legate.core.rescue.RescueContext;
-
 import static dev.legate.core.catalog.CatalogTransaction.requireAbsent;
 
 import com.google.common.collect.ArrayListMultimap;
@@ -23,6 +21,7 @@ import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.proto.RescueNotice;
 import dev.legate.core.proto.SshKey;
 import dev.legate.core.proto.UpdateAccount;
+import dev.legate.core.rescue.RescueContext;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -203,15 +202,19 @@ final class AccountHandler {
 
   void putRescueNotice(RescueNotice notice) {
     // The administrators' list is the only trace of an edit, so it has no limit.
-if (notice.getUserId() == RescueContext.ADMINISTRATORS_ID || (catalog.findAccount(notice.getUserId()).isPresent()
-&& catalog.listRescueNotices(notice.getUserId()).size() < MAX_RESCUE_NOTICE_COUNT)) {
+    if (notice.getUserId() == RescueContext.ADMINISTRATORS_ID
+        || (catalog.findAccount(notice.getUserId()).isPresent()
+            && catalog.listRescueNotices(notice.getUserId()).size() < MAX_RESCUE_NOTICE_COUNT)) {
       transaction.put(CatalogChange.newBuilder().setRescueNotice(notice));
     }
   }
 
   void dismissRescueNotices(long userId) {
-    transaction.removeInSteps(catalog.streamRescueNotices(userId).map(notice -> CatalogChange.newBuilder().setRescueNotice(notice)));
-}
+    transaction.removeInSteps(
+        catalog
+            .streamRescueNotices(userId)
+            .map(notice -> CatalogChange.newBuilder().setRescueNotice(notice)));
+  }
 
   private long createAccount(Account.Builder account) {
     CatalogNames.checkLogin(transaction.context().view(), account.getLogin());

@@ -1,13 +1,12 @@
 package dev.legate.core.catalog;
 
-import dev.legate.core.proto.Project;
-
 import dev.legate.core.ChangeContext;
 import dev.legate.core.CommandContext;
 import dev.legate.core.ProjectView;
 import dev.legate.core.RefusedException;
 import dev.legate.core.proto.CatalogChange;
 import dev.legate.core.proto.CatalogCommand;
+import dev.legate.core.proto.Project;
 import dev.legate.core.proto.Refusal.Code;
 
 /** Evaluates catalog commands at the primary and applies catalog changes at every site. */
@@ -49,11 +48,11 @@ public final class CatalogStateMachine {
   }
 
   /** Adds a project that keeps its ID and its creation time. */
-public static void recreateProject(CommandContext context, Project.Builder project) {
-new ProjectHandler(new CatalogTransaction(context)).putProject(project);
-}
+  public static void recreateProject(CommandContext context, Project.Builder project) {
+    new ProjectHandler(new CatalogTransaction(context)).putProject(project);
+  }
 
-public static void apply(ChangeContext context, CatalogChange change) {
+  public static void apply(ChangeContext context, CatalogChange change) {
     new CatalogWriter(context).apply(change);
   }
 }

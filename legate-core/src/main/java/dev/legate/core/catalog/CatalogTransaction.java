@@ -1,7 +1,6 @@
 package dev.legate.core.catalog;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
-
 import dev.legate.core.CommandContext;
 import dev.legate.core.RefusedException;
 import dev.legate.core.proto.CatalogChange;
@@ -50,7 +49,7 @@ record CatalogTransaction(CommandContext context, CatalogView catalog) {
 
   /** Returns whether all {@code entities} are removed. If not, it requests another step. */
   @CanIgnoreReturnValue
-boolean removeInSteps(Stream<CatalogChange.Builder> entities) {
+  boolean removeInSteps(Stream<CatalogChange.Builder> entities) {
     boolean complete = runStep(entities, this::remove).isEmpty();
     if (!complete) {
       requestNextStep(/* firstProjectId= */ 0);

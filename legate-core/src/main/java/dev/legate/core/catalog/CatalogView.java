@@ -1,7 +1,5 @@
 package dev.legate.core.catalog;
 
-import java.util.function.BiConsumer;
-
 import static dev.legate.core.catalog.CatalogTables.createNameKey;
 import static dev.legate.core.catalog.CatalogTables.createProjectKey;
 
@@ -22,6 +20,7 @@ import dev.legate.core.proto.SshKey;
 import dev.legate.core.proto.Team;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BiConsumer;
 import java.util.stream.Stream;
 
 /**
@@ -131,11 +130,13 @@ public final class CatalogView {
   }
 
   /** Finds a deploy key of any project, at the cost of a scan. */
-public Optional<SshKey> findDeployKey(long id) {
-return tables.stream(CatalogTables.KEYS_BY_FINGERPRINT, Key.EMPTY).filter(key -> key.getDeployKey() && key.getId() == id).findFirst();
-}
+  public Optional<SshKey> findDeployKey(long id) {
+    return tables.stream(CatalogTables.KEYS_BY_FINGERPRINT, Key.EMPTY)
+        .filter(key -> key.getDeployKey() && key.getId() == id)
+        .findFirst();
+  }
 
-public SshKey requireSshKey(long userId, long id) {
+  public SshKey requireSshKey(long userId, long id) {
     return requireFound(tables.find(CatalogTables.KEYS_BY_USER, Key.of(userId).add(id)), "key", id);
   }
 
@@ -144,10 +145,10 @@ public SshKey requireSshKey(long userId, long id) {
   }
 
   public Stream<RescueNotice> streamRescueNotices(long userId) {
-return tables.stream(CatalogTables.RESCUE_NOTICES, Key.of(userId));
-}
+    return tables.stream(CatalogTables.RESCUE_NOTICES, Key.of(userId));
+  }
 
-public List<SshKey> listSshKeys(long userId) {
+  public List<SshKey> listSshKeys(long userId) {
     return tables.list(CatalogTables.KEYS_BY_USER, Key.of(userId));
   }
 
@@ -301,11 +302,11 @@ public List<SshKey> listSshKeys(long userId) {
   }
 
   /** Visits every revocation, with the ID of its subject. */
-public void forEachRevocation(BiConsumer<Long, Revocation> visitor) {
-tables.forEachRow(CatalogTables.REVOCATIONS, (key, row) -> visitor.accept(key.getLong(), row));
-}
+  public void forEachRevocation(BiConsumer<Long, Revocation> visitor) {
+    tables.forEachRow(CatalogTables.REVOCATIONS, (key, row) -> visitor.accept(key.getLong(), row));
+  }
 
-/** Returns what a user or a team has lost in catalog versions after {@code version}. */
+  /** Returns what a user or a team has lost in catalog versions after {@code version}. */
   public List<Revocation> listRevocationsAfter(long subjectId, long version) {
     Key prefix = Key.of(subjectId);
     return tables.listRange(

@@ -195,7 +195,11 @@ final class CatalogWriter {
       case RESCUE_NOTICE -> {
         RescueNotice notice = change.getRescueNotice();
         Key key = Key.of(notice.getUserId()).add(notice.getProjectId()).add(notice.getRescueRef());
-        yield List.of(new Row<>(CatalogTables.RESCUE_NOTICES, notice.getEditId().isEmpty() ? key : key.add(notice.getEditId()), notice));
+        yield List.of(
+            new Row<>(
+                CatalogTables.RESCUE_NOTICES,
+                notice.getEditId().isEmpty() ? key : key.add(notice.getEditId()),
+                notice));
       }
       case GRANT -> listGrantRows(change.getGrant());
       case ENTITY_NOT_SET ->

@@ -1,12 +1,11 @@
 package dev.legate.core.kv;
 
-import java.util.function.BiConsumer;
 import java.nio.ByteBuffer;
-
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -105,15 +104,22 @@ public class Tables {
   }
 
   /** Visits all rows, each with the encoding of its {@link Key}. */
-public final <V> void forEachRow(Table<V> table, BiConsumer<ByteBuffer, V> visitor) {
-int keyOffset = table.encodeKey(projectId, Key.EMPTY).length;
-openRange(table, Key.EMPTY, Key.EMPTY).ifPresent(range -> reader.scan(range.startKey, range.endKey, ScanOrder.ASCENDING, (key, value) -> {
-visitor.accept(ByteBuffer.wrap(key).position(keyOffset).slice(), table.decodeValue(value));
-return true;
-}));
-}
+  public final <V> void forEachRow(Table<V> table, BiConsumer<ByteBuffer, V> visitor) {
+    int keyOffset = table.encodeKey(projectId, Key.EMPTY).length;
+    openRange(table, Key.EMPTY, Key.EMPTY)
+        .ifPresent(range ->
+            reader.scan(
+                range.startKey,
+                range.endKey,
+                ScanOrder.ASCENDING,
+                (key, value) -> {
+                  visitor.accept(
+                      ByteBuffer.wrap(key).position(keyOffset).slice(), table.decodeValue(value));
+                  return true;
+                }));
+  }
 
-public final <V> List<V> list(Table<V> table, Key prefix) {
+  public final <V> List<V> list(Table<V> table, Key prefix) {
     return listRange(table, prefix, prefix, ScanOrder.ASCENDING, Integer.MAX_VALUE);
   }
 

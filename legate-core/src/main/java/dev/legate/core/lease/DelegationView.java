@@ -1,7 +1,5 @@
 package dev.legate.core.lease;
 
-import dev.legate.core.rescue.Rescue;
-
 import dev.legate.core.ProjectView;
 import dev.legate.core.kv.Key;
 import dev.legate.core.kv.Table;
@@ -13,6 +11,7 @@ import dev.legate.core.proto.RefUpdate;
 import dev.legate.core.ref.BranchPattern;
 import dev.legate.core.ref.Protection;
 import dev.legate.core.ref.RefNames;
+import dev.legate.core.rescue.Rescue;
 import dev.legate.core.review.MergeQueueView;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -112,9 +111,9 @@ public final class DelegationView {
 
   private static List<String> listNewBranches(CommandOrBuilder command) {
     if (command.hasRescueOrphans()) {
-return Rescue.listNewBranches(command.getRescueOrphans());
-}
-// The entry can be built after the queue was turned off and its scope's row deleted.
+      return Rescue.listNewBranches(command.getRescueOrphans());
+    }
+    // The entry can be built after the queue was turned off and its scope's row deleted.
     MergeQueueEntry entry = command.getReview().getReplaceQueueEntry().getNext();
     if (!entry.getCommitId().isEmpty()) {
       return List.of(MergeQueueView.formatRef(entry));

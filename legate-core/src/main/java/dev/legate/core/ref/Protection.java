@@ -60,8 +60,12 @@ public final class Protection {
       case PROTECT -> listReservedPatterns(command.getProtect());
       case PROTECT_DEFAULT_BRANCH ->
           listReservedPatterns(createDefaultRule(command.getProtectDefaultBranch()));
-      case RESCUE_ORPHANS -> command.getRescueOrphans().getOrphansList().stream().flatMap(orphan -> orphan.getAddedRulesList().stream()).flatMap(rule -> listReservedPatterns(rule).stream()).toList();
-default -> List.of();
+      case RESCUE_ORPHANS ->
+          command.getRescueOrphans().getOrphansList().stream()
+              .flatMap(orphan -> orphan.getAddedRulesList().stream())
+              .flatMap(rule -> listReservedPatterns(rule).stream())
+              .toList();
+      default -> List.of();
     };
   }
 

@@ -1,15 +1,16 @@
 package dev.legate.core.rescue;
 
-import dev.legate.core.proto.Account;
+import static java.util.stream.Collectors.joining;
+
 import com.google.common.base.Ascii;
-import dev.legate.core.proto.CatalogChange;
+import com.google.protobuf.Message;
 import dev.legate.core.catalog.CatalogNames;
 import dev.legate.core.catalog.CatalogView;
+import dev.legate.core.proto.Account;
+import dev.legate.core.proto.CatalogChange;
 import dev.legate.core.proto.Membership;
-import com.google.protobuf.Message;
-import java.util.Optional;
 import dev.legate.core.proto.RescueNotice;
-import static java.util.stream.Collectors.joining;
+import java.util.Optional;
 
 /** Describes a catalog change well enough for an administrator to repeat it. */
 final class CatalogEdits {
@@ -23,7 +24,8 @@ final class CatalogEdits {
           Optional.of(
               "token \"%s\" of %s"
                   .formatted(
-                      change.getToken().getNote(), getName(catalog, change.getToken().getUserId())));
+                      change.getToken().getNote(),
+                      getName(catalog, change.getToken().getUserId())));
       case SSH_KEY ->
           Optional.of(
               "SSH key %s of %s"
@@ -56,7 +58,8 @@ final class CatalogEdits {
             getName(catalog, member.getUserId()),
             member.getAdmin() ? "an owner" : "a member",
             getName(
-                catalog, member.getTeamId() == 0 ? member.getOrganizationId() : member.getTeamId()));
+                catalog,
+                member.getTeamId() == 0 ? member.getOrganizationId() : member.getTeamId()));
   }
 
   /** The orphan's site was a primary that had listed an edit itself. */

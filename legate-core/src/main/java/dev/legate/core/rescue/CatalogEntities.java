@@ -1,15 +1,15 @@
 package dev.legate.core.rescue;
 
-import dev.legate.core.proto.Account;
 import com.google.common.base.Ascii;
-import dev.legate.core.proto.CatalogCommand;
+import dev.legate.core.CommandContext;
 import dev.legate.core.catalog.CatalogStateMachine;
 import dev.legate.core.catalog.CatalogView;
-import dev.legate.core.CommandContext;
+import dev.legate.core.proto.Account;
+import dev.legate.core.proto.CatalogCommand;
 import dev.legate.core.proto.Project;
 import dev.legate.core.proto.Revocation;
-import java.util.stream.Stream;
 import dev.legate.core.proto.Team;
+import java.util.stream.Stream;
 
 /** Identifies catalog entities across two histories, and resolves their conflicts. */
 final class CatalogEntities {
@@ -31,12 +31,16 @@ final class CatalogEntities {
         .orElse(0L);
   }
 
-  /** Returns the version of the project's last transfer before {@code endVersion}, or 0. */
-static long getTransferVersion(CatalogView catalog, long projectId, long endVersion) {
-return catalog.listRevocationsAfter(projectId, 0).stream().filter(row -> row.getReason().equals("project_transferred")).mapToLong(Revocation::getCatalogVersion).filter(version -> version < endVersion).max().orElse(0);
-}
+  /** Returns the project's last transfer before {@code endVersion}, or the default instance. */
+  static Revocation getLastTransfer(CatalogView catalog, long projectId, long endVersion) {
+    return catalog.listRevocationsAfter(projectId, 0).reversed().stream()
+        .filter(row ->
+            row.getReason().equals("project_transferred") && row.getCatalogVersion() < endVersion)
+        .findFirst()
+        .orElse(Revocation.getDefaultInstance());
+  }
 
-/** Returns the name of {@code project}, with a suffix if {@code ownerId} uses it already. */
+  /** Returns the name of {@code project}, with a suffix if {@code ownerId} uses it already. */
   static String selectProjectName(CatalogView catalog, Project project, long ownerId) {
     String ownerLogin = catalog.requireAccount(ownerId).getLogin();
     String prefix = Ascii.truncate(project.getName(), MAX_NAME_PREFIX_LENGTH, "") + "-rescued";

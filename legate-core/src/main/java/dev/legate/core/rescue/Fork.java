@@ -1,17 +1,17 @@
 package dev.legate.core.rescue;
 
-import java.util.function.BiPredicate;
 import com.google.protobuf.ByteString;
-import dev.legate.core.stream.LogView;
-import java.util.Optional;
 import dev.legate.core.ProjectView;
 import dev.legate.core.proto.SiteState;
 import dev.legate.core.proto.StreamHead;
 import dev.legate.core.proto.StreamIndexEntry;
 import dev.legate.core.proto.VersionVector;
-import dev.legate.core.stream.VersionVectors;
-
+import dev.legate.core.stream.LogView;
 import dev.legate.core.stream.Streams;
+import dev.legate.core.stream.VersionVectors;
+import java.util.Optional;
+import java.util.function.BiPredicate;
+
 /**
  * Where a site's copy of a project diverges from the primary's history.
  *
@@ -54,19 +54,21 @@ public record Fork(VersionVector shared, VersionVector primary) {
   }
 
   /** Returns the records that {@code primary} has applied, or rescued before format version 6. */
-public static VersionVector getReceived(ProjectView primary) {
-VersionVector received = primary.log().getApplied();
-for (SiteState member : primary.state().getSitesList()) {
-StreamHead rescued = StreamHead.newBuilder().setSequence(member.getRescuedSequence()).build();
-received = VersionVectors.advance(received, member.getName(), rescued);
-}
-return received;
-}
+  public static VersionVector getReceived(ProjectView primary) {
+    VersionVector received = primary.log().getApplied();
+    for (SiteState member : primary.state().getSitesList()) {
+      StreamHead rescued = StreamHead.newBuilder().setSequence(member.getRescuedSequence()).build();
+      received = VersionVectors.advance(received, member.getName(), rescued);
+    }
+    return received;
+  }
 
-/** Returns whether {@code primary} has the record. A trimmed record counts as equal. */
+  /** Returns whether {@code primary} has the record. A trimmed record counts as equal. */
   public static boolean hasRecord(ProjectView primary, String stream, StreamHead head) {
     return head.getSequence() <= VersionVectors.getSequence(getReceived(primary), stream)
-        && findHash(primary.log(), stream, head.getSequence()).map(head.getHash()::equals).orElse(true);
+        && findHash(primary.log(), stream, head.getSequence())
+            .map(head.getHash()::equals)
+            .orElse(true);
   }
 
   /** Returns how many of the records that {@code copy} has applied are orphans. */
@@ -79,8 +81,8 @@ return received;
   }
 
   boolean isOrphan(String site, long sequence) {
-return !VersionVectors.covers(shared, site, sequence);
-}
+    return !VersionVectors.covers(shared, site, sequence);
+  }
 
   private static Optional<ByteString> findHash(LogView log, String stream, long sequence) {
     StreamHead head = VersionVectors.getHead(log.getApplied(), stream);

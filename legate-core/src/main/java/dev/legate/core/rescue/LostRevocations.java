@@ -1,22 +1,24 @@
 package dev.legate.core.rescue;
 
+import dev.legate.core.catalog.CatalogView;
 import dev.legate.core.proto.Account;
 import dev.legate.core.proto.CatalogChange;
-import dev.legate.core.catalog.CatalogView;
-import java.util.stream.Collectors;
 import dev.legate.core.proto.Grant;
-import dev.legate.core.proto.Project.Lifecycle;
-import java.util.List;
 import dev.legate.core.proto.LostRevocation;
+import dev.legate.core.proto.LostRevocation.Kind;
 import dev.legate.core.proto.Membership;
+import dev.legate.core.proto.Project;
+import dev.legate.core.proto.Project.Lifecycle;
+import dev.legate.core.proto.Revocation;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
-import dev.legate.core.proto.Project;
-import dev.legate.core.proto.Revocation;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
-import dev.legate.core.proto.LostRevocation.Kind;
-/** Finds in a copy of the catalog the access that orphans revoked and its history never restored. */
+/**
+ * Finds in a copy of the catalog the access that orphans revoked and its history never restored.
+ */
 final class LostRevocations {
   private final CatalogView catalog;
 
@@ -39,8 +41,10 @@ final class LostRevocations {
                   : Stream.empty();
           case ACCOUNT ->
               Stream.concat(
-                  describeRows(change.getAccount().getId(), version, row -> row.getResourceId() == 0),
-                  describeRows(0, version, row -> row.getResourceId() == change.getAccount().getId()));
+                  describeRows(
+                      change.getAccount().getId(), version, row -> row.getResourceId() == 0),
+                  describeRows(
+                      0, version, row -> row.getResourceId() == change.getAccount().getId()));
           case MEMBERSHIP -> {
             Membership member = change.getMembership();
             yield streamRows(member.getUserId(), version)
@@ -79,7 +83,9 @@ final class LostRevocations {
 
   private Stream<LostRevocation.Builder> describeRows(
       long subjectId, long version, Predicate<Revocation> filter) {
-    return streamRows(subjectId, version).filter(filter).flatMap(row -> describeRow(subjectId, row));
+    return streamRows(subjectId, version)
+        .filter(filter)
+        .flatMap(row -> describeRow(subjectId, row));
   }
 
   private Stream<LostRevocation.Builder> describeRow(long subjectId, Revocation row) {
@@ -88,7 +94,8 @@ final class LostRevocations {
       case "user_suspended", "user_demoted" ->
           describeUser(catalog.requireAccount(subjectId), row.getReason().equals("user_suspended"));
       case "member_role_reduced" ->
-          Stream.of(createForAccount(Kind.MEMBER_ROLE, catalog.requireAccount(row.getResourceId())));
+          Stream.of(
+              createForAccount(Kind.MEMBER_ROLE, catalog.requireAccount(row.getResourceId())));
       case "grant_reduced" -> Stream.of(describeGrant(row.getResourceId(), subjectId));
       case "membership_reduced" ->
           describeMembership(
@@ -103,7 +110,9 @@ final class LostRevocations {
       case "project_transferred" ->
           Stream.of(
               createForProject(Kind.TRANSFER, subjectId)
-                  .setFormerOwnerId(row.getFormerOwnerId()).setPreviousTransferVersion(CatalogEntities.getTransferVersion(catalog, subjectId, row.getCatalogVersion()))
+                  .setFormerOwnerId(row.getFormerOwnerId())
+                  .setPreviousTransfer(
+                      CatalogEntities.getLastTransfer(catalog, subjectId, row.getCatalogVersion()))
                   .setOwnerCreatedAtMillis(
                       CatalogEntities.getCreationMillis(
                           catalog, catalog.requireProject(subjectId).getOwnerId())),
@@ -127,7 +136,8 @@ final class LostRevocations {
             .setProjectId(projectId)
             .setGranteeId(granteeId)
             .setRole(catalog.getGrantedRole(projectId, granteeId));
-    return create(Kind.GRANT, CatalogChange.newBuilder().setGrant(last).build(), projectId, granteeId);
+    return create(
+        Kind.GRANT, CatalogChange.newBuilder().setGrant(last).build(), projectId, granteeId);
   }
 
   private LostRevocation.Builder describeCredentials(long holderId) {
@@ -150,7 +160,11 @@ final class LostRevocations {
             .build();
     return Stream.of(
         create(Kind.MEMBERSHIP, entity, userId, member.getOrganizationId(), member.getTeamId())
-            .putAllGrantedProjectMillis(catalog.streamGrantsTo(userId, 0).map(grant -> catalog.requireProject(grant.getProjectId())).collect(Collectors.toMap(Project::getId, Project::getCreatedAtMillis)))
+            .putAllGrantedProjectMillis(
+                catalog
+                    .streamGrantsTo(userId, 0)
+                    .map(grant -> catalog.requireProject(grant.getProjectId()))
+                    .collect(Collectors.toMap(Project::getId, Project::getCreatedAtMillis)))
             .setKeptGrants(hasEarlierGrant(member, version)));
   }
 

@@ -1,39 +1,40 @@
 package dev.legate.core.rescue;
 
-import java.util.ArrayList;
-import dev.legate.core.proto.CatalogChange;
+import static java.util.stream.Collectors.toSet;
+
+import dev.legate.core.ProjectView;
+import dev.legate.core.RefusedException;
+import dev.legate.core.SiteSettings;
 import dev.legate.core.catalog.CatalogView;
+import dev.legate.core.proto.CatalogChange;
 import dev.legate.core.proto.Change;
-import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.proto.DraftChange;
-import dev.legate.core.review.Drafts;
-import java.util.HashMap;
-import java.util.List;
 import dev.legate.core.proto.LostRevocation;
-import java.util.Map;
 import dev.legate.core.proto.NewProject;
-import java.util.Optional;
 import dev.legate.core.proto.Orphan;
-import dev.legate.core.review.OrphanReviews;
 import dev.legate.core.proto.OrphanSetting;
-import java.util.function.Predicate;
 import dev.legate.core.proto.Project;
 import dev.legate.core.proto.ProjectRecord;
-import dev.legate.core.ProjectView;
 import dev.legate.core.proto.ProtectionChange;
 import dev.legate.core.proto.ProtectionRule;
-import dev.legate.core.stream.Records;
 import dev.legate.core.proto.RefChange;
-import dev.legate.core.RefusedException;
+import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.proto.ReviewChange;
-import dev.legate.core.review.ReviewView;
-import dev.legate.core.review.Reviews;
 import dev.legate.core.proto.Revision;
-import java.util.Set;
 import dev.legate.core.proto.SiteChange;
 import dev.legate.core.proto.SiteSetting;
-import dev.legate.core.SiteSettings;
-import static java.util.stream.Collectors.toSet;
+import dev.legate.core.review.Drafts;
+import dev.legate.core.review.OrphanReviews;
+import dev.legate.core.review.ReviewView;
+import dev.legate.core.review.Reviews;
+import dev.legate.core.stream.Records;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Predicate;
 
 /**
  * Decides for each kind of change what the primary gets of it, and adds what only the site's copy
@@ -109,7 +110,6 @@ final class OrphanConverter {
       case LEASE, LEASE_RECALLED, PIN, DELEGATION, NUMBERS -> {}
       // Orphans visits the embedded record, and the other changes of a rescue stand for themselves.
       case EARLY_RECORD, RESCUE_MARKER -> {}
-      case null -> throw new AssertionError();
       case KIND_NOT_SET ->
           throw new RefusedException(
               Code.UNAVAILABLE,
@@ -138,7 +138,8 @@ final class OrphanConverter {
                   change.getUpdate().getReview().getCurrentRevision().getNumber());
       if (!hasObject.test(stored.getHeadId())) {
         work.addUnappliedEdits(
-            "update of review #%d with the missing commit %s".formatted(change.getNumber(), headId));
+            "update of review #%d with the missing commit %s"
+                .formatted(change.getNumber(), headId));
         return;
       }
       ReviewChange.Builder replaced = change.toBuilder();
@@ -169,12 +170,15 @@ final class OrphanConverter {
         .findRow(site, setting.getKey())
         .filter(last -> last.getValue().equals(setting.getValue()))
         .isPresent()) {
-      part.addSettings(describeSetting(setting.toBuilder()
-              .setSite(site)
-              .setLogicalTime(
-                  setting.getLogicalTime() == 0
-                      ? record.getLogicalTime()
-                      : setting.getLogicalTime()).build()));
+      part.addSettings(
+          describeSetting(
+              setting.toBuilder()
+                  .setSite(site)
+                  .setLogicalTime(
+                      setting.getLogicalTime() == 0
+                          ? record.getLogicalTime()
+                          : setting.getLogicalTime())
+                  .build()));
     }
   }
 
@@ -185,8 +189,8 @@ final class OrphanConverter {
     change.getRulesList().reversed().stream()
         .limit(1)
         .filter(rule -> previous.stream().noneMatch(rules -> rules.contains(rule)))
-        .flatMap(rule ->
-            lastRules.stream().filter(last -> last.getPattern().equals(rule.getPattern())))
+        .flatMap(
+            rule -> lastRules.stream().filter(last -> last.getPattern().equals(rule.getPattern())))
         .forEach(parts.restrictions()::addAddedRules);
     Set<String> patterns =
         change.getRulesList().stream().map(ProtectionRule::getPattern).collect(toSet());
@@ -230,10 +234,14 @@ final class OrphanConverter {
   }
 
   OrphanSetting describeSetting(SiteSetting setting) {
-return OrphanSetting.newBuilder().setSetting(setting).setEntityCreatedAtMillis(CatalogEntities.getCreationMillis(catalog, SiteSettings.getEntityId(setting))).build();
-}
+    return OrphanSetting.newBuilder()
+        .setSetting(setting)
+        .setEntityCreatedAtMillis(
+            CatalogEntities.getCreationMillis(catalog, SiteSettings.getEntityId(setting)))
+        .build();
+  }
 
-NewProject describeProject(Project project) {
+  NewProject describeProject(Project project) {
     return NewProject.newBuilder()
         .setProject(project)
         .setOwnerCreatedAtMillis(CatalogEntities.getCreationMillis(catalog, project.getOwnerId()))

@@ -1,29 +1,28 @@
 package dev.legate.core.rescue;
 
-import dev.legate.core.proto.Actor;
-import java.util.function.BiConsumer;
-import dev.legate.core.catalog.CatalogView;
-import dev.legate.core.proto.Change;
-import java.util.Comparator;
-import java.util.function.Consumer;
 import com.google.common.collect.Iterators;
-import java.util.LinkedHashMap;
 import com.google.common.collect.Lists;
-import java.util.Map;
-import dev.legate.core.proto.Orphan;
-import dev.legate.core.review.OrphanReviews;
-import dev.legate.core.proto.ProjectRecord;
 import dev.legate.core.ProjectView;
-import dev.legate.core.proto.RefHistoryEntry;
 import dev.legate.core.SiteSettings;
+import dev.legate.core.catalog.CatalogView;
+import dev.legate.core.proto.Actor;
+import dev.legate.core.proto.Change;
+import dev.legate.core.proto.Orphan;
+import dev.legate.core.proto.ProjectRecord;
+import dev.legate.core.proto.RefHistoryEntry;
 import dev.legate.core.proto.SiteState;
-import dev.legate.core.stream.VersionVectors;
 import dev.legate.core.proto.WriteStamp;
+import dev.legate.core.review.OrphanReviews;
+import dev.legate.core.stream.VersionVectors;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 
-import dev.legate.core.stream.Streams;
 /**
- * Rebuilds the orphans of a copy from its rows, if its log no longer reaches the fork. Most rows name
- * the record that wrote them, so they regain their grouping and their order.
+ * Rebuilds the orphans of a copy from its rows, if its log no longer reaches the fork. Most rows
+ * name the record that wrote them, so they regain their grouping and their order.
  */
 final class OrphanRows {
   private static final int PROJECTS_PER_ORPHAN = 100;
@@ -53,7 +52,9 @@ final class OrphanRows {
         .forEach(record -> visitor.accept(Orphans.computeHash(record.toByteString()), record));
   }
 
-  /** Visits the rows that name no record, restrictions first. The primary skips those that it has. */
+  /**
+   * Visits the rows that name no record, restrictions first. The primary skips those that it has.
+   */
   void forEachUnorderedOrphan(Consumer<Orphan> visitor) {
     Consumer<Orphan.Builder> sender = orphan -> visitor.accept(addHeader(orphan));
     if (copy.state().getProtectionRulesCount() > 0) {
@@ -63,7 +64,9 @@ final class OrphanRows {
         .listRowsOfAllSites()
         .forEach(setting ->
             sender.accept(
-                Orphan.newBuilder().addSettings(converter.describeSetting(setting)).setLogicalTime(setting.getLogicalTime())));
+                Orphan.newBuilder()
+                    .addSettings(converter.describeSetting(setting))
+                    .setLogicalTime(setting.getLogicalTime())));
     if (copy.projectId() == ProjectView.CATALOG_ID) {
       forEachCatalogOrphan(sender);
     }
@@ -91,22 +94,31 @@ final class OrphanRows {
                 .setTimeMillis(row.getTimeMillis()));
       }
     });
-    Iterators.partition(catalog.streamProjectsById(ProjectView.CATALOG_ID).iterator(), PROJECTS_PER_ORPHAN)
+    Iterators.partition(
+            catalog.streamProjectsById(ProjectView.CATALOG_ID).iterator(), PROJECTS_PER_ORPHAN)
         .forEachRemaining(projects ->
             sender.accept(
                 Orphan.newBuilder()
                     .addAllNewProjects(Lists.transform(projects, converter::describeProject))));
     if (mayBeOrphan(catalog.getVersion())) {
-sender.accept(Orphan.newBuilder().addUnappliedEdits("the new accounts, credentials and permissions, and the archiving and other edits of projects, up to catalog version %d, whose records are older than cluster.recordRetention".formatted(catalog.getVersion())));
-}
-}
+      sender.accept(
+          Orphan.newBuilder()
+              .addUnappliedEdits(
+                  "the new accounts, credentials and permissions, and the archiving and other edits of projects, up to catalog version %d, whose records are older than cluster.recordRetention"
+                      .formatted(catalog.getVersion())));
+    }
+  }
 
-/** A catalog version is a sequence number of the site that was the primary then. */
-private boolean mayBeOrphan(long version) {
-return copy.state().getSitesList().stream().map(SiteState::getName).anyMatch(site -> VersionVectors.covers(copy.log().getApplied(), site, version) && fork.isOrphan(site, version));
-}
+  /** A catalog version is a sequence number of the site that was the primary then. */
+  private boolean mayBeOrphan(long version) {
+    return copy.state().getSitesList().stream()
+        .map(SiteState::getName)
+        .anyMatch(site ->
+            VersionVectors.covers(copy.log().getApplied(), site, version)
+                && fork.isOrphan(site, version));
+  }
 
-private Orphan addHeader(Orphan.Builder orphan) {
+  private Orphan addHeader(Orphan.Builder orphan) {
     orphan.setSite(copy.site());
     return orphan.setId(Orphans.computeHash(orphan.build().toByteString())).build();
   }

@@ -1,22 +1,22 @@
 package dev.legate.core.rescue;
 
+import com.google.common.base.Splitter;
+import com.google.common.hash.Hashing;
+import com.google.protobuf.ByteString;
+import dev.legate.core.Messages;
+import dev.legate.core.ProjectView;
+import dev.legate.core.proto.Change;
+import dev.legate.core.proto.Orphan;
+import dev.legate.core.proto.ProjectRecord;
+import dev.legate.core.proto.RefChange;
+import dev.legate.core.stream.LoggedRecord;
+import dev.legate.core.stream.VersionVectors;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
-import com.google.protobuf.ByteString;
-import dev.legate.core.proto.Change;
 import java.util.function.Consumer;
-import com.google.common.hash.Hashing;
-import java.util.List;
-import dev.legate.core.stream.LoggedRecord;
-import dev.legate.core.Messages;
-import dev.legate.core.proto.Orphan;
 import java.util.function.Predicate;
-import dev.legate.core.proto.ProjectRecord;
-import dev.legate.core.ProjectView;
-import dev.legate.core.proto.RefChange;
-import com.google.common.base.Splitter;
 import java.util.stream.Stream;
-import dev.legate.core.stream.VersionVectors;
 
 /** Reads the orphans of a site's copy of a project, in the order in which to rescue them. */
 public final class Orphans {
@@ -40,22 +40,27 @@ public final class Orphans {
     }
     OrphanConverter converter = new OrphanConverter(copy, hasObject);
     if (countLoggedRecords() >= fork.countOrphans(copy.log())) {
-convertRecords(this::forEachLoggedRecord, converter, visitor);
-return;
-}
-OrphanRows rows = new OrphanRows(copy, fork, converter);
-rows.forEachUnorderedOrphan(visitor);
-convertRecords(rows::forEachRecord, converter, visitor);
-rows.forEachDraft(visitor);
-}
+      convertRecords(this::forEachLoggedRecord, converter, visitor);
+      return;
+    }
+    OrphanRows rows = new OrphanRows(copy, fork, converter);
+    rows.forEachUnorderedOrphan(visitor);
+    convertRecords(rows::forEachRecord, converter, visitor);
+    rows.forEachDraft(visitor);
+  }
 
-private static void convertRecords(Consumer<BiConsumer<String, ProjectRecord>> records, OrphanConverter converter, Consumer<Orphan> visitor) {
+  private static void convertRecords(
+      Consumer<BiConsumer<String, ProjectRecord>> records,
+      OrphanConverter converter,
+      Consumer<Orphan> visitor) {
     records.accept((hash, record) ->
         converter.convertRestrictions(hash + RESTRICTIONS_SUFFIX, record).ifPresent(visitor));
     records.accept((hash, record) -> converter.convertWork(hash, record).ifPresent(visitor));
   }
 
-  /** Returns the Git objects that the primary needs for {@code orphan}, with all that they reach. */
+  /**
+   * Returns the Git objects that the primary needs for {@code orphan}, with all that they reach.
+   */
   public List<String> listTipIds(Orphan orphan) {
     return Stream.concat(
             orphan.getRefChangesList().stream().map(RefChange::getNewId),

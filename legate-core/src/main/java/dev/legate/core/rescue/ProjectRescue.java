@@ -1,14 +1,14 @@
 package dev.legate.core.rescue;
 
+import dev.legate.core.CommandContext;
+import dev.legate.core.ProjectView;
 import dev.legate.core.catalog.CatalogNames;
 import dev.legate.core.catalog.CatalogStateMachine;
 import dev.legate.core.catalog.CatalogView;
-import dev.legate.core.CommandContext;
-import dev.legate.core.proto.Project.Lifecycle;
 import dev.legate.core.proto.NewProject;
-import java.util.Optional;
 import dev.legate.core.proto.Project;
-import dev.legate.core.ProjectView;
+import dev.legate.core.proto.Project.Lifecycle;
+import java.util.Optional;
 
 /** Recreates the catalog entry of a project that only an orphan's history has. */
 public final class ProjectRescue {
@@ -23,7 +23,7 @@ public final class ProjectRescue {
   }
 
   static void recreateProject(RescueContext rescue, NewProject late) {
-Project lost = late.getProject();
+    Project lost = late.getProject();
     CommandContext context = rescue.context();
     CatalogView catalog = new CatalogView(context.view());
     long creationMillis = CatalogEntities.getCreationMillis(catalog, lost.getId());
@@ -39,7 +39,8 @@ Project lost = late.getProject();
       RescueMarkers.emit(context, formatMarkerId(rescue.orphan().getSite(), lost.getId()), id);
     }
     long ownerId =
-        CatalogEntities.getCreationMillis(catalog, lost.getOwnerId()) == late.getOwnerCreatedAtMillis()
+        CatalogEntities.getCreationMillis(catalog, lost.getOwnerId())
+                == late.getOwnerCreatedAtMillis()
             ? lost.getOwnerId()
             : CatalogEntities.findOrCreatePlaceholder(context, /* replacedId= */ 0);
     Project.Builder project = lost.toBuilder().setId(id).setOwnerId(ownerId);

@@ -1,15 +1,15 @@
 package dev.legate.core.rescue;
 
-import java.util.ArrayList;
-import dev.legate.core.proto.Refusal.Code;
-import java.util.List;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Multimaps;
-import java.util.Optional;
-import dev.legate.core.ref.Protection;
-import dev.legate.core.proto.ProtectionRule;
 import dev.legate.core.RefusedException;
+import dev.legate.core.proto.ProtectionRule;
+import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.proto.StatusReporter;
+import dev.legate.core.ref.Protection;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 
 /** Replays the protection that an orphan added, and none of what it removed. */

@@ -1,22 +1,22 @@
 package dev.legate.core.rescue;
 
 import dev.legate.core.CommandContext;
-import java.util.List;
 import dev.legate.core.ProjectView;
-import dev.legate.core.ref.Protection;
+import dev.legate.core.lease.ScopeQueries;
 import dev.legate.core.proto.RefChange;
-import dev.legate.core.ref.RefNames;
 import dev.legate.core.proto.RefState;
 import dev.legate.core.proto.RefUpdate;
+import dev.legate.core.ref.Protection;
+import dev.legate.core.ref.RefNames;
 import dev.legate.core.ref.Refs;
 import dev.legate.core.review.ReviewRescue;
 import dev.legate.core.review.ReviewStateMachine;
 import dev.legate.core.review.ReviewView;
-import dev.legate.core.lease.ScopeQueries;
+import java.util.List;
 
 /**
- * Replays an orphan's ref updates by compare-and-set, or else saves them as rescue refs. The updates
- * of one record may be an atomic push or a merge, so they share one outcome.
+ * Replays an orphan's ref updates by compare-and-set, or else saves them as rescue refs. The
+ * updates of one record may be an atomic push or a merge, so they share one outcome.
  */
 final class RefRescue {
   private final RescueContext rescue;

@@ -1,26 +1,26 @@
 package dev.legate.core.rescue;
 
-import dev.legate.core.proto.Account;
+import dev.legate.core.CommandContext;
+import dev.legate.core.ProjectView;
+import dev.legate.core.SiteSettings;
 import dev.legate.core.catalog.Authorizations;
 import dev.legate.core.catalog.CatalogView;
+import dev.legate.core.kv.MutableTables;
+import dev.legate.core.proto.Account;
 import dev.legate.core.proto.Change;
 import dev.legate.core.proto.Command;
-import dev.legate.core.CommandContext;
-import dev.legate.core.stream.EarlyRecords;
 import dev.legate.core.proto.Grant;
 import dev.legate.core.proto.LfsObject;
-import java.util.List;
-import dev.legate.core.kv.MutableTables;
 import dev.legate.core.proto.Orphan;
 import dev.legate.core.proto.OrphanBatch;
 import dev.legate.core.proto.OrphanSetting;
-import dev.legate.core.ProjectView;
 import dev.legate.core.proto.RefChange;
+import dev.legate.core.proto.Revocation;
 import dev.legate.core.ref.RefNames;
 import dev.legate.core.review.ReviewRescue;
-import dev.legate.core.proto.Revocation;
+import dev.legate.core.stream.EarlyRecords;
+import java.util.List;
 import java.util.Set;
-import dev.legate.core.SiteSettings;
 import java.util.stream.Stream;
 
 /** Rewrites an orphan as a record of the primary that conflicts with nothing in its history. */
@@ -46,7 +46,7 @@ public final class Rescue {
 
   public static void rescueOrphan(MutableTables tables, CommandContext context, Orphan orphan) {
     context.requirePrimary("a rescue");
-RescueContext rescue = new RescueContext(tables, context, orphan);
+    RescueContext rescue = new RescueContext(tables, context, orphan);
     RescueMarkers.emit(context, orphan.getId(), /* copyId= */ 0);
     orphan.getSettingsList().forEach(setting -> rescueSetting(rescue, setting));
     orphan.getAddedRulesList().forEach(rule -> ProtectionRescue.replayRule(rescue, rule));
@@ -69,33 +69,49 @@ RescueContext rescue = new RescueContext(tables, context, orphan);
   }
 
   /** A setting must not pass to another entity that has since got the same ID. */
-private static void rescueSetting(RescueContext rescue, OrphanSetting late) {
-long creationMillis = CatalogEntities.getCreationMillis(new CatalogView(rescue.context().view()), SiteSettings.getEntityId(late.getSetting()));
-if (creationMillis == 0 || creationMillis == late.getEntityCreatedAtMillis()) {
-SiteSettings.rescue(rescue.context(), late.getSetting());
-} else {
-rescue.listUnappliedEdit("setting " + late.getSetting().getKey());
-}
-}
+  private static void rescueSetting(RescueContext rescue, OrphanSetting late) {
+    long creationMillis =
+        CatalogEntities.getCreationMillis(
+            new CatalogView(rescue.context().view()), SiteSettings.getEntityId(late.getSetting()));
+    if (creationMillis == 0 || creationMillis == late.getEntityCreatedAtMillis()) {
+      SiteSettings.rescue(rescue.context(), late.getSetting());
+    } else {
+      rescue.listUnappliedEdit("setting " + late.getSetting().getKey());
+    }
+  }
 
-/**
- * Returns whether the author of {@code orphan} may write to the project, by the primary's {@code catalog}. A record does not name its credential, so any that the author has lost since counts.
- */
-public static boolean isWritePermitted(ProjectView catalog, long projectId, Orphan orphan) {
-CatalogView view = new CatalogView(catalog);
-SiteSettings settings = new SiteSettings(catalog);
-long userId = orphan.getActor().getUserId();
-if (userId == 0 || view.listSshKeys(projectId).stream().anyMatch(key -> key.getId() == userId)) {
-return true;
-}
-Account user = view.findAccount(userId).filter(account -> account.getLogin().equals(orphan.getActor().getLogin())).orElse(null);
-return user != null && !user.getSuspended()
-&& Stream.of(catalog.site(), orphan.getSite()).noneMatch(site -> settings.isSetAtSite(site, "suspension/" + userId))
-&& view.listRevocationsAfter(userId, orphan.getCatalogVersion()).stream().map(Revocation::getReason).noneMatch(Set.of("token_revoked", "key_removed")::contains)
-&& (user.getSiteAdmin() || view.findProject(projectId).filter(project -> new Authorizations(view).getProjectRole(userId, project).getNumber() >= Grant.Role.WRITE_VALUE).isPresent());
-}
+  /**
+   * Returns whether the author of {@code orphan} may write to the project, by the primary's {@code
+   * catalog}. A record does not name its credential, so any that the author has lost since counts.
+   */
+  public static boolean isWritePermitted(ProjectView catalog, long projectId, Orphan orphan) {
+    CatalogView view = new CatalogView(catalog);
+    SiteSettings settings = new SiteSettings(catalog);
+    long userId = orphan.getActor().getUserId();
+    if (userId == 0
+        || view.listSshKeys(projectId).stream().anyMatch(key -> key.getId() == userId)) {
+      return true;
+    }
+    Account user =
+        view.findAccount(userId)
+            .filter(account -> account.getLogin().equals(orphan.getActor().getLogin()))
+            .orElse(null);
+    return user != null
+        && !user.getSuspended()
+        && Stream.of(catalog.site(), orphan.getSite())
+            .noneMatch(site -> settings.isSetAtSite(site, "suspension/" + userId))
+        && view.listRevocationsAfter(userId, orphan.getCatalogVersion()).stream()
+            .map(Revocation::getReason)
+            .noneMatch(Set.of("token_revoked", "key_removed")::contains)
+        && (user.getSiteAdmin()
+            || view.findProject(projectId)
+                .filter(project ->
+                    new Authorizations(view).getProjectRole(userId, project).getNumber()
+                        >= Grant.Role.WRITE_VALUE)
+                .isPresent());
+  }
 
-/** Returns the branches that {@code batch} may create. */
+  /** Returns the branches that {@code batch} may create. */
   public static List<String> listNewBranches(OrphanBatch batch) {
     return batch.getOrphansList().stream()
         .flatMap(orphan -> orphan.getRefChangesList().stream())

@@ -1,17 +1,17 @@
 package dev.legate.core.rescue;
 
 import dev.legate.core.CommandContext;
+import dev.legate.core.ProjectView;
+import dev.legate.core.ShardView;
 import dev.legate.core.kv.Key;
 import dev.legate.core.kv.MutableTables;
 import dev.legate.core.proto.Orphan;
-import dev.legate.core.ProjectView;
 import dev.legate.core.proto.RefChange;
+import dev.legate.core.proto.RescueNotice;
 import dev.legate.core.ref.RefNames;
 import dev.legate.core.ref.RefView;
 import dev.legate.core.ref.Refs;
-import dev.legate.core.proto.RescueNotice;
 import java.util.Set;
-import dev.legate.core.ShardView;
 import java.util.TreeSet;
 
 /** The record that rescues one orphan, and the ways to keep what cannot be applied. */
@@ -75,10 +75,10 @@ public final class RescueContext {
   public void listUnappliedEdit(String description) {
     editCount++;
     Set<Long> userIds = new TreeSet<>(Set.of(ADMINISTRATORS_ID));
-if (context.view().projectId() != ProjectView.CATALOG_ID) {
-userIds.add(orphan.getActor().getUserId());
-}
-for (long userId : userIds) {
+    if (context.view().projectId() != ProjectView.CATALOG_ID) {
+      userIds.add(orphan.getActor().getUserId());
+    }
+    for (long userId : userIds) {
       queueNotice(
           createNotice(userId)
               .setEditId(orphan.getId() + "/" + editCount)

@@ -1,13 +1,13 @@
 package dev.legate.core.rescue;
 
-import dev.legate.core.proto.Change;
 import dev.legate.core.ChangeContext;
 import dev.legate.core.CommandContext;
-import dev.legate.core.kv.Key;
-import java.util.Optional;
 import dev.legate.core.ProjectView;
-import dev.legate.core.proto.RescueMarker;
+import dev.legate.core.kv.Key;
 import dev.legate.core.kv.Table;
+import dev.legate.core.proto.Change;
+import dev.legate.core.proto.RescueMarker;
+import java.util.Optional;
 
 /** Makes a rescue idempotent. The rows are replicated, so they hold at a later primary too. */
 public final class RescueMarkers {

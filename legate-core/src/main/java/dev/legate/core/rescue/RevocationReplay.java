@@ -1,29 +1,29 @@
 package dev.legate.core.rescue;
 
-import dev.legate.core.proto.AccessToken;
-import dev.legate.core.proto.Account;
-import java.util.function.BiPredicate;
-import dev.legate.core.proto.CatalogChange;
-import dev.legate.core.proto.CatalogCommand;
+import dev.legate.core.CommandContext;
+import dev.legate.core.RefusedException;
 import dev.legate.core.catalog.CatalogNames;
-import dev.legate.core.proto.CatalogResult;
 import dev.legate.core.catalog.CatalogStateMachine;
 import dev.legate.core.catalog.CatalogView;
-import dev.legate.core.proto.Refusal.Code;
-import dev.legate.core.CommandContext;
+import dev.legate.core.proto.AccessToken;
+import dev.legate.core.proto.Account;
+import dev.legate.core.proto.CatalogChange;
+import dev.legate.core.proto.CatalogCommand;
+import dev.legate.core.proto.CatalogResult;
 import dev.legate.core.proto.CredentialId;
 import dev.legate.core.proto.Grant;
-import dev.legate.core.proto.Project.Lifecycle;
-import java.util.List;
 import dev.legate.core.proto.LostRevocation;
 import dev.legate.core.proto.Membership;
 import dev.legate.core.proto.Project;
-import dev.legate.core.RefusedException;
+import dev.legate.core.proto.Project.Lifecycle;
+import dev.legate.core.proto.Refusal.Code;
+import dev.legate.core.proto.Revocation;
 import dev.legate.core.proto.SshKey;
 import dev.legate.core.proto.UpdateAccount;
 import dev.legate.core.proto.UpdateProject;
+import java.util.List;
+import java.util.function.BiPredicate;
 
-import dev.legate.core.proto.LostRevocation.Kind;
 /** Repeats an orphan's revocations, as far as the primary's catalog gives more access. */
 final class RevocationReplay {
   private final RescueContext rescue;
@@ -52,8 +52,8 @@ final class RevocationReplay {
       case MEMBERSHIP -> reduceMembership(lost);
       case GRANT -> reduceGrant(entity.getGrant());
       case VISIBILITY -> reduceVisibility(entity.getProject());
-case TRANSFER -> transferProject(lost);
-case CLOSING -> archiveProject(entity.getProject());
+      case TRANSFER -> transferProject(lost);
+      case CLOSING -> archiveProject(entity.getProject());
       case UNRECOGNIZED ->
           throw new RefusedException(Code.INVALID, "a lost revocation is of an unknown kind");
     }
@@ -79,7 +79,7 @@ case CLOSING -> archiveProject(entity.getProject());
             !lost.getRemainingCredentialIdsList().contains(id)
                 && createdAtMillis <= rescue.orphan().getTimeMillis();
     catalog.findDeployKey(lost.getHolderId()).ifPresent(this::deleteKey);
-// Each deletion also removes the credentials that were created with the deleted one.
+    // Each deletion also removes the credentials that were created with the deleted one.
     for (AccessToken listed : catalog.listTokens(lost.getHolderId())) {
       catalog
           .findToken(listed.getHash())
@@ -164,63 +164,86 @@ case CLOSING -> archiveProject(entity.getProject());
       catalog
           .streamGrantsTo(last.getUserId(), 0)
           .filter(grant -> {
-Project project = catalog.requireProject(grant.getProjectId());
-return project.getOwnerId() == last.getOrganizationId() && lost.getGrantedProjectMillisOrDefault(project.getId(), -1) != project.getCreatedAtMillis();
-}).toList()
+            Project project = catalog.requireProject(grant.getProjectId());
+            return project.getOwnerId() == last.getOrganizationId()
+                && lost.getGrantedProjectMillisOrDefault(project.getId(), -1)
+                    != project.getCreatedAtMillis();
+          })
+          .toList()
           .forEach(grant -> reduceGrant(grant.toBuilder().clearRole().build()));
     }
     runCommand(CatalogCommand.newBuilder().setDeleteMembership(last).setKeepGrants(true));
   }
 
   private void reduceVisibility(Project last) {
-if (last.getVisibilityValue() < catalog.requireProject(last.getId()).getVisibilityValue()) {
-updateProject(UpdateProject.newBuilder().setId(last.getId()).setVisibility(last.getVisibility()));
-}
-}
+    if (last.getVisibilityValue() < catalog.requireProject(last.getId()).getVisibilityValue()) {
+      updateProject(
+          UpdateProject.newBuilder().setId(last.getId()).setVisibility(last.getVisibility()));
+    }
+  }
 
-/** A deletion would erase what users have pushed since the fork. */
-private void archiveProject(Project last) {
-if (catalog.requireProject(last.getId()).getLifecycle() == Lifecycle.ACTIVE) {
-updateProject(UpdateProject.newBuilder().setId(last.getId()).setLifecycle(Lifecycle.ARCHIVING));
-}
-}
+  /** A deletion would erase what users have pushed since the fork. */
+  private void archiveProject(Project last) {
+    if (catalog.requireProject(last.getId()).getLifecycle() == Lifecycle.ACTIVE) {
+      updateProject(
+          UpdateProject.newBuilder().setId(last.getId()).setLifecycle(Lifecycle.ARCHIVING));
+    }
+  }
 
-private void transferProject(LostRevocation lost) {
-Project last = lost.getEntity().getProject();
-Project current = catalog.requireProject(last.getId());
-boolean hasOwner = CatalogEntities.getCreationMillis(catalog, last.getOwnerId()) == lost.getOwnerCreatedAtMillis();
-if (current.getPurged() || (hasOwner && current.getOwnerId() == last.getOwnerId())) {
-return;
-}
-if (wasTransferredSinceFork(current, lost)) {
-rescue.listUnappliedEdit("transfer of %s to %s".formatted(CatalogNames.formatFullName(current), last.getOwnerLogin()));
-return;
-}
-long ownerId = hasOwner ? last.getOwnerId() : CatalogEntities.findOrCreatePlaceholder(context, current.getOwnerId());
-long actorId = context.actor().getUserId();
-Grant actorGrant = Grant.newBuilder().setProjectId(last.getId()).setGranteeId(actorId).setRole(catalog.getGrantedRole(last.getId(), actorId)).build();
-updateProject(UpdateProject.newBuilder().setId(last.getId()).setOwnerId(ownerId).setName(CatalogEntities.selectProjectName(catalog, current, ownerId)));
-// A transfer can make its actor an administrator of the project, but a rescue grants nothing.
-reduceGrant(actorGrant);
-RescueMarkers.emit(context, formatTransferMarkerId(context.sequence()), /* copyId= */ 0);
-}
+  private void transferProject(LostRevocation lost) {
+    Project last = lost.getEntity().getProject();
+    Project current = catalog.requireProject(last.getId());
+    boolean hasOwner =
+        CatalogEntities.getCreationMillis(catalog, last.getOwnerId())
+            == lost.getOwnerCreatedAtMillis();
+    if (current.getPurged() || (hasOwner && current.getOwnerId() == last.getOwnerId())) {
+      return;
+    }
+    if (wasTransferredSinceFork(current, lost)) {
+      rescue.listUnappliedEdit(
+          "transfer of %s to %s"
+              .formatted(CatalogNames.formatFullName(current), last.getOwnerLogin()));
+      return;
+    }
+    long ownerId =
+        hasOwner
+            ? last.getOwnerId()
+            : CatalogEntities.findOrCreatePlaceholder(context, current.getOwnerId());
+    long actorId = context.actor().getUserId();
+    Grant actorGrant =
+        Grant.newBuilder()
+            .setProjectId(last.getId())
+            .setGranteeId(actorId)
+            .setRole(catalog.getGrantedRole(last.getId(), actorId))
+            .build();
+    updateProject(
+        UpdateProject.newBuilder()
+            .setId(last.getId())
+            .setOwnerId(ownerId)
+            .setName(CatalogEntities.selectProjectName(catalog, current, ownerId)));
+    // A transfer can make its actor an administrator of the project, but a rescue grants nothing.
+    reduceGrant(actorGrant);
+    RescueMarkers.emit(context, formatTransferMarkerId(context.sequence()), /* copyId= */ 0);
+  }
 
-/** The transfers that earlier rescues have replayed do not count. */
-private boolean wasTransferredSinceFork(Project current, LostRevocation lost) {
-long version = CatalogEntities.getTransferVersion(catalog, current.getId(), Long.MAX_VALUE);
-return (lost.getFormerOwnerId() != 0 && lost.getFormerOwnerId() != current.getOwnerId())
-|| (version != lost.getPreviousTransferVersion() && !RescueMarkers.contains(context.view(), formatTransferMarkerId(version)));
-}
+  /** The transfers that earlier rescues have replayed do not count. */
+  private boolean wasTransferredSinceFork(Project current, LostRevocation lost) {
+    Revocation transfer = CatalogEntities.getLastTransfer(catalog, current.getId(), Long.MAX_VALUE);
+    return (lost.getFormerOwnerId() != 0 && lost.getFormerOwnerId() != current.getOwnerId())
+        || (!transfer.equals(lost.getPreviousTransfer())
+            && !RescueMarkers.contains(
+                context.view(), formatTransferMarkerId(transfer.getCatalogVersion())));
+  }
 
-private static String formatTransferMarkerId(long version) {
-return "transfer/" + version;
-}
+  private static String formatTransferMarkerId(long version) {
+    return "transfer/" + version;
+  }
 
-private void updateProject(UpdateProject.Builder update) {
-runCommand(CatalogCommand.newBuilder().setUpdateProject(update));
-}
+  private void updateProject(UpdateProject.Builder update) {
+    runCommand(CatalogCommand.newBuilder().setUpdateProject(update));
+  }
 
-/** Runs all steps of {@code command} in this record. */
+  /** Runs all steps of {@code command} in this record. */
   private void runCommand(CatalogCommand.Builder command) {
     CatalogResult result;
     do {

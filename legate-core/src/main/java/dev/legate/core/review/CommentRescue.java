@@ -4,15 +4,15 @@ import dev.legate.core.CommandContext;
 import dev.legate.core.proto.Comment;
 import dev.legate.core.proto.CommentAnchor;
 import dev.legate.core.proto.LatestVote;
-import java.util.Optional;
 import dev.legate.core.proto.OrphanReview;
-import dev.legate.core.rescue.RescueContext;
-import dev.legate.core.rescue.RescueMarkers;
 import dev.legate.core.proto.Review;
 import dev.legate.core.proto.ReviewChange;
 import dev.legate.core.proto.Revision;
 import dev.legate.core.proto.Verdict;
 import dev.legate.core.proto.Vote;
+import dev.legate.core.rescue.RescueContext;
+import dev.legate.core.rescue.RescueMarkers;
+import java.util.Optional;
 
 /** Keeps an orphan's comments on one review, and the votes that they carry. */
 final class CommentRescue {
@@ -77,7 +77,8 @@ final class CommentRescue {
           ReviewChange.newBuilder()
               .setComment(
                   current.toBuilder()
-                      .setBody(adapted.getBody()).setDeleted(late.getDeleted())
+                      .setBody(adapted.getBody())
+                      .setDeleted(late.getDeleted())
                       .setEdited(late.getEdited())));
     } else if (late.getBody().isEmpty()) {
       addComment("Deleted comment %d, which only its site can repeat.".formatted(current.getId()));
@@ -128,7 +129,8 @@ final class CommentRescue {
         .clearVerdict();
   }
 
-  private Comment.Builder prependSubject(Comment.Builder comment, String subject, int lateRevision) {
+  private Comment.Builder prependSubject(
+      Comment.Builder comment, String subject, int lateRevision) {
     String commitId =
         lateReview.getRevisionsList().stream()
             .filter(revision -> revision.getNumber() == lateRevision)
@@ -146,7 +148,8 @@ final class CommentRescue {
 
   private boolean hasComment(long id, Comment.Kind kind) {
     return view.findComment(id)
-        .filter(comment -> comment.getReviewNumber() == review.getNumber() && comment.getKind() == kind)
+        .filter(
+            comment -> comment.getReviewNumber() == review.getNumber() && comment.getKind() == kind)
         .isPresent();
   }
 

@@ -1,8 +1,5 @@
 package dev.legate.core.review;
 
-import java.util.function.BiConsumer;
-import java.nio.ByteBuffer;
-import dev.legate.core.proto.ProjectRecordOrBuilder;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.ByteString;
@@ -17,10 +14,13 @@ import dev.legate.core.kv.Table;
 import dev.legate.core.kv.Tables;
 import dev.legate.core.proto.Change;
 import dev.legate.core.proto.DraftChange;
+import dev.legate.core.proto.ProjectRecordOrBuilder;
 import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.proto.ReviewDraft;
 import dev.legate.core.proto.WriteDraft;
+import java.nio.ByteBuffer;
 import java.util.Optional;
+import java.util.function.BiConsumer;
 
 /**
  * Users' unpublished comments and votes. Each site shows only its own. They travel in records, so a
@@ -59,32 +59,46 @@ public final class Drafts {
   }
 
   /** Returns the site whose draft {@code record} changes. */
-public static String getSite(ProjectRecordOrBuilder record, DraftChange change) {
-return change.getSite().isEmpty() ? record.getOrigin() : change.getSite();
-}
+  public static String getSite(ProjectRecordOrBuilder record, DraftChange change) {
+    return change.getSite().isEmpty() ? record.getOrigin() : change.getSite();
+  }
 
-static ReviewDraft getAtSite(ProjectView project, String site, int number, long userId) {
-return Messages.parse(ReviewDraft.parser(), findRow(project.tables(), createKey(site, number, userId)).orElse(ByteString.EMPTY));
-}
+  static ReviewDraft getAtSite(ProjectView project, String site, int number, long userId) {
+    return Messages.parse(
+        ReviewDraft.parser(),
+        findRow(project.tables(), createKey(site, number, userId)).orElse(ByteString.EMPTY));
+  }
 
-/** Visits the review number and the user ID of each draft of this site. */
-static void forEachKey(ProjectView project, BiConsumer<Integer, Long> visitor) {
-ByteBuffer prefix = ByteBuffer.wrap((project.site() + "\0").getBytes(UTF_8));
-project.tables().forEachRow(ROWS, (key, _) -> {
-if (key.mismatch(prefix) == prefix.remaining()) {
-long userId = key.position(prefix.remaining()).getLong();
-visitor.accept((int) key.getLong(), userId);
-}
-});
-}
+  /** Visits the review number and the user ID of each draft of this site. */
+  static void forEachKey(ProjectView project, BiConsumer<Integer, Long> visitor) {
+    ByteBuffer prefix = ByteBuffer.wrap((project.site() + "\0").getBytes(UTF_8));
+    project
+        .tables()
+        .forEachRow(
+            ROWS,
+            (key, _) -> {
+              if (key.mismatch(prefix) == prefix.remaining()) {
+                long userId = key.position(prefix.remaining()).getLong();
+                visitor.accept((int) key.getLong(), userId);
+              }
+            });
+  }
 
-/** Writes the draft of another site, as the primary does in a rescue. */
-static void writeForSite(CommandContext context, String site, int number, long userId, ReviewDraft draft) {
-ByteString previous = findRow(context.view().tables(), createKey(site, number, userId)).orElse(ByteString.EMPTY);
-context.emit(Change.newBuilder().setDraft(computeChange(previous, draft.toByteString()).setSite(site).setNumber(number).setUserId(userId)));
-}
+  /** Writes the draft of another site, as the primary does in a rescue. */
+  static void writeForSite(
+      CommandContext context, String site, int number, long userId, ReviewDraft draft) {
+    ByteString previous =
+        findRow(context.view().tables(), createKey(site, number, userId)).orElse(ByteString.EMPTY);
+    context.emit(
+        Change.newBuilder()
+            .setDraft(
+                computeChange(previous, draft.toByteString())
+                    .setSite(site)
+                    .setNumber(number)
+                    .setUserId(userId)));
+  }
 
-public static void applyChange(ChangeContext context, DraftChange change) {
+  public static void applyChange(ChangeContext context, DraftChange change) {
     Key key = createKey(getSite(context.record(), change), change.getNumber(), change.getUserId());
     ByteString previous = findRow(context.tables(), key).orElse(ByteString.EMPTY);
     ByteString next =

@@ -1,28 +1,29 @@
 package dev.legate.core.review;
 
-import java.util.ArrayList;
-import dev.legate.core.proto.Comment;
-import java.util.function.Consumer;
-import java.util.EnumMap;
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toList;
+
+import dev.legate.core.ProjectView;
 import dev.legate.core.kv.Key;
-import java.util.LinkedHashMap;
-import java.util.List;
-import java.util.Map;
+import dev.legate.core.proto.Comment;
 import dev.legate.core.proto.OrphanDraft;
 import dev.legate.core.proto.OrphanReview;
 import dev.legate.core.proto.OrphanReviewChange;
-import dev.legate.core.ProjectView;
 import dev.legate.core.proto.Review;
 import dev.legate.core.proto.ReviewChange;
 import dev.legate.core.proto.ReviewDraft;
 import dev.legate.core.proto.ReviewEvent;
 import dev.legate.core.proto.ReviewUpdate;
 import dev.legate.core.proto.ReviewUser;
-import java.util.stream.Stream;
 import dev.legate.core.proto.ThreadResolution;
 import dev.legate.core.proto.WriteStamp;
-import static java.util.stream.Collectors.groupingBy;
-import static java.util.stream.Collectors.toList;
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /** Reads from a site's copy what {@link ReviewRescue} needs to know of that history. */
 public final class OrphanReviews {

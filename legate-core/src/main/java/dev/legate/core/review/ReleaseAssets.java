@@ -1,7 +1,5 @@
 package dev.legate.core.review;
 
-import java.util.function.Consumer;
-
 import com.google.common.base.CharMatcher;
 import dev.legate.core.CommandContext;
 import dev.legate.core.ProjectView;
@@ -19,6 +17,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /**
@@ -52,10 +51,10 @@ public final class ReleaseAssets {
   }
 
   public void forEachAsset(Consumer<ReleaseAsset> visitor) {
-tables.forEach(ASSETS, visitor);
-}
+    tables.forEach(ASSETS, visitor);
+  }
 
-/** Streams the assets of a release by name. */
+  /** Streams the assets of a release by name. */
   public Stream<ReleaseAsset> streamAssets(long releaseId) {
     return tables.stream(IDS_BY_NAME, Key.of(releaseId)).flatMap(id -> findAsset(id).stream());
   }

@@ -1,17 +1,16 @@
 package dev.legate.core.review;
 
-import java.util.stream.IntStream;
-
 import dev.legate.core.CommandContext;
-import java.util.Optional;
 import dev.legate.core.proto.OrphanReview;
-import dev.legate.core.rescue.RescueContext;
-import dev.legate.core.rescue.RescueMarkers;
 import dev.legate.core.proto.Review;
 import dev.legate.core.proto.ReviewEvent;
 import dev.legate.core.proto.Revision;
-import java.util.stream.Stream;
 import dev.legate.core.proto.WriteStamp;
+import dev.legate.core.rescue.RescueContext;
+import dev.legate.core.rescue.RescueMarkers;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Finds the primary's counterparts of an orphan's review and revisions, by their stamps. */
 final class RescuedReviews {
@@ -36,8 +35,14 @@ final class RescuedReviews {
 
   private static Optional<Integer> findRevision(ReviewView view, Review review, Revision late) {
     // A rescue numbers revisions anew only if it skips one, which lowers the later numbers.
-return IntStream.iterate(Math.min(late.getNumber(), review.getCurrentRevision().getNumber()), number -> number > 0, number -> number - 1).mapToObj(number -> view.getRevision(review, number)).takeWhile(revision -> revision.getCreated().getLogicalTime() >= late.getCreated().getLogicalTime())
-.filter(revision -> revision.getCreated().equals(late.getCreated()))
+    return IntStream.iterate(
+            Math.min(late.getNumber(), review.getCurrentRevision().getNumber()),
+            number -> number > 0,
+            number -> number - 1)
+        .mapToObj(number -> view.getRevision(review, number))
+        .takeWhile(revision ->
+            revision.getCreated().getLogicalTime() >= late.getCreated().getLogicalTime())
+        .filter(revision -> revision.getCreated().equals(late.getCreated()))
         .map(Revision::getNumber)
         .findFirst();
   }

@@ -240,15 +240,20 @@ final class ReviewChanges {
 
   private void appendEvent(ReviewEvent event) {
     tables.put(ReviewTables.EVENTS, createEventKey(number, event), event);
-}
+  }
 
-static boolean hasEvent(ReviewView view, int number, ReviewEvent event) {
-return view.project().tables().find(ReviewTables.EVENTS, createEventKey(number, event)).filter(stored -> stored.getStamp().equals(event.getStamp()) && stored.getKind() == event.getKind()).isPresent();
-}
+  static boolean hasEvent(ReviewView view, int number, ReviewEvent event) {
+    return view.project()
+        .tables()
+        .find(ReviewTables.EVENTS, createEventKey(number, event))
+        .filter(stored ->
+            stored.getStamp().equals(event.getStamp()) && stored.getKind() == event.getKind())
+        .isPresent();
+  }
 
-private static Key createEventKey(int number, ReviewEvent event) {
-return addStamp(Key.of(number), event.getStamp()).add(event.getIndex());
-}
+  private static Key createEventKey(int number, ReviewEvent event) {
+    return addStamp(Key.of(number), event.getStamp()).add(event.getIndex());
+  }
 
   private void recordActivity(int generalCommentDelta, int inlineCommentDelta) {
     ReviewActivity previous = view.getActivity(number);

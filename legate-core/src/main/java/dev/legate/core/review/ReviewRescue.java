@@ -1,26 +1,27 @@
 package dev.legate.core.review;
 
-import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.CommandContext;
+import dev.legate.core.RefusedException;
 import dev.legate.core.proto.Comment;
 import dev.legate.core.proto.CommitStatus;
-import java.util.function.IntFunction;
 import dev.legate.core.proto.NewComment;
-import java.util.Optional;
 import dev.legate.core.proto.OrphanDraft;
 import dev.legate.core.proto.OrphanReviewChange;
-import dev.legate.core.RefusedException;
+import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.proto.Release;
 import dev.legate.core.proto.ReleaseAsset;
-import dev.legate.core.rescue.RescueContext;
 import dev.legate.core.proto.Review;
 import dev.legate.core.proto.ReviewChange;
 import dev.legate.core.proto.ReviewDraft;
-
+import dev.legate.core.rescue.RescueContext;
 import dev.legate.core.stream.Streams;
+import java.util.Optional;
+import java.util.function.IntFunction;
+
 /**
- * Keeps an orphan's changes of reviews, statuses and releases. They keep their stamps, which identify
- * them in both histories. The switch has no default, so each new kind of change needs a decision.
+ * Keeps an orphan's changes of reviews, statuses and releases. They keep their stamps, which
+ * identify them in both histories. The switch has no default, so each new kind of change needs a
+ * decision.
  */
 public final class ReviewRescue {
   private final RescueContext rescue;
@@ -41,8 +42,7 @@ public final class ReviewRescue {
     return rescue.orphan().getReviewChangesList().stream()
         .filter(late -> late.getReview().getCreated().equals(review.getCreated()))
         .filter(late -> late.getChange().hasUpdate())
-        .anyMatch(
-            late -> new ReviewUpdateRescue(rescue, late, true).releasesSourceBranch(review));
+        .anyMatch(late -> new ReviewUpdateRescue(rescue, late, true).releasesSourceBranch(review));
   }
 
   public void rescueChange(OrphanReviewChange late) {
@@ -52,7 +52,9 @@ public final class ReviewRescue {
       case UPDATE -> new ReviewUpdateRescue(rescue, late, refsReplayed).rescueUpdate(review);
       case COMMENT ->
           review.ifPresentOrElse(
-              found -> new CommentRescue(rescue, found, late.getReview()).rescueComment(change.getComment()),
+              found ->
+                  new CommentRescue(rescue, found, late.getReview())
+                      .rescueComment(change.getComment()),
               () ->
                   rescue.listUnappliedEdit(
                       "comment on the missing review #%d: %s"
@@ -70,15 +72,16 @@ public final class ReviewRescue {
               .filter(found -> Reviews.isOpen(found) && !change.getAutoMerge().getCanceled())
               .filter(_ -> !change.getAutoMerge().getSubmitted())
               .ifPresent(found ->
-                  RescuedReviews.addNotice(rescue, found, "the request to merge when ready has ended"));
+                  RescuedReviews.addNotice(
+                      rescue, found, "the request to merge when ready has ended"));
       // A vote goes with its summary comment.
       case LATEST_VOTE -> {}
       // The primary derives these again from its own state.
       case QUEUE_ENTRY, MERGE_PREVIEW_ID, PURGED_REVISION, EVENT -> {}
-      case null -> throw new AssertionError();
       case KIND_NOT_SET ->
           throw new RefusedException(
-              Code.UNAVAILABLE, "an orphan has a review change of an unknown kind; upgrade this site");
+              Code.UNAVAILABLE,
+              "an orphan has a review change of an unknown kind; upgrade this site");
     }
   }
 
@@ -103,7 +106,8 @@ public final class ReviewRescue {
         draft.addComments(comment);
       } else if (comment.getReplyToId() == 0 && revision.isPresent()) {
         draft.addComments(
-            comment.toBuilder().setAnchor(comment.getAnchor().toBuilder().setRevision(revision.get())));
+            comment.toBuilder()
+                .setAnchor(comment.getAnchor().toBuilder().setRevision(revision.get())));
       } else {
         draft.setBody(
             "%s\n\n%s: %s"
@@ -114,23 +118,39 @@ public final class ReviewRescue {
                 .strip());
       }
     }
-    Drafts.writeForSite(context, late.getSite(), review.getNumber(), late.getUserId(),
-hasLaterRecord(late.getSite()) ? mergeDrafts(Drafts.getAtSite(context.view(), late.getSite(), review.getNumber(), late.getUserId()), draft.build()) : draft.build());
-}
+    Drafts.writeForSite(
+        context,
+        late.getSite(),
+        review.getNumber(),
+        late.getUserId(),
+        hasLaterRecord(late.getSite())
+            ? mergeDrafts(
+                Drafts.getAtSite(
+                    context.view(), late.getSite(), review.getNumber(), late.getUserId()),
+                draft.build())
+            : draft.build());
+  }
 
-/** Returns whether {@code site} has continued from other disks, and so may have a newer draft. */
-private boolean hasLaterRecord(String site) {
-return context.view().log().getApplied().getHeadsMap().entrySet().stream().anyMatch(head -> Streams.getSite(head.getKey()).equals(site) && head.getValue().getSequence() >= rescue.orphan().getSequence());
-}
+  /** Returns whether {@code site} has continued from other disks, and so may have a newer draft. */
+  private boolean hasLaterRecord(String site) {
+    return context.view().log().getApplied().getHeadsMap().entrySet().stream()
+        .anyMatch(head ->
+            Streams.getSite(head.getKey()).equals(site)
+                && head.getValue().getSequence() >= rescue.orphan().getSequence());
+  }
 
-private static ReviewDraft mergeDrafts(ReviewDraft current, ReviewDraft late) {
-if (current.equals(ReviewDraft.getDefaultInstance())) {
-return late;
-}
-ReviewDraft.Builder merged = current.toBuilder();
-late.getCommentsList().stream().filter(comment -> !current.getCommentsList().contains(comment)).forEach(merged::addComments);
-return current.getBody().contains(late.getBody()) ? merged.build() : merged.setBody((current.getBody() + "\n\n" + late.getBody()).strip()).build();
-}
+  private static ReviewDraft mergeDrafts(ReviewDraft current, ReviewDraft late) {
+    if (current.equals(ReviewDraft.getDefaultInstance())) {
+      return late;
+    }
+    ReviewDraft.Builder merged = current.toBuilder();
+    late.getCommentsList().stream()
+        .filter(comment -> !current.getCommentsList().contains(comment))
+        .forEach(merged::addComments);
+    return current.getBody().contains(late.getBody())
+        ? merged.build()
+        : merged.setBody((current.getBody() + "\n\n" + late.getBody()).strip()).build();
+  }
 
   private boolean hasThread(Review review, long commentId) {
     return view.findComment(commentId)
@@ -177,7 +197,8 @@ return current.getBody().contains(late.getBody()) ? merged.build() : merged.setB
       emitChange(0, change);
     } else {
       rescue.listUnappliedEdit(
-          "release asset %s, which is the LFS object %s".formatted(asset.getName(), asset.getSha256()));
+          "release asset %s, which is the LFS object %s"
+              .formatted(asset.getName(), asset.getSha256()));
     }
   }
 

@@ -7,7 +7,6 @@ import dev.legate.core.RefusedException;
 import dev.legate.core.kv.MutableTables;
 import dev.legate.core.proto.AdvanceHead;
 import dev.legate.core.proto.Attention;
-import dev.legate.core.proto.ProjectRecord;
 import dev.legate.core.proto.RefUpdate;
 import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.proto.Review;

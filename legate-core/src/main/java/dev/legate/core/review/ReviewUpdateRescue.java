@@ -1,39 +1,41 @@
 package dev.legate.core.review;
 
-import java.util.ArrayList;
+import static java.util.stream.Collectors.toSet;
+
 import com.google.common.base.Ascii;
+import com.google.common.collect.Sets;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.legate.core.CommandContext;
-import java.util.function.Function;
 import dev.legate.core.lease.LeaseRows;
-import java.util.List;
-import java.util.Optional;
+import dev.legate.core.lease.Scopes;
+import dev.legate.core.number.ReviewNumbers;
 import dev.legate.core.proto.OrphanReview;
 import dev.legate.core.proto.OrphanReviewChange;
-import java.util.function.Predicate;
-import dev.legate.core.ref.RefNames;
-import dev.legate.core.rescue.RescueContext;
-import dev.legate.core.rescue.RescueMarkers;
 import dev.legate.core.proto.Review;
 import dev.legate.core.proto.ReviewChange;
 import dev.legate.core.proto.ReviewEvent;
-import dev.legate.core.number.ReviewNumbers;
+import dev.legate.core.proto.ReviewEvent.Kind;
 import dev.legate.core.proto.ReviewOrBuilder;
 import dev.legate.core.proto.ReviewUpdate;
 import dev.legate.core.proto.ReviewUser;
 import dev.legate.core.proto.Revision;
-import dev.legate.core.lease.Scopes;
-import java.util.Set;
-import com.google.common.collect.Sets;
-import java.util.stream.Stream;
-import java.util.TreeSet;
 import dev.legate.core.proto.WriteStamp;
-import static java.util.stream.Collectors.toSet;
+import dev.legate.core.ref.RefNames;
+import dev.legate.core.rescue.RescueContext;
+import dev.legate.core.rescue.RescueMarkers;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 
-import dev.legate.core.proto.ReviewEvent.Kind;
 /**
- * Merges one orphaned version of a review into the primary's. Each event is a compare-and-set of the
- * fields that it concerns: it applies if both histories have the same last event for those fields.
+ * Merges one orphaned version of a review into the primary's. Each event is a compare-and-set of
+ * the fields that it concerns: it applies if both histories have the same last event for those
+ * fields.
  */
 final class ReviewUpdateRescue {
   private static final Set<Kind> CODE_EVENTS =
@@ -105,8 +107,9 @@ final class ReviewUpdateRescue {
   }
 
   private void mergeInto(Review current) {
-    if (lateEvents.stream().anyMatch(event -> ReviewChanges.hasEvent(view, current.getNumber(), event))) {
-return;
+    if (lateEvents.stream()
+        .anyMatch(event -> ReviewChanges.hasEvent(view, current.getNumber(), event))) {
+      return;
     }
     Review.Builder next = current.toBuilder();
     List<ReviewEvent> appliedEvents = new ArrayList<>();
@@ -223,7 +226,8 @@ return;
     if (context
         .view()
         .refs()
-        .listHistory(RefNames.BRANCH_PREFIX + revision.getTargetBranch(), revision.getTargetVersion(), 1)
+        .listHistory(
+            RefNames.BRANCH_PREFIX + revision.getTargetBranch(), revision.getTargetVersion(), 1)
         .stream()
         .noneMatch(update -> update.getNewId().equals(revision.getTargetTipId()))) {
       revision.clearTargetVersion();

@@ -12,15 +12,12 @@ import dev.legate.core.proto.ProjectRecord;
 import dev.legate.core.proto.RefChange;
 import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.proto.RescueNotice;
-import dev.legate.core.proto.ReviewChange;
 import dev.legate.core.proto.SiteChange;
 import dev.legate.core.proto.SiteState;
 import dev.legate.core.proto.StreamHead;
 import dev.legate.core.proto.VersionVector;
 import dev.legate.core.ref.RefNames;
 import dev.legate.core.ref.Refs;
-import dev.legate.core.review.ReviewStateMachine;
-import dev.legate.core.review.ReviewView;
 import dev.legate.core.stream.VersionVectors;
 
 /** Forced revocation of a destroyed replica, and the rescue of its records should it return. */

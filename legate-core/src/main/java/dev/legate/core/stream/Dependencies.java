@@ -2,7 +2,6 @@ package dev.legate.core.stream;
 
 import dev.legate.core.FormatVersion;
 import dev.legate.core.ProjectView;
-import dev.legate.core.proto.Change;
 import dev.legate.core.proto.Footprint;
 import dev.legate.core.proto.ProjectRecord;
 import dev.legate.core.proto.VersionVector;
@@ -96,6 +95,7 @@ public final class Dependencies {
   static boolean isOvertakable(ProjectRecord record) {
     return record.hasFootprint()
         && record.getFormatVersion() == FormatVersion.CURRENT
-        && record.getChangesList().stream().noneMatch(change -> change.hasSite() || change.hasRescueMarker());
+        && record.getChangesList().stream()
+            .noneMatch(change -> change.hasSite() || change.hasRescueMarker());
   }
 }

@@ -117,11 +117,11 @@ public final class EarlyRecords {
   }
 
   /** Returns whether the record with this hexadecimal hash was applied ahead of its stream. */
-public static boolean wasAppliedEarly(ProjectView view, String hash) {
-return view.tables().find(APPLIED_EARLY, Key.of(hash)).isPresent();
-}
+  public static boolean wasAppliedEarly(ProjectView view, String hash) {
+    return view.tables().find(APPLIED_EARLY, Key.of(hash)).isPresent();
+  }
 
-private static boolean isApplied(ProjectView view, ByteString encoded) {
+  private static boolean isApplied(ProjectView view, ByteString encoded) {
     return VersionVectors.covers(view.log().getApplied(), LoggedRecord.decode(encoded))
         || view.tables().find(APPLIED_EARLY, createKey(encoded)).isPresent();
   }

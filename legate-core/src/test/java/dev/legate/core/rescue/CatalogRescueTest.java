@@ -1,11 +1,5 @@
 package dev.legate.core.rescue;
 
-import dev.legate.core.proto.AccessToken;
-import dev.legate.core.proto.Actor;
-import dev.legate.core.catalog.CatalogNames;
-import java.util.function.Consumer;
-import dev.legate.core.proto.Orphan;
-
 import static dev.legate.core.ProjectView.CATALOG_ID;
 import static dev.legate.core.RefusedException.requireAccepted;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -20,16 +14,21 @@ import dev.legate.core.ProjectView;
 import dev.legate.core.ShardStateMachine;
 import dev.legate.core.SiteSettings;
 import dev.legate.core.catalog.Authorizations;
+import dev.legate.core.catalog.CatalogNames;
 import dev.legate.core.catalog.CatalogView;
 import dev.legate.core.kv.MemoryStore;
 import dev.legate.core.kv.WriteBuffer;
+import dev.legate.core.proto.AccessToken;
+import dev.legate.core.proto.Actor;
 import dev.legate.core.proto.CatalogCommand;
 import dev.legate.core.proto.CatalogResult;
 import dev.legate.core.proto.Command;
 import dev.legate.core.proto.Grant.Role;
 import dev.legate.core.proto.JoinSites;
+import dev.legate.core.proto.Orphan;
 import dev.legate.core.proto.Project;
 import java.util.List;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 
 class CatalogRescueTest {
@@ -323,102 +322,121 @@ class CatalogRescueTest {
   }
 
   @Test
-void recreatesNewProjectAsPrivateUnderItsIdAndAFreeName() {
-// The two histories issue different IDs, as two incarnations do.
-lost.executeText("create_user {login: 'unused'}");
-long id = lost.executeText("create_project {owner_id: %d name: 'new' visibility: INTERNAL}", organizationId);
-lost.executeText("put_grant {project_id: %d grantee_id: %d role: WRITE}", id, userId);
-kept.executeText("create_project {owner_id: %d name: 'new'}", organizationId);
+  void recreatesNewProjectAsPrivateUnderItsIdAndAFreeName() {
+    // The two histories issue different IDs, as two incarnations do.
+    lost.executeText("create_user {login: 'unused'}");
+    long id =
+        lost.executeText(
+            "create_project {owner_id: %d name: 'new' visibility: INTERNAL}", organizationId);
+    lost.executeText("put_grant {project_id: %d grantee_id: %d role: WRITE}", id, userId);
+    kept.executeText("create_project {owner_id: %d name: 'new'}", organizationId);
 
-rescueCatalog();
+    rescueCatalog();
 
-Project project = kept.catalog.requireProject(id);
-assertThat(CatalogNames.formatFullName(project)).isEqualTo("bank/new-rescued-1");
-assertThat(project.getVisibility()).isEqualTo(Project.Visibility.PRIVATE);
-assertThat(kept.catalog.listGrantsInProject(id)).isEmpty();
-}
+    Project project = kept.catalog.requireProject(id);
+    assertThat(CatalogNames.formatFullName(project)).isEqualTo("bank/new-rescued-1");
+    assertThat(project.getVisibility()).isEqualTo(Project.Visibility.PRIVATE);
+    assertThat(kept.catalog.listGrantsInProject(id)).isEmpty();
+  }
 
-@Test
-void recreatesProjectWithAReusedIdUnderANewOne() {
-long reusedId = lost.executeText("create_project {owner_id: %d name: 'lost'}", organizationId);
-assertThat(kept.executeText("create_project {owner_id: %d name: 'kept'}", organizationId)).isEqualTo(reusedId);
+  @Test
+  void recreatesProjectWithAReusedIdUnderANewOne() {
+    long reusedId = lost.executeText("create_project {owner_id: %d name: 'lost'}", organizationId);
+    assertThat(kept.executeText("create_project {owner_id: %d name: 'kept'}", organizationId))
+        .isEqualTo(reusedId);
 
-rescueCatalog();
+    rescueCatalog();
 
-assertThat(kept.catalog.requireProject(reusedId).getName()).isEqualTo("kept");
-assertThat(ProjectRescue.findCopyId(kept.view, "frankfurt", reusedId).map(kept.catalog::requireProject)).map(Project::getName).contains("lost");
-}
+    assertThat(kept.catalog.requireProject(reusedId).getName()).isEqualTo("kept");
+    assertThat(
+            ProjectRescue.findCopyId(kept.view, "frankfurt", reusedId)
+                .map(kept.catalog::requireProject))
+        .map(Project::getName)
+        .contains("lost");
+  }
 
-@Test
-void listsNewCredentialsAndGrantsWithoutApplyingThem() {
-lost.executeText("create_token {user_id: %d hash: 'secret' note: 'ci'}", userId);
-putGrant(lost, userId, Role.WRITE);
-lost.executeText("update_account {id: %d site_admin: true}", userId);
+  @Test
+  void listsNewCredentialsAndGrantsWithoutApplyingThem() {
+    lost.executeText("create_token {user_id: %d hash: 'secret' note: 'ci'}", userId);
+    putGrant(lost, userId, Role.WRITE);
+    lost.executeText("update_account {id: %d site_admin: true}", userId);
 
-rescueCatalog();
+    rescueCatalog();
 
-assertThat(kept.catalog.listTokens(userId)).isEmpty();
-assertThat(getKeptRole(userId)).isEqualTo(Role.NONE);
-assertThat(kept.catalog.listActiveSiteAdminIds()).containsExactly(adminId);
-assertThat(TestRescues.listUnappliedEdits(kept.store)).containsExactly("token \"ci\" of ben", "role write for ben in bank/ledger", "account login=ben, site_admin=true");
-}
+    assertThat(kept.catalog.listTokens(userId)).isEmpty();
+    assertThat(getKeptRole(userId)).isEqualTo(Role.NONE);
+    assertThat(kept.catalog.listActiveSiteAdminIds()).containsExactly(adminId);
+    assertThat(TestRescues.listUnappliedEdits(kept.store))
+        .containsExactly(
+            "token \"ci\" of ben",
+            "role write for ben in bank/ledger",
+            "account login=ben, site_admin=true");
+  }
 
-@Test
-void replaysRevocationsFromRowsIfTheLogIsGone() {
-long revokedId = common.executeText("create_token {user_id: %d hash: 'revoked'}", userId);
-common.executeText("create_token {user_id: %d hash: 'valid'}", userId);
-long keyId = common.executeText("add_ssh_key {user_id: %d fingerprint: 'deploy' deploy_key: true}", projectId);
-putGrant(common, userId, Role.WRITE);
-lost.executeText("delete_token {user_id: %d id: %d}", userId, revokedId);
-lost.executeText("delete_ssh_key {user_id: %d id: %d}", projectId, keyId);
-putGrant(lost, userId, Role.READ);
-lost.executeText("update_account {id: %d suspended: true}", userId);
-long newId = lost.executeText("create_project {owner_id: %d name: 'new'}", organizationId);
-lost.writeSetting("purge/" + projectId + "/a", "requested");
-TestRescues.dropLog(lost.store, CATALOG_ID);
+  @Test
+  void replaysRevocationsFromRowsIfTheLogIsGone() {
+    long revokedId = common.executeText("create_token {user_id: %d hash: 'revoked'}", userId);
+    common.executeText("create_token {user_id: %d hash: 'valid'}", userId);
+    long keyId =
+        common.executeText(
+            "add_ssh_key {user_id: %d fingerprint: 'deploy' deploy_key: true}", projectId);
+    putGrant(common, userId, Role.WRITE);
+    lost.executeText("delete_token {user_id: %d id: %d}", userId, revokedId);
+    lost.executeText("delete_ssh_key {user_id: %d id: %d}", projectId, keyId);
+    putGrant(lost, userId, Role.READ);
+    lost.executeText("update_account {id: %d suspended: true}", userId);
+    long newId = lost.executeText("create_project {owner_id: %d name: 'new'}", organizationId);
+    lost.writeSetting("purge/" + projectId + "/a", "requested");
+    TestRescues.dropLog(lost.store, CATALOG_ID);
 
-rescueCatalog();
+    rescueCatalog();
 
-assertThat(kept.catalog.listTokens(userId)).map(AccessToken::getHash).containsExactly("valid");
-assertThat(kept.catalog.listSshKeys(projectId)).isEmpty();
-assertThat(getKeptRole(userId)).isEqualTo(Role.READ);
-assertThat(kept.catalog.requireAccount(userId).getSuspended()).isTrue();
-assertThat(kept.catalog.requireProject(newId).getName()).isEqualTo("new");
-assertThat(listKeptSettings("purge/")).containsExactly("requested");
-}
+    assertThat(kept.catalog.listTokens(userId)).map(AccessToken::getHash).containsExactly("valid");
+    assertThat(kept.catalog.listSshKeys(projectId)).isEmpty();
+    assertThat(getKeptRole(userId)).isEqualTo(Role.READ);
+    assertThat(kept.catalog.requireAccount(userId).getSuspended()).isTrue();
+    assertThat(kept.catalog.requireProject(newId).getName()).isEqualTo("new");
+    assertThat(listKeptSettings("purge/")).containsExactly("requested");
+  }
 
-@Test
-void laggingCopyDoesNotRepeatAWithdrawnPurge() {
-String key = "purge/" + projectId + "/a";
-lost.writeSetting(key, "requested");
-Command.Builder lagging = TestRescues.buildRescue(lost.view, kept.view);
-lost.writeSetting(key, "");
-rescueCatalog();
+  @Test
+  void laggingCopyDoesNotRepeatAWithdrawnPurge() {
+    String key = "purge/" + projectId + "/a";
+    lost.writeSetting(key, "requested");
+    Command.Builder lagging = TestRescues.buildRescue(lost.view, kept.view);
+    lost.writeSetting(key, "");
+    rescueCatalog();
 
-kept.executeCommand(lagging);
+    kept.executeCommand(lagging);
 
-assertThat(listKeptSettings("purge/")).isEmpty();
-}
+    assertThat(listKeptSettings("purge/")).isEmpty();
+  }
 
-@Test
-void permitsAReplayOnlyWhileTheAuthorHasAccessAndEveryCredential() {
-putGrant(common, userId, Role.WRITE);
-long tokenId = common.executeText("create_token {user_id: %d hash: 'a'}", userId);
-Orphan push = Orphan.newBuilder().setSite("frankfurt").setActor(Actor.newBuilder().setUserId(userId).setLogin("ben")).setCatalogVersion(common.catalog.getVersion()).build();
-assertThat(Rescue.isWritePermitted(kept.view, projectId, push)).isTrue();
+  @Test
+  void permitsAReplayOnlyWhileTheAuthorHasAccessAndEveryCredential() {
+    putGrant(common, userId, Role.WRITE);
+    long tokenId = common.executeText("create_token {user_id: %d hash: 'a'}", userId);
+    Orphan push =
+        Orphan.newBuilder()
+            .setSite("frankfurt")
+            .setActor(Actor.newBuilder().setUserId(userId).setLogin("ben"))
+            .setCatalogVersion(common.catalog.getVersion())
+            .build();
+    assertThat(Rescue.isWritePermitted(kept.view, projectId, push)).isTrue();
 
-for (Consumer<History> revocation : List.<Consumer<History>>of(
-history -> putGrant(history, userId, Role.READ),
-history -> history.executeText("update_account {id: %d suspended: true}", userId),
-history -> history.writeSetting("suspension/" + userId, "ben"),
-history -> history.executeText("delete_token {user_id: %d id: %d}", userId, tokenId))) {
-History history = new History(new WriteBuffer(common.store));
-revocation.accept(history);
-assertThat(Rescue.isWritePermitted(history.view, projectId, push)).isFalse();
-}
-}
+    for (Consumer<History> revocation :
+        List.<Consumer<History>>of(
+            history -> putGrant(history, userId, Role.READ),
+            history -> history.executeText("update_account {id: %d suspended: true}", userId),
+            history -> history.writeSetting("suspension/" + userId, "ben"),
+            history -> history.executeText("delete_token {user_id: %d id: %d}", userId, tokenId))) {
+      History history = new History(new WriteBuffer(common.store));
+      revocation.accept(history);
+      assertThat(Rescue.isWritePermitted(history.view, projectId, push)).isFalse();
+    }
+  }
 
-private List<String> listKeptSettings(String prefix) {
+  private List<String> listKeptSettings(String prefix) {
     return new SiteSettings(kept.view).list(prefix).stream().map(ByteString::toStringUtf8).toList();
   }
 
@@ -442,7 +460,7 @@ private List<String> listKeptSettings(String prefix) {
 
   private void rescueCatalog() {
     kept.executeCommand(TestRescues.buildRescue(lost.view, kept.view));
-}
+  }
 
   private History createHistory() {
     History history = new History(new WriteBuffer(new MemoryStore()));

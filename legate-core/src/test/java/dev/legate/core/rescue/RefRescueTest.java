@@ -1,23 +1,23 @@
 package dev.legate.core.rescue;
 
+import static dev.legate.core.TestSite.formatId;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
+
+import dev.legate.core.ShardView;
+import dev.legate.core.TestSite;
+import dev.legate.core.TwoSiteFixture;
 import dev.legate.core.proto.ApplyEarly;
 import dev.legate.core.proto.Command;
 import dev.legate.core.proto.Comment;
 import dev.legate.core.proto.Forwarding;
-import java.util.List;
 import dev.legate.core.proto.ProtectionRule;
 import dev.legate.core.proto.RefHistoryEntry;
 import dev.legate.core.proto.RefState;
 import dev.legate.core.proto.RescueNotice;
 import dev.legate.core.review.ReviewView;
-import dev.legate.core.ShardView;
+import java.util.List;
 import org.junit.jupiter.api.Test;
-import dev.legate.core.TestSite;
-import dev.legate.core.TwoSiteFixture;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.tuple;
-
-import static dev.legate.core.TestSite.formatId;
 
 class RefRescueTest extends TwoSiteFixture {
   @Test
@@ -56,7 +56,9 @@ class RefRescueTest extends TwoSiteFixture {
   @Test
   void savesAllRefsOfAnAtomicPushIfOneConflicts() {
     bangalore.accept(
-        bangalore.buildPush("bangalore/a", 2).mergeFrom(bangalore.buildPush("bangalore/b", 3).build()));
+        bangalore
+            .buildPush("bangalore/a", 2)
+            .mergeFrom(bangalore.buildPush("bangalore/b", 3).build()));
     sealBangalore();
     frankfurt.accept(frankfurt.buildPush("bangalore/b/c", 4));
 
@@ -121,7 +123,8 @@ class RefRescueTest extends TwoSiteFixture {
         Command.newBuilder()
             .setProtect(rule.clone().addRequiredStatuses("a").setAllowContributorApprovals(true)));
     frankfurt.accept(
-        Command.newBuilder().setProtect(rule.clone().addRequiredStatuses("b").setRequiredApprovals(2)));
+        Command.newBuilder()
+            .setProtect(rule.clone().addRequiredStatuses("b").setRequiredApprovals(2)));
 
     TestRescues.rescueSite(lost, frankfurt);
 
@@ -159,7 +162,11 @@ class RefRescueTest extends TwoSiteFixture {
             .setApplyEarly(
                 ApplyEarly.newBuilder()
                     .addEncodedRecords(
-                        bangalore.buildDeliveries(frankfurt).getLast().getApplyRecord().getEncodedRecord())));
+                        bangalore
+                            .buildDeliveries(frankfurt)
+                            .getLast()
+                            .getApplyRecord()
+                            .getEncodedRecord())));
     sealBangalore();
     frankfurt.accept(frankfurt.buildPush("bangalore/b", 0));
     long position = frankfurt.view().log().state().getPosition();

@@ -1,17 +1,18 @@
 package dev.legate.core.rescue;
 
-import dev.legate.core.proto.Command;
-import dev.legate.core.kv.KeyValueReader;
-import java.util.List;
-import dev.legate.core.kv.MemoryStore;
-import dev.legate.core.proto.OrphanBatch;
-import dev.legate.core.ProjectView;
-import dev.legate.core.proto.RescueNotice;
-import dev.legate.core.ShardView;
-import dev.legate.core.kv.Table;
-import dev.legate.core.TestSite;
-import dev.legate.core.kv.WriteBuffer;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.legate.core.ProjectView;
+import dev.legate.core.ShardView;
+import dev.legate.core.TestSite;
+import dev.legate.core.kv.KeyValueReader;
+import dev.legate.core.kv.MemoryStore;
+import dev.legate.core.kv.Table;
+import dev.legate.core.kv.WriteBuffer;
+import dev.legate.core.proto.Command;
+import dev.legate.core.proto.OrphanBatch;
+import dev.legate.core.proto.RescueNotice;
+import java.util.List;
 
 /** Runs a rescue between two stores, as the uploader and the primary do over the link. */
 public final class TestRescues {
@@ -35,18 +36,21 @@ public final class TestRescues {
   }
 
   /** Deletes the entries of a project's log, as its retention would. */
-public static void dropLog(MemoryStore store, long projectId) {
-WriteBuffer buffer = new WriteBuffer(store);
-dropLog(buffer, projectId);
-buffer.writeTo(store);
-}
+  public static void dropLog(MemoryStore store, long projectId) {
+    WriteBuffer buffer = new WriteBuffer(store);
+    dropLog(buffer, projectId);
+    buffer.writeTo(store);
+  }
 
-static void dropLog(WriteBuffer buffer, long projectId) {
-// The entries, their payloads and the stream index.
-assertThat(buffer.deleteRangeStart(Table.encodeBound(projectId, 0x81), Table.encodeBound(projectId, 0x84))).isTrue();
-}
+  static void dropLog(WriteBuffer buffer, long projectId) {
+    // The entries, their payloads and the stream index.
+    assertThat(
+            buffer.deleteRangeStart(
+                Table.encodeBound(projectId, 0x81), Table.encodeBound(projectId, 0x84)))
+        .isTrue();
+  }
 
-/** Returns the descriptions of the unapplied edits in a shard's queue. */
+  /** Returns the descriptions of the unapplied edits in a shard's queue. */
   public static List<String> listUnappliedEdits(KeyValueReader shard) {
     return new ShardView(shard)
         .listQueuedRescueNotices(Integer.MAX_VALUE).stream()

@@ -1,8 +1,5 @@
 package dev.legate.core.review;
 
-import dev.legate.core.proto.Orphan;
-import dev.legate.core.proto.OrphanReviewChange;
-
 import static dev.legate.core.TestSite.formatId;
 import static dev.legate.core.review.ReviewCommands.ASHA;
 import static dev.legate.core.review.ReviewCommands.BEN;
@@ -27,6 +24,8 @@ import dev.legate.core.proto.Command.KindCase;
 import dev.legate.core.proto.CommitStatus.State;
 import dev.legate.core.proto.Delegation;
 import dev.legate.core.proto.MergeQueueEntry;
+import dev.legate.core.proto.Orphan;
+import dev.legate.core.proto.OrphanReviewChange;
 import dev.legate.core.proto.ProjectSnapshotChunk;
 import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.proto.Review;
@@ -282,15 +281,20 @@ class CommandCostTest extends TwoSiteFixture {
       costs.measure(frankfurt, Command.newBuilder().setFreezeHistory(true));
       measure(command -> command.setClearStreamFault(true));
       measure(command -> {
-        Orphan.Builder orphan = command.getRescueOrphansBuilder().addOrphansBuilder().setId("a").setSite(bangalore.name);
-orphan.addRefChangesBuilder().setName("refs/heads/" + BRANCH).setNewId(formatId(9));
-Review review = new ReviewView(frankfurt.view()).getReview(number);
-OrphanReviewChange.Builder copy = orphan.addReviewChangesBuilder();
-copy.getChangeBuilder().getUpdateBuilder().setReview(review.toBuilder().clearCreated());
-OrphanReviewChange.Builder comment = orphan.addReviewChangesBuilder();
-comment.getReviewBuilder().setNumber(number).setCreated(review.getCreated());
-comment.getChangeBuilder().getCommentBuilder().setBody("Text");
-});
+        Orphan.Builder orphan =
+            command
+                .getRescueOrphansBuilder()
+                .addOrphansBuilder()
+                .setId("a")
+                .setSite(bangalore.name);
+        orphan.addRefChangesBuilder().setName("refs/heads/" + BRANCH).setNewId(formatId(9));
+        Review review = new ReviewView(frankfurt.view()).getReview(number);
+        OrphanReviewChange.Builder copy = orphan.addReviewChangesBuilder();
+        copy.getChangeBuilder().getUpdateBuilder().setReview(review.toBuilder().clearCreated());
+        OrphanReviewChange.Builder comment = orphan.addReviewChangesBuilder();
+        comment.getReviewBuilder().setNumber(number).setCreated(review.getCreated());
+        comment.getChangeBuilder().getCommentBuilder().setBody("Text");
+      });
       measure(command ->
           command.getJoinSitesBuilder().addSites(frankfurt.name).addSites(bangalore.name));
       measure(command -> command.getLocalWriteBuilder().addMutationsBuilder().setKey("key"));

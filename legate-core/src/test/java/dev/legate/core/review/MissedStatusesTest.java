@@ -14,6 +14,7 @@ import dev.legate.core.proto.ProtectionRule;
 import dev.legate.core.proto.ReviewCommand;
 import dev.legate.core.proto.ReviewEvent;
 import dev.legate.core.proto.WriteStamp;
+import dev.legate.core.rescue.TestRescues;
 import java.util.List;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
@@ -95,7 +96,7 @@ class MissedStatusesTest extends TwoSiteFixture {
     int number = mergeWithoutFailure();
     frankfurt.accept(Command.newBuilder().setRetireSite(bangalore.name));
 
-    bangalore.deliverTo(frankfurt);
+    TestRescues.rescueSite(bangalore, frankfurt);
 
     assertThat(listFlags(frankfurt, number)).containsExactly("ci");
     assertThat(new ReviewView(frankfurt.view()).listLatestStatuses(TestSite.formatId(2)))

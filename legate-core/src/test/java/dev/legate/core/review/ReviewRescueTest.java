@@ -1,27 +1,5 @@
 package dev.legate.core.review;
 
-import dev.legate.core.proto.Command;
-import dev.legate.core.proto.CommandResult;
-import dev.legate.core.proto.Comment;
-import dev.legate.core.proto.CommitStatus;
-import java.util.List;
-import dev.legate.core.proto.NewComment;
-import dev.legate.core.proto.RefState;
-import dev.legate.core.proto.Review;
-import dev.legate.core.proto.ReviewDraft;
-import dev.legate.core.proto.ReviewEdit;
-import dev.legate.core.proto.Revision;
-import org.junit.jupiter.api.Test;
-import dev.legate.core.rescue.TestRescues;
-import dev.legate.core.TestSite;
-import dev.legate.core.TwoSiteFixture;
-import org.junit.jupiter.params.provider.ValueSource;
-import dev.legate.core.proto.Verdict;
-import dev.legate.core.proto.Vote;
-import dev.legate.core.proto.WriteDraft;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.tuple;
-
 import static dev.legate.core.TestSite.formatId;
 import static dev.legate.core.review.ReviewCommands.ASHA;
 import static dev.legate.core.review.ReviewCommands.BEN;
@@ -34,8 +12,30 @@ import static dev.legate.core.review.ReviewCommands.buildMerge;
 import static dev.legate.core.review.ReviewCommands.buildReply;
 import static dev.legate.core.review.ReviewCommands.buildStatus;
 import static dev.legate.core.review.ReviewCommands.buildVote;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
+
+import dev.legate.core.TestSite;
+import dev.legate.core.TwoSiteFixture;
+import dev.legate.core.proto.Command;
+import dev.legate.core.proto.CommandResult;
+import dev.legate.core.proto.Comment;
+import dev.legate.core.proto.CommitStatus;
+import dev.legate.core.proto.NewComment;
+import dev.legate.core.proto.RefState;
+import dev.legate.core.proto.Review;
+import dev.legate.core.proto.ReviewDraft;
+import dev.legate.core.proto.ReviewEdit;
+import dev.legate.core.proto.Revision;
+import dev.legate.core.proto.Verdict;
+import dev.legate.core.proto.Vote;
+import dev.legate.core.proto.WriteDraft;
+import dev.legate.core.rescue.TestRescues;
+import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.Parameter;
 import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Each case runs with the orphans' records, and with only their rows. */
 @ParameterizedClass(name = "byRows={0}")
@@ -137,7 +137,8 @@ class ReviewRescueTest extends TwoSiteFixture {
     assertThat(review.getDescription()).isEqualTo("Kept text");
     assertThat(review.getLabelsList()).containsExactly("urgent");
     assertThat(Reviews.getHeadId(review)).isEqualTo(formatId(3));
-    assertThat(listBodies(number)).containsExactly("Description that was not applied:\n\nLate text");
+    assertThat(listBodies(number))
+        .containsExactly("Description that was not applied:\n\nLate text");
   }
 
   @Test

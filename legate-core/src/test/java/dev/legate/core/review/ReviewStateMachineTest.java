@@ -19,11 +19,9 @@ import dev.legate.core.TwoSiteFixture;
 import dev.legate.core.proto.Attention;
 import dev.legate.core.proto.Command;
 import dev.legate.core.proto.CommandResult;
-import dev.legate.core.proto.Comment;
 import dev.legate.core.proto.MergeOptions;
 import dev.legate.core.proto.ProjectRecord;
 import dev.legate.core.proto.ProtectionRule;
-import dev.legate.core.proto.RefState;
 import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.proto.Review;
 import dev.legate.core.proto.ReviewEdit;
@@ -344,41 +342,6 @@ class ReviewStateMachineTest extends TwoSiteFixture {
     assertThat(ReviewView.listAutoMergeProjects(bangalore.store)).isEmpty();
     frankfurt.expectRefusal(
         buildMerge(frankfurt, number, merge -> merge.setAutoMergeSite("bangalore")), Code.INVALID);
-  }
-
-  @Test
-  void retiredSitesReviewsAndCommentsAreKeptWithoutItsVotes() {
-    int delivered = openReview();
-    exchangeRecords();
-    bangalore.accept(buildBranchPush(bangalore, BRANCH, 3));
-    int undelivered =
-        bangalore.accept(buildBranchPush(bangalore, "bangalore/new", 4)).getReviews(0).getNumber();
-    bangalore.accept(buildInlineComment(CHEN, undelivered, "Why?"));
-    bangalore.accept(buildVote(BEN, undelivered, Verdict.APPROVE));
-    bangalore.accept(buildBranchPush(bangalore, "bangalore/new", 5));
-
-    frankfurt.accept(Command.newBuilder().setRetireSite("bangalore"));
-    bangalore.buildDeliveries(frankfurt).forEach(frankfurt::accept);
-
-    ReviewView reviews = viewReviews(frankfurt);
-    assertThat(reviews.listRevisions(undelivered))
-        .extracting(Revision::getHeadId)
-        .containsExactly(formatId(4), formatId(5));
-    assertThat(reviews.listCommentHeaders(undelivered))
-        .map(reviews::loadBody)
-        .extracting(Comment::getBody)
-        .contains("Why?");
-    assertThat(reviews.getReview(undelivered).getVotesList()).isEmpty();
-    assertThat(reviews.getOwner(reviews.getReview(undelivered))).isEqualTo("frankfurt");
-    assertThat(reviews.listAttention(undelivered))
-        .extracting(Attention::getUser)
-        .containsExactly(ASHA, BEN, CHEN);
-    assertThat(Reviews.getHeadId(reviews.getReview(delivered))).isEqualTo(formatId(2));
-    assertThat(reviews.listAttention(delivered).getFirst().getReason())
-        .contains("refs/rescue/bangalore/changes/");
-    assertThat(frankfurt.view().refs().list("refs/rescue/bangalore/changes/"))
-        .extracting(RefState::getObjectId)
-        .containsExactly(formatId(3));
   }
 
   @Test

@@ -1,14 +1,11 @@
 package dev.legate.core.stream;
 
-import dev.legate.core.rescue.TestRescues;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.legate.core.TwoSiteFixture;
 import dev.legate.core.proto.Command;
 import dev.legate.core.proto.Refusal.Code;
-import java.util.ArrayList;
-import java.util.List;
+import dev.legate.core.rescue.TestRescues;
 import org.junit.jupiter.api.Test;
 
 class FrozenHistoryTest extends TwoSiteFixture {
@@ -42,12 +39,12 @@ class FrozenHistoryTest extends TwoSiteFixture {
 
     bangalore.accept(Command.newBuilder().setFreezeHistory(true));
     TestRescues.rescueSite(bangalore, frankfurt);
-bangalore.accept(Command.newBuilder().setDiscardHistory(bangalore.view().log().getApplied()));
+    bangalore.accept(Command.newBuilder().setDiscardHistory(bangalore.view().log().getApplied()));
     frankfurt.buildDeliveries(bangalore).forEach(bangalore::accept);
 
     assertThat(frankfurt.view().refs().list("refs/rescue/")).isEmpty();
-assertThat(frankfurt.view().refs().getState("refs/heads/topic").getVersion()).isOne();
-assertThat(bangalore.view().log().getApplied()).isEqualTo(frankfurt.view().log().getApplied());
+    assertThat(frankfurt.view().refs().getState("refs/heads/topic").getVersion()).isOne();
+    assertThat(bangalore.view().log().getApplied()).isEqualTo(frankfurt.view().log().getApplied());
     bangalore.accept(frankfurt.buildAcknowledgement());
   }
 }

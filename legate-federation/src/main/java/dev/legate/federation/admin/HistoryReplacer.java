@@ -20,8 +20,8 @@ import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.proto.VersionVector;
 import dev.legate.federation.SiteMethod;
 import dev.legate.federation.link.SiteTransport;
-import dev.legate.federation.site.LocalSite;
 import dev.legate.federation.rescue.OrphanUploader;
+import dev.legate.federation.site.LocalSite;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -96,7 +96,7 @@ public final class HistoryReplacer {
     long targetId = lost ? lostProjects.requestRescueTarget(actor, projectId) : projectId;
     freezeHistory(projectId);
     uploader.rescueProject(targetId, site.topology().getPrimary());
-try (ProjectHandle project = cluster.read(projectId)) {
+    try (ProjectHandle project = cluster.read(projectId)) {
       site.writeLocal(
           CATALOG_ID,
           LocalEntries.putMessage(

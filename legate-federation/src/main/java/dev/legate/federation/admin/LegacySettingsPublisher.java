@@ -55,8 +55,8 @@ final class LegacySettingsPublisher {
       return;
     }
     deleteObsoleteHooks();
-SiteSettings settings = new SiteSettings(log.syncCatalog());
-for (String prefix : List.of(HOOK_PREFIX, "suspension/")) {
+    SiteSettings settings = new SiteSettings(log.syncCatalog());
+    for (String prefix : List.of(HOOK_PREFIX, "suspension/")) {
       log.catalog()
           .local()
           .list(prefix)

@@ -1,40 +1,40 @@
 package dev.legate.federation.repair;
 
-import java.util.ArrayList;
-import dev.legate.storage.Closures;
-import dev.legate.federation.write.CommandRouter;
 import com.google.common.collect.Comparators;
-import java.util.concurrent.ConcurrentHashMap;
-import dev.legate.cluster.concurrent.Deadline;
-import java.time.Duration;
-import dev.legate.storage.FileStore;
-import java.util.HashMap;
-import java.io.IOException;
-import java.util.LinkedHashSet;
-import java.util.List;
-import dev.legate.federation.site.LocalSite;
-import dev.legate.core.stream.LoggedRecord;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
-import java.util.Map;
 import com.google.common.collect.Maps;
-import org.eclipse.jgit.lib.ObjectId;
-import dev.legate.core.OutcomeUnknownException;
+import com.google.common.collect.Streams;
 import dev.legate.cluster.ProjectHandle;
 import dev.legate.cluster.RecordListener;
-import dev.legate.core.RefusedException;
-import dev.legate.cluster.rpc.RpcException;
-import dev.legate.storage.scheduler.Scheduler;
-import java.util.Set;
 import dev.legate.cluster.ShardHandle;
 import dev.legate.cluster.ShardLocation;
 import dev.legate.cluster.SiteCluster;
-import dev.legate.federation.link.SiteTransport;
+import dev.legate.cluster.concurrent.Deadline;
+import dev.legate.cluster.rpc.RpcException;
+import dev.legate.core.OutcomeUnknownException;
+import dev.legate.core.RefusedException;
 import dev.legate.core.proto.StoredFile;
-import java.util.stream.Stream;
+import dev.legate.core.stream.LoggedRecord;
+import dev.legate.federation.link.SiteTransport;
+import dev.legate.federation.site.LocalSite;
+import dev.legate.federation.write.CommandRouter;
+import dev.legate.storage.Closures;
+import dev.legate.storage.FileStore;
+import dev.legate.storage.scheduler.Scheduler;
+import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
+import org.eclipse.jgit.lib.ObjectId;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-import com.google.common.collect.Streams;
 /**
  * Keeps asking all peers for the LFS objects and the commits of revisions that this site lacks. A
  * backup, a snapshot or a record brings only the row of content that its source has lost, and
@@ -75,7 +75,9 @@ public final class ContentRepairer implements RecordListener {
     scheduler.repeat("repair-content", POLL_INTERVAL, this::repairDueProjects);
   }
 
-  /** {@code records} is empty after a snapshot. A change of a site ends a restored copy's rejoin. */
+  /**
+   * {@code records} is empty after a snapshot. A change of a site ends a restored copy's rejoin.
+   */
   @Override
   public void onRecordsApplied(int shardId, long projectId, List<LoggedRecord> records) {
     if (records.isEmpty()
@@ -93,7 +95,9 @@ public final class ContentRepairer implements RecordListener {
     }
     scheduleScans();
     Stream<Long> retriedIds =
-        Maps.filterValues(retriesByProject, retry -> retry.deadline().isExpired()).keySet().stream();
+        Maps.filterValues(retriesByProject, retry -> retry.deadline().isExpired())
+            .keySet()
+            .stream();
     for (long projectId :
         Streams.concat(retriedIds, changedProjectIds.stream(), scannedProjectIds.stream())
             .distinct()
@@ -172,10 +176,12 @@ public final class ContentRepairer implements RecordListener {
 
   private static List<StoredFile> listMissingFiles(ProjectHandle project) {
     List<StoredFile> missing = new ArrayList<>();
-    project.view().scanLfsObjects(object -> {
-      StoredFile file = FileStore.describeLfsObject(object.getSha256(), object.getSize());
-      return !project.objects().files().isMissing(file) || missing.add(file);
-    });
+    project
+        .view()
+        .scanLfsObjects(object -> {
+          StoredFile file = FileStore.describeLfsObject(object.getSha256(), object.getSize());
+          return !project.objects().files().isMissing(file) || missing.add(file);
+        });
     return missing;
   }
 }

@@ -1,6 +1,5 @@
 package dev.legate.federation.repair;
 
-import dev.legate.federation.link.Route;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
 import com.google.common.io.ByteStreams;

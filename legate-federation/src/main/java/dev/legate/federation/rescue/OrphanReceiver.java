@@ -1,42 +1,43 @@
 package dev.legate.federation.rescue;
 
-import com.google.protobuf.BoolValue;
-import dev.legate.federation.link.SiteTransport.Callers;
-import dev.legate.core.catalog.CatalogView;
-import dev.legate.storage.Closures;
-import dev.legate.core.proto.Refusal.Code;
-import java.util.Collections;
-import dev.legate.core.proto.Command;
-import dev.legate.federation.write.CommandRouter;
-import com.google.protobuf.Empty;
-import dev.legate.core.rescue.Fork;
-import java.io.IOException;
-import com.google.common.collect.Iterables;
-import dev.legate.core.Messages;
-import org.eclipse.jgit.lib.ObjectId;
-import dev.legate.core.proto.ObjectPayload;
-import dev.legate.core.proto.Orphan;
-import dev.legate.federation.proto.OrphanIds;
-import dev.legate.federation.stream.Payloads;
-import dev.legate.federation.proto.PrimaryHistory;
-import dev.legate.core.proto.Project;
-import dev.legate.cluster.ProjectHandle;
-import dev.legate.core.rescue.ProjectRescue;
-import dev.legate.core.ProjectView;
-import dev.legate.core.proto.Purge;
-import dev.legate.federation.proto.RecordQuery;
-import dev.legate.core.RefusedException;
-import dev.legate.core.rescue.Rescue;
-import java.util.Set;
-import dev.legate.cluster.SiteLog;
-import dev.legate.federation.SiteMethod;
-import dev.legate.core.SiteSettings;
-import dev.legate.federation.link.SiteTransport;
-import dev.legate.core.proto.StoredFile;
-import java.io.UncheckedIOException;
 import static dev.legate.core.ProjectView.CATALOG_ID;
 import static dev.legate.core.RefusedException.requireAccepted;
 import static java.util.stream.Collectors.toSet;
+
+import com.google.common.collect.Iterables;
+import com.google.protobuf.BoolValue;
+import com.google.protobuf.Empty;
+import dev.legate.cluster.ProjectHandle;
+import dev.legate.cluster.SiteLog;
+import dev.legate.core.Messages;
+import dev.legate.core.ProjectView;
+import dev.legate.core.RefusedException;
+import dev.legate.core.SiteSettings;
+import dev.legate.core.catalog.CatalogView;
+import dev.legate.core.proto.Command;
+import dev.legate.core.proto.ObjectPayload;
+import dev.legate.core.proto.Orphan;
+import dev.legate.core.proto.Project;
+import dev.legate.core.proto.Purge;
+import dev.legate.core.proto.Refusal.Code;
+import dev.legate.core.proto.StoredFile;
+import dev.legate.core.rescue.Fork;
+import dev.legate.core.rescue.ProjectRescue;
+import dev.legate.core.rescue.Rescue;
+import dev.legate.federation.SiteMethod;
+import dev.legate.federation.link.SiteTransport;
+import dev.legate.federation.link.SiteTransport.Callers;
+import dev.legate.federation.proto.OrphanIds;
+import dev.legate.federation.proto.PrimaryHistory;
+import dev.legate.federation.proto.RecordQuery;
+import dev.legate.federation.stream.Payloads;
+import dev.legate.federation.write.CommandRouter;
+import dev.legate.storage.Closures;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.Collections;
+import java.util.Set;
+import org.eclipse.jgit.lib.ObjectId;
 
 /** Serves an {@link OrphanUploader} at the primary. */
 public final class OrphanReceiver {
@@ -130,7 +131,8 @@ public final class OrphanReceiver {
     Set<ObjectId> purgedIds =
         new SiteSettings(catalog)
             .listAtAllSites("purge/%d/".formatted(project.view().projectId())).stream()
-                .map(value -> ObjectId.fromString(Messages.parse(Purge.parser(), value).getObjectId()))
+                .map(value ->
+                    ObjectId.fromString(Messages.parse(Purge.parser(), value).getObjectId()))
                 .collect(toSet());
     try {
       for (StoredFile file : payload.getFilesList()) {

@@ -1,41 +1,41 @@
 package dev.legate.federation.rescue;
 
-import java.util.ArrayList;
-import java.util.concurrent.atomic.AtomicLong;
-import dev.legate.federation.site.Blocking;
-import com.google.protobuf.ByteString;
-import dev.legate.storage.Closures;
-import dev.legate.core.proto.Command;
-import com.google.protobuf.Empty;
-import dev.legate.storage.FileStore;
-import dev.legate.federation.stream.FileTransfer;
-import dev.legate.federation.link.SendWindow.Flow;
-import dev.legate.core.rescue.Fork;
-import java.io.IOException;
-import java.util.List;
 import com.google.common.collect.Lists;
-import dev.legate.core.stream.LogView;
-import dev.legate.federation.stream.LostFiles;
-import org.eclipse.jgit.lib.ObjectId;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.Empty;
+import dev.legate.cluster.ProjectHandle;
+import dev.legate.cluster.SiteLog;
+import dev.legate.core.proto.Command;
 import dev.legate.core.proto.ObjectPayload;
-import org.eclipse.jgit.lib.ObjectReader;
 import dev.legate.core.proto.Orphan;
 import dev.legate.core.proto.OrphanBatch;
-import dev.legate.federation.proto.OrphanIds;
-import dev.legate.core.rescue.Orphans;
-import dev.legate.federation.stream.Payloads;
-import dev.legate.federation.proto.PrimaryHistory;
-import dev.legate.cluster.ProjectHandle;
-import dev.legate.storage.pack.RawIds;
-import dev.legate.federation.proto.RecordQuery;
-import dev.legate.storage.scheduler.Scheduler;
-import java.util.Set;
-import dev.legate.cluster.SiteLog;
-import dev.legate.federation.link.SiteTransport;
-import java.io.UncheckedIOException;
 import dev.legate.core.proto.VersionVector;
-
+import dev.legate.core.rescue.Fork;
+import dev.legate.core.rescue.Orphans;
+import dev.legate.core.stream.LogView;
 import dev.legate.federation.link.Route;
+import dev.legate.federation.link.SendWindow.Flow;
+import dev.legate.federation.link.SiteTransport;
+import dev.legate.federation.proto.OrphanIds;
+import dev.legate.federation.proto.PrimaryHistory;
+import dev.legate.federation.proto.RecordQuery;
+import dev.legate.federation.site.Blocking;
+import dev.legate.federation.stream.FileTransfer;
+import dev.legate.federation.stream.LostFiles;
+import dev.legate.federation.stream.Payloads;
+import dev.legate.storage.Closures;
+import dev.legate.storage.FileStore;
+import dev.legate.storage.pack.RawIds;
+import dev.legate.storage.scheduler.Scheduler;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
+import org.eclipse.jgit.lib.ObjectId;
+import org.eclipse.jgit.lib.ObjectReader;
+
 /** Sends the primary the orphans in this site's copy of a project, with their objects. */
 public final class OrphanUploader {
   private static final int MAX_BATCH_ORPHAN_COUNT = 200;
@@ -52,8 +52,8 @@ public final class OrphanUploader {
   }
 
   /**
-   * Runs on a node that holds the copy, which must take no further records. A repeat sends only what
-   * the primary still lacks.
+   * Runs on a node that holds the copy, which must take no further records. A repeat sends only
+   * what the primary still lacks.
    *
    * @return the copy's version vector, once {@code primary} has committed the rescue of all orphans
    */
@@ -104,7 +104,8 @@ public final class OrphanUploader {
     }
   }
 
-  private void uploadBatch(ProjectHandle project, Orphans orphans, Route route, List<Orphan> batch) {
+  private void uploadBatch(
+      ProjectHandle project, Orphans orphans, Route route, List<Orphan> batch) {
     OrphanIds missing =
         route.send(
             OrphanReceiver.SELECT_MISSING,

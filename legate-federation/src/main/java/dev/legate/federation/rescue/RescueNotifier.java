@@ -1,9 +1,8 @@
 package dev.legate.federation.rescue;
 
-import com.google.common.hash.Hashing;
-
 import static dev.legate.core.ProjectView.CATALOG_ID;
 
+import com.google.common.hash.Hashing;
 import dev.legate.cluster.ShardHandle;
 import dev.legate.cluster.ShardLocation;
 import dev.legate.cluster.SiteCluster;
@@ -62,8 +61,7 @@ public final class RescueNotifier {
         notices,
         notice ->
             site.newCommand(CATALOG_ID)
-                .setRequestId(
-                    "rescue/" + Hashing.sha256().hashBytes(notice.toByteArray()))
+                .setRequestId("rescue/" + Hashing.sha256().hashBytes(notice.toByteArray()))
                 .setCatalog(CatalogCommand.newBuilder().setPutRescueNotice(notice)));
     submitAll(
         notices, notice -> site.newCommand(notice.getProjectId()).setDequeueRescueNotice(notice));

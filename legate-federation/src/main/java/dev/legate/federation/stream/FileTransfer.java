@@ -86,7 +86,7 @@ public final class FileTransfer {
   }
 
   /** Reads the files from {@code source}, which need not belong to the project of {@code route}. */
-  static CompletableFuture<Void> sendAll(
+  public static CompletableFuture<Void> sendAll(
       Supplier<FileStore> source,
       Scheduler scheduler,
       Route route,

@@ -72,8 +72,9 @@ final class AuditEvents {
               createEvent(change.getLfsLock().getReleased() ? "lfs.unlock" : "lfs.lock")
                   .put("path", change.getLfsLock().getPath())
                   .put("owner", change.getLfsLock().getOwner().getLogin()));
-      case RESCUE_MARKER -> Stream.of(createEvent("site.rescue").put("orphan", change.getRescueMarker().getId()));
-case REVIEW -> describeReview(change.getReview());
+      case RESCUE_MARKER ->
+          Stream.of(createEvent("site.rescue").put("orphan", change.getRescueMarker().getId()));
+      case REVIEW -> describeReview(change.getReview());
       // An early record has an entry of its own.
       case NUMBERS, DRAFT, LFS_OBJECT, EARLY_RECORD, KIND_NOT_SET -> Stream.empty();
     };

@@ -1,9 +1,6 @@
 package dev.legate.server.git;
 
 import dev.legate.cluster.ProjectHandle;
-import java.util.Set;
-
-import dev.legate.core.ProjectView;
 import dev.legate.core.ref.RefNames;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -14,6 +11,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import org.eclipse.jgit.lib.Constants;
 import org.eclipse.jgit.lib.ObjectId;
 import org.eclipse.jgit.transport.PacketLineOut;
@@ -36,7 +34,7 @@ final class FetchAdvertiser {
           + PacketLines.AGENT;
 
   private final ProjectHandle project;
-private final MissingRevisions missingRevisions;
+  private final MissingRevisions missingRevisions;
   private final RefListing listing;
   private final String headTarget;
   private final OutputStream output;
@@ -45,9 +43,14 @@ private final MissingRevisions missingRevisions;
   /** In version 0, what follows the first ref. */
   private String pendingCapabilities = "";
 
-  FetchAdvertiser(ProjectHandle project, MissingRevisions missingRevisions, RefListing listing, String defaultBranch, OutputStream output) {
+  FetchAdvertiser(
+      ProjectHandle project,
+      MissingRevisions missingRevisions,
+      RefListing listing,
+      String defaultBranch,
+      OutputStream output) {
     this.project = project;
-this.missingRevisions = missingRevisions;
+    this.missingRevisions = missingRevisions;
     this.listing = listing;
     this.headTarget = RefNames.BRANCH_PREFIX + defaultBranch;
     this.output = output;
@@ -107,8 +110,8 @@ this.missingRevisions = missingRevisions;
       }
     }
     for (String prefix : reviewPrefixes) {
-writeReviewRefs(prefix);
-}
+      writeReviewRefs(prefix);
+    }
     if (!pendingCapabilities.isEmpty()) {
       writeRefLine(ObjectId.zeroId().name() + " capabilities^{}");
     }
@@ -144,16 +147,18 @@ writeReviewRefs(prefix);
   }
 
   /** Omits a ref that cannot be fetched, which would fail every {@code git clone --mirror}. */
-private void writeReviewRefs(String prefix) throws IOException {
-Set<String> missingIds = missingRevisions.listCommitIds(project);
-project.view().refs()
+  private void writeReviewRefs(String prefix) throws IOException {
+    Set<String> missingIds = missingRevisions.listCommitIds(project);
+    project
+        .view()
+        .refs()
         .scanReviewRefs(
             prefix,
             ref -> {
               try {
                 if (!missingIds.contains(ref.getObjectId())) {
-writeRefLine(ref.getObjectId() + " " + ref.getName());
-}
+                  writeRefLine(ref.getObjectId() + " " + ref.getName());
+                }
                 return true;
               } catch (IOException e) {
                 throw new UncheckedIOException(e);

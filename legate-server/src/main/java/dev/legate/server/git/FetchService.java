@@ -35,7 +35,7 @@ public final class FetchService {
   private final RefListingCache listings;
   private final ResponseCache responses;
   private final Admission admission;
-private final MissingRevisions missingRevisions = new MissingRevisions();
+  private final MissingRevisions missingRevisions = new MissingRevisions();
 
   FetchService(
       SiteCluster cluster,
@@ -207,7 +207,11 @@ private final MissingRevisions missingRevisions = new MissingRevisions();
   private FetchAdvertiser newAdvertiser(
       ProjectAccess access, ProjectHandle project, OutputStream output) throws IOException {
     return new FetchAdvertiser(
-        project, missingRevisions, listings.get(project), access.project().getDefaultBranch(), output);
+        project,
+        missingRevisions,
+        listings.get(project),
+        access.project().getDefaultBranch(),
+        output);
   }
 
   private static Repository openRepository(ProjectAccess access, ProjectHandle project) {

@@ -1,16 +1,17 @@
 package dev.legate.server.git;
 
+import static java.util.stream.Collectors.toSet;
+
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
-import dev.legate.storage.Closures;
-import java.time.Duration;
-import java.io.IOException;
-import org.eclipse.jgit.lib.ObjectId;
 import dev.legate.cluster.ProjectHandle;
 import dev.legate.core.ProjectView;
+import dev.legate.storage.Closures;
 import dev.legate.storage.pack.RawIds;
+import java.io.IOException;
+import java.time.Duration;
 import java.util.Set;
-import static java.util.stream.Collectors.toSet;
+import org.eclipse.jgit.lib.ObjectId;
 
 /**
  * Remembers the revisions whose commit this node lacks, so that an advertisement need not look up

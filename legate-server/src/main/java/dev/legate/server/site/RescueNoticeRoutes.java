@@ -43,6 +43,6 @@ final class RescueNoticeRoutes {
         .put("rescueRef", notice.getRescueRef())
         .put("objectId", notice.getObjectId())
         .put("description", notice.getDescription())
-.put("time", Instant.ofEpochMilli(notice.getRescuedAtMillis()).toString());
+        .put("time", Instant.ofEpochMilli(notice.getRescuedAtMillis()).toString());
   }
 }

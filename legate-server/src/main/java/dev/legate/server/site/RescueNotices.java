@@ -34,9 +34,9 @@ public final class RescueNotices {
 
     public String describeSubject() {
       if (!notice.getDescription().isEmpty()) {
-return notice.getDescription();
-}
-return Scopes.parseReviewNumber(notice.getRef())
+        return notice.getDescription();
+      }
+      return Scopes.parseReviewNumber(notice.getRef())
           .map(number -> "comment on review #" + number)
           .orElse(notice.getRef());
     }
@@ -44,7 +44,10 @@ return Scopes.parseReviewNumber(notice.getRef())
     /** Completes a sentence about the subject. */
     public String describeOutcome() {
       if (!isProjectDeleted()) {
-        return (notice.getRescueRef().isEmpty() ? "was not applied" : "is saved as " + notice.getRescueRef()) + " when %s rejoined".formatted(notice.getSite());
+        return (notice.getRescueRef().isEmpty()
+                ? "was not applied"
+                : "is saved as " + notice.getRescueRef())
+            + " when %s rejoined".formatted(notice.getSite());
       }
       return project.getPurged()
           ? "was erased with the project"
@@ -68,7 +71,8 @@ return Scopes.parseReviewNumber(notice.getRef())
         .map(notice -> new Entry(view.requireProject(notice.getProjectId()), notice))
         .filter(entry ->
             entry.isProjectDeleted()
-                || ((!entry.notice().getRescueRef().equals(entry.notice().getRef()) || !entry.notice().getDescription().isEmpty())
+                || ((!entry.notice().getRescueRef().equals(entry.notice().getRef())
+                        || !entry.notice().getDescription().isEmpty())
                     && authorizer.findAccess(user, entry.project().getId()).isPresent()))
         .toList();
   }

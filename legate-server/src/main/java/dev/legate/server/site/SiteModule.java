@@ -31,7 +31,7 @@ public final class SiteModule {
     new ReplicationRoutes(cluster, federation, federation.getHistoryReplacer()).register(routes);
     new RescueNoticeRoutes(rescueNotices).register(routes);
     new UnappliedEditRoutes(catalog).register(routes);
-new LeaseRoutes(cluster, federation).register(routes);
+    new LeaseRoutes(cluster, federation).register(routes);
     new LeaseDefaultRoutes(federation.leaseDefaults(), catalog).register(routes);
   }
 }

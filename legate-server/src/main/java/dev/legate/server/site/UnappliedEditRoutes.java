@@ -1,18 +1,18 @@
 package dev.legate.server.site;
 
-import dev.legate.server.http.AccessRule;
-import dev.legate.server.auth.Catalog;
-import dev.legate.core.proto.CatalogCommand;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.legate.core.catalog.CatalogNames;
 import dev.legate.core.catalog.CatalogView;
-import java.util.Comparator;
-import java.time.Instant;
-import dev.legate.server.http.Json;
-import com.fasterxml.jackson.databind.node.ObjectNode;
-import dev.legate.server.http.RequestContext;
-import dev.legate.core.rescue.RescueContext;
+import dev.legate.core.proto.CatalogCommand;
 import dev.legate.core.proto.RescueNotice;
+import dev.legate.core.rescue.RescueContext;
+import dev.legate.server.auth.Catalog;
+import dev.legate.server.http.AccessRule;
+import dev.legate.server.http.Json;
+import dev.legate.server.http.RequestContext;
 import dev.legate.server.http.Routes;
+import java.time.Instant;
+import java.util.Comparator;
 
 /** The writes that a rescue did not apply, which an administrator can repeat. */
 final class UnappliedEditRoutes {
