@@ -8,6 +8,7 @@ import dev.legate.core.number.ReviewNumbers;
 import dev.legate.core.proto.Change;
 import dev.legate.core.ref.Protection;
 import dev.legate.core.ref.Refs;
+import dev.legate.core.rescue.RescueMarkers;
 import dev.legate.core.review.Drafts;
 import dev.legate.core.review.ReviewStateMachine;
 import dev.legate.core.site.Membership;
@@ -42,6 +43,7 @@ public final class ChangeAppliers {
       case DRAFT -> Drafts.applyChange(context, change.getDraft());
       case LFS_LOCK -> LfsLocks.apply(context, change.getLfsLock());
       case SETTING -> SiteSettings.apply(context, change.getSetting());
+      case RESCUE_MARKER -> RescueMarkers.apply(context, change.getRescueMarker());
       case EARLY_RECORD -> EarlyRecords.apply(context, change.getEarlyRecord());
       case KIND_NOT_SET ->
           throw new InvariantViolationException(

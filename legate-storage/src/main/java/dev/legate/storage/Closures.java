@@ -28,6 +28,7 @@ import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import org.eclipse.jgit.errors.MissingObjectException;
 import org.eclipse.jgit.lib.ObjectId;
+import org.eclipse.jgit.lib.ObjectReader;
 
 /** Builds packs from the store for another site that lacks objects. */
 public final class Closures {
@@ -81,8 +82,7 @@ public final class Closures {
       throws IOException {
     Set<ObjectId> tips = collectTips(view.refs()::scan);
     Set<ObjectId> revisionIds = collectTips(view.refs()::scanReviewRefs);
-    Set<ObjectId> missingIds =
-        Set.copyOf(project.findMissing(revisionIds.stream().map(RawIds::encode).toList()));
+    Set<ObjectId> missingIds = listMissingRevisions(project, view);
     if (!missingIds.isEmpty()) {
       if (isLost(project, view.log().state(), missingIds)) {
         revisionIds.removeAll(missingIds);
@@ -92,6 +92,29 @@ public final class Closures {
     }
     tips.addAll(revisionIds);
     return tips;
+  }
+
+  /** Returns the commits that the review refs of {@code view} name, and this copy lacks. */
+  public static Set<ObjectId> listMissingRevisions(ProjectObjects project, ProjectView view)
+      throws IOException {
+    Set<ObjectId> missingIds = new LinkedHashSet<>();
+    try (ObjectReader reader = project.newReader()) {
+      view.refs()
+          .scanReviewRefs(
+              "",
+              ref -> {
+                ObjectId id = ObjectId.fromString(ref.getObjectId());
+                try {
+                  if (!reader.has(id)) {
+                    missingIds.add(id);
+                  }
+                  return true;
+                } catch (IOException e) {
+                  throw new UncheckedIOException(e);
+                }
+              });
+    }
+    return missingIds;
   }
 
   /** Objects are also absent during a project snapshot, and after a move to another shard. */

@@ -20,6 +20,7 @@ import dev.legate.core.proto.SshKey;
 import dev.legate.core.proto.Team;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BiConsumer;
 import java.util.stream.Stream;
 
 /**
@@ -128,12 +129,23 @@ public final class CatalogView {
     return tables.find(CatalogTables.KEYS_BY_FINGERPRINT, Key.of(fingerprint));
   }
 
+  /** Finds a deploy key of any project, at the cost of a scan. */
+  public Optional<SshKey> findDeployKey(long id) {
+    return tables.stream(CatalogTables.KEYS_BY_FINGERPRINT, Key.EMPTY)
+        .filter(key -> key.getDeployKey() && key.getId() == id)
+        .findFirst();
+  }
+
   public SshKey requireSshKey(long userId, long id) {
     return requireFound(tables.find(CatalogTables.KEYS_BY_USER, Key.of(userId).add(id)), "key", id);
   }
 
   public List<RescueNotice> listRescueNotices(long userId) {
     return tables.list(CatalogTables.RESCUE_NOTICES, Key.of(userId));
+  }
+
+  public Stream<RescueNotice> streamRescueNotices(long userId) {
+    return tables.stream(CatalogTables.RESCUE_NOTICES, Key.of(userId));
   }
 
   public List<SshKey> listSshKeys(long userId) {
@@ -287,6 +299,11 @@ public final class CatalogView {
   public Stream<Grant> streamGrantsTo(long granteeId, long firstProjectId) {
     Key prefix = Key.of(granteeId);
     return tables.streamRange(CatalogTables.GRANTS_BY_GRANTEE, prefix.add(firstProjectId), prefix);
+  }
+
+  /** Visits every revocation, with the ID of its subject. */
+  public void forEachRevocation(BiConsumer<Long, Revocation> visitor) {
+    tables.forEachRow(CatalogTables.REVOCATIONS, (key, row) -> visitor.accept(key.getLong(), row));
   }
 
   /** Returns what a user or a team has lost in catalog versions after {@code version}. */

@@ -1,9 +1,11 @@
 package dev.legate.core.kv;
 
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -99,6 +101,22 @@ public class Tables {
           visitor.accept(value);
           return true;
         });
+  }
+
+  /** Visits all rows, each with the encoding of its {@link Key}. */
+  public final <V> void forEachRow(Table<V> table, BiConsumer<ByteBuffer, V> visitor) {
+    int keyOffset = table.encodeKey(projectId, Key.EMPTY).length;
+    openRange(table, Key.EMPTY, Key.EMPTY)
+        .ifPresent(range ->
+            reader.scan(
+                range.startKey,
+                range.endKey,
+                ScanOrder.ASCENDING,
+                (key, value) -> {
+                  visitor.accept(
+                      ByteBuffer.wrap(key).position(keyOffset).slice(), table.decodeValue(value));
+                  return true;
+                }));
   }
 
   public final <V> List<V> list(Table<V> table, Key prefix) {

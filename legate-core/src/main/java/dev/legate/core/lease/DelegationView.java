@@ -11,6 +11,7 @@ import dev.legate.core.proto.RefUpdate;
 import dev.legate.core.ref.BranchPattern;
 import dev.legate.core.ref.Protection;
 import dev.legate.core.ref.RefNames;
+import dev.legate.core.rescue.Rescue;
 import dev.legate.core.review.MergeQueueView;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -109,6 +110,9 @@ public final class DelegationView {
   }
 
   private static List<String> listNewBranches(CommandOrBuilder command) {
+    if (command.hasRescueOrphans()) {
+      return Rescue.listNewBranches(command.getRescueOrphans());
+    }
     // The entry can be built after the queue was turned off and its scope's row deleted.
     MergeQueueEntry entry = command.getReview().getReplaceQueueEntry().getNext();
     if (!entry.getCommitId().isEmpty()) {

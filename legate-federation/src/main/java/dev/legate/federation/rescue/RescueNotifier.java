@@ -1,7 +1,8 @@
-package dev.legate.federation.admin;
+package dev.legate.federation.rescue;
 
 import static dev.legate.core.ProjectView.CATALOG_ID;
 
+import com.google.common.hash.Hashing;
 import dev.legate.cluster.ShardHandle;
 import dev.legate.cluster.ShardLocation;
 import dev.legate.cluster.SiteCluster;
@@ -60,10 +61,7 @@ public final class RescueNotifier {
         notices,
         notice ->
             site.newCommand(CATALOG_ID)
-                .setRequestId(
-                    "rescue/%d/%d/%s"
-                        .formatted(
-                            notice.getProjectId(), notice.getSequence(), notice.getRescueRef()))
+                .setRequestId("rescue/" + Hashing.sha256().hashBytes(notice.toByteArray()))
                 .setCatalog(CatalogCommand.newBuilder().setPutRescueNotice(notice)));
     submitAll(
         notices, notice -> site.newCommand(notice.getProjectId()).setDequeueRescueNotice(notice));
