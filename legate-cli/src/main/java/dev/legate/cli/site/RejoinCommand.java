@@ -61,7 +61,7 @@ final class RejoinCommand implements Callable<Integer> {
         options
             .getErr()
             .println(
-                TerminalText.escape(
+                TerminalText.removeControlCharacters(
                 "Not applied: %s (%s, by %s at %s)"
                     .formatted(
                         edit.path("description").asText(),
