@@ -110,8 +110,7 @@ public final class ClusterNode implements SiteCluster, AutoCloseable {
     tasks.addTask("corruption-check", Duration.ofSeconds(1), this::drainIfCorrupt);
     tasks.addControllerTasks(
         projectDirectory, new LoadCollector(loadReporter::tryFetchReport), foundingTopology);
-    PlacementRepair repair =
-        new PlacementRepair(this, shards, projectDirectory);
+    PlacementRepair repair = new PlacementRepair(this, shards, projectDirectory);
     repair.register(rpcServer);
     tasks.addPlacementTasks(runningRequests, moves, repair);
     retentionClock =

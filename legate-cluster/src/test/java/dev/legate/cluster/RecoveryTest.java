@@ -1,6 +1,5 @@
 package dev.legate.cluster;
 
-import dev.legate.cluster.admin.ForcedRecovery.Outcome;
 import static com.google.common.base.Preconditions.checkState;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -8,6 +7,7 @@ import static org.awaitility.Awaitility.await;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.legate.cluster.admin.ForcedRecovery;
+import dev.legate.cluster.admin.ForcedRecovery.Outcome;
 import dev.legate.cluster.proto.Generations;
 import dev.legate.cluster.proto.StoredGenerations;
 import dev.legate.core.ProjectView;

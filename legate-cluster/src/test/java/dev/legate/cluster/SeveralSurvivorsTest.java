@@ -1,15 +1,12 @@
 package dev.legate.cluster;
 
-import dev.legate.cluster.admin.Salvage;
-import dev.legate.cluster.backup.Backup;
-import java.nio.file.Files;
-import java.util.Map;
-import java.util.Optional;
-import dev.legate.cluster.admin.ForcedRecovery.Outcome;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.legate.cluster.admin.ForcedRecovery;
+import dev.legate.cluster.admin.ForcedRecovery.Outcome;
+import dev.legate.cluster.admin.Salvage;
+import dev.legate.cluster.backup.Backup;
 import dev.legate.cluster.proto.Topology;
 import dev.legate.cluster.raft.GroupDirectory;
 import dev.legate.cluster.topology.Placements;
@@ -18,16 +15,21 @@ import dev.legate.core.ProjectView;
 import dev.legate.core.proto.Command;
 import dev.legate.storage.NodeStore;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** The loss of several nodes of a site of five nodes, whose survivors have different memberships. */
+/**
+ * The loss of several nodes of a site of five nodes, whose survivors have different memberships.
+ */
 class SeveralSurvivorsTest {
   private static final long PROJECT_ID = 7;
   private static final int SHARD_ID = 1;
@@ -129,7 +131,9 @@ class SeveralSurvivorsTest {
     startSite(Duration.ofHours(1));
     List<String> members = listMembers(SHARD_ID);
     String[] survivors =
-        Stream.of("a", "b", "c", "d", "e").filter(node -> !members.contains(node)).toArray(String[]::new);
+        Stream.of("a", "b", "c", "d", "e")
+            .filter(node -> !members.contains(node))
+            .toArray(String[]::new);
     site.close();
 
     assertThatThrownBy(() -> site.salvage(survivors)).hasMessageContaining("shards [1]");

@@ -1,13 +1,12 @@
 package dev.legate.cluster;
 
+import static org.awaitility.Awaitility.await;
+
+import com.google.protobuf.ByteString;
 import dev.legate.cluster.admin.BackupRestorer;
 import dev.legate.cluster.admin.Salvage;
 import dev.legate.cluster.backup.Backup;
 import dev.legate.cluster.backup.BackupDirectory;
-import java.util.Set;
-import static org.awaitility.Awaitility.await;
-
-import com.google.protobuf.ByteString;
 import dev.legate.cluster.tls.CertificateAuthority;
 import dev.legate.cluster.tls.TlsFiles;
 import dev.legate.core.RefusedException;
@@ -35,6 +34,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;

@@ -1,6 +1,5 @@
 package dev.legate.cli.cluster;
 
-import dev.legate.cluster.witness.WitnessDirectory;
 import static java.util.Objects.requireNonNull;
 
 import dev.legate.cli.CommandException;
@@ -11,6 +10,7 @@ import dev.legate.cluster.backup.BackupDirectory;
 import dev.legate.cluster.backup.BackupSource;
 import dev.legate.cluster.backup.BackupWriter;
 import dev.legate.cluster.proto.BackupManifest;
+import dev.legate.cluster.witness.WitnessDirectory;
 import dev.legate.federation.site.LocalSite;
 import dev.legate.server.config.NodeConfig;
 import dev.legate.server.http.Json;
@@ -31,7 +31,10 @@ import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
 
 /** The {@code legate backup} commands. */
-@Command(name = "backup", description = "Back up a site and restore it.", subcommands = SalvageCommand.class)
+@Command(
+    name = "backup",
+    description = "Back up a site and restore it.",
+    subcommands = SalvageCommand.class)
 public final class BackupCommand {
   @Spec private @Nullable CommandSpec spec;
 
@@ -139,7 +142,9 @@ public final class BackupCommand {
       try (NodeStore store = ConfigOption.openStore(config)) {
         List<Integer> shardIds =
             BackupRestorer.restore(backup, config.toNodeSettings(), store, LocalSite.RESTORED_KEY);
-        if (!isNewWitness && !witness.isInitialized() && BackupRestorer.wasWitnessed(config.toNodeSettings(), store)) {
+        if (!isNewWitness
+            && !witness.isInitialized()
+            && BackupRestorer.wasWitnessed(config.toNodeSettings(), store)) {
           throw new IOException(
               "cluster.witnessDirectory=%s has no files of site %s. Mount the site's witness, or add --new-witness if it is lost"
                   .formatted(config.cluster().witnessDirectory(), config.site()));
@@ -149,7 +154,10 @@ public final class BackupCommand {
             .getOut()
             .printf(
                 "Restored shards %1$s on %2$s as of %3$s.%nStart the nodes. Then run `legate site rejoin %4$s` at the primary, or `legate site promote --confirm %4$s` here if no other site can be the primary.%n",
-                shardIds, config.node(), Instant.ofEpochMilli(manifest.getStartedAtMillis()), config.site());
+                shardIds,
+                config.node(),
+                Instant.ofEpochMilli(manifest.getStartedAtMillis()),
+                config.site());
       } catch (IOException e) {
         // Leaves the directory as it was, so that the command can be repeated.
         for (Path path : Disk.listUserFiles(config.dataDirectory())) {

@@ -1,18 +1,18 @@
 package dev.legate.cli.cluster;
 
-import com.google.common.collect.Maps;
-import com.google.common.collect.Sets;
-import java.util.Map;
-import dev.legate.cluster.admin.ForcedRecovery.Outcome;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
 import dev.legate.cli.CommandException;
 import dev.legate.cluster.admin.ForcedRecovery;
+import dev.legate.cluster.admin.ForcedRecovery.Outcome;
 import dev.legate.core.RefusedException;
 import dev.legate.server.config.NodeConfig;
 import dev.legate.storage.NodeStore;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.Callable;

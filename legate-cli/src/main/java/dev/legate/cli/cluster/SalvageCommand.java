@@ -1,8 +1,8 @@
 package dev.legate.cli.cluster;
 
+import dev.legate.cli.CommandException;
 import static java.util.Objects.requireNonNull;
 
-import dev.legate.cli.client.CommandException;
 import dev.legate.cluster.admin.Salvage;
 import dev.legate.cluster.backup.BackupDirectory;
 import dev.legate.core.RefusedException;
@@ -52,7 +52,8 @@ final class SalvageCommand implements Callable<Integer> {
     try (NodeStore store = ConfigOption.openStore(config);
         var _ = directory.lock()) {
       Salvage.Result result =
-          new Salvage(config.toNodeSettings(), store, directory, loss -> out.println("Omitted " + loss))
+          new Salvage(
+                  config.toNodeSettings(), store, directory, loss -> out.println("Omitted " + loss))
               .addNode(survivors);
       result
           .manifestFile()

@@ -62,12 +62,12 @@ final class RejoinCommand implements Callable<Integer> {
             .getErr()
             .println(
                 TerminalText.removeControlCharacters(
-                "Not applied: %s (%s, by %s at %s)"
-                    .formatted(
-                        edit.path("description").asText(),
-                        edit.path("project").asText("catalog"),
-                        edit.path("user").asText("the site"),
-                        edit.path("time").asText())));
+                    "Not applied: %s (%s, by %s at %s)"
+                        .formatted(
+                            edit.path("description").asText(),
+                            edit.path("project").asText("catalog"),
+                            edit.path("user").asText("the site"),
+                            edit.path("time").asText())));
       }
     }
   }

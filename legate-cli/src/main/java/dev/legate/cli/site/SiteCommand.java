@@ -6,7 +6,6 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.legate.cli.CommandException;
 import dev.legate.cli.client.ClientOptions;
 import dev.legate.cli.client.Column;
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -51,7 +50,9 @@ public final class SiteCommand {
     JsonNode sites =
         options
             .createClient()
-            .put(SitePoller.toSitePath(site), Map.of("addresses", requireNonNullElse(addresses, Map.of())));
+            .put(
+                SitePoller.toSitePath(site),
+                Map.of("addresses", requireNonNullElse(addresses, Map.of())));
     if (noWait) {
       options.printResult(
           sites, "Added %s. `legate site status` shows the progress of the copy.".formatted(site));
@@ -65,7 +66,8 @@ public final class SiteCommand {
 
   @Command(
       name = "retire",
-      description = "Continue without a replica that is lost, and take its leases. Run at the primary.")
+      description =
+          "Continue without a replica that is lost, and take its leases. Run at the primary.")
   void retireSite(
       @Mixin ClientOptions options,
       @Parameters(paramLabel = "SITE") String site,
@@ -76,7 +78,9 @@ public final class SiteCommand {
               description = "The site's name, again.")
           String confirmation)
       throws InterruptedException {
-    options.createClient().post(SitePoller.toSitePath(site) + "/retire", Map.of("confirm", confirmation));
+    options
+        .createClient()
+        .post(SitePoller.toSitePath(site) + "/retire", Map.of("confirm", confirmation));
     options.printResult(
         new SitePoller(options).awaitProjectUpdates(),
         "Retired %1$s. If it returns, `legate site rejoin %1$s` rescues its undelivered writes."
@@ -98,7 +102,8 @@ public final class SiteCommand {
     if (status.path("disks").asText().equals("outdated")) {
       throw new CommandException("The site is " + SiteText.describeState(status));
     }
-    options.printResult(status, "The disks of %s are confirmed.".formatted(status.path("site").asText()));
+    options.printResult(
+        status, "The disks of %s are confirmed.".formatted(status.path("site").asText()));
   }
 
   @Command(

@@ -70,15 +70,20 @@ final class SiteStatusCommand implements Callable<Integer> {
     }
     if (status.hasNonNull("witnessFailure")) {
       out.printf(
-          "A rollback could remain undetected, because %s%n", status.path("witnessFailure").asText());
+          "A rollback could remain undetected, because %s%n",
+          status.path("witnessFailure").asText());
     }
     for (JsonNode site : status.path("conflictingSites")) {
       out.printf(
           "%s was promoted too, so the two sites exchange nothing. At the site to keep, rejoin the other with --replace.%n",
           site.asText());
     }
-    status.path("stoppedStreams").forEach(stream -> out.println(SiteText.describeStoppedStream(stream)));
-    status.path("stalledStreams").forEach(stream -> out.println(SiteText.describeStalledStream(stream)));
+    status
+        .path("stoppedStreams")
+        .forEach(stream -> out.println(SiteText.describeStoppedStream(stream)));
+    status
+        .path("stalledStreams")
+        .forEach(stream -> out.println(SiteText.describeStalledStream(stream)));
   }
 
   private static String formatBytes(JsonNode byteCount) {

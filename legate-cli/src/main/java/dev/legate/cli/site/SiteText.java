@@ -19,7 +19,8 @@ final class SiteText {
     if (!isServing(site) && site.path("totalProjects").asLong() > 0) {
       state +=
           ", %d of %d projects"
-              .formatted(site.path("completedProjects").asLong(), site.path("totalProjects").asLong());
+              .formatted(
+                  site.path("completedProjects").asLong(), site.path("totalProjects").asLong());
     }
     String reason = site.path("reason").asText("");
     return reason.isEmpty() ? state : state + ": " + reason;

@@ -1,6 +1,5 @@
 package dev.legate.cli.site;
 
-import java.util.concurrent.Callable;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
@@ -19,6 +18,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.concurrent.Callable;
 import java.util.function.BiConsumer;
 import java.util.function.LongFunction;
 import java.util.function.Predicate;
@@ -26,10 +26,10 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 
 /** The {@code legate site verify} command. */
-  @Command(
-      name = "verify",
-      description =
-          "Compare the refs of every project with each peer, and check the content of every copy. Exits with 1 if a project differs, is stopped or stalled, lacks content, has a copy that cannot be checked, or has records in transit for 15 s.")
+@Command(
+    name = "verify",
+    description =
+        "Compare the refs of every project with each peer, and check the content of every copy. Exits with 1 if a project differs, is stopped or stalled, lacks content, has a copy that cannot be checked, or has records in transit for 15 s.")
 final class SiteVerifyCommand implements Callable<Integer> {
   private static final Duration TRANSIT_TIMEOUT = Duration.ofSeconds(15);
   private static final Duration TRANSIT_POLL_INTERVAL = Duration.ofMillis(200);

@@ -35,7 +35,7 @@ class SiteRejoinTest {
         "/",
         exchange -> {
           String response = responses.next();
- byte[] body = response.getBytes(UTF_8);
+          byte[] body = response.getBytes(UTF_8);
           exchange.sendResponseHeaders(response.equals(OUTAGE) ? 503 : 200, body.length);
           exchange.getResponseBody().write(body);
           exchange.close();
@@ -49,12 +49,14 @@ class SiteRejoinTest {
               .execute(
                   "site",
                   "rejoin",
-"austin",
+                  "austin",
                   "--url=http://localhost:" + server.getAddress().getPort(),
                   "--token-file=" + Files.writeString(directory.resolve("token"), "token"));
 
       assertThat(exitCode).isZero();
-      assertThat(errors.toString()).containsOnlyOnce("austin is rejoining, 1 of 3 projects").contains("no leader", "created the user asha");
+      assertThat(errors.toString())
+          .containsOnlyOnce("austin is rejoining, 1 of 3 projects")
+          .contains("no leader", "created the user asha");
     } finally {
       server.stop(0);
     }

@@ -107,12 +107,14 @@ public final class BackupRestorer {
         Stream.concat(settings.seeds().stream(), Stream.of(settings.self())).distinct().toList();
     // A salvaged catalog can predate a shard.
     int lastShardId =
-        backup.manifest().getShardsMap().keySet().stream().reduce(previous.getShardsCount() - 1, Math::max);
+        backup.manifest().getShardsMap().keySet().stream()
+            .reduce(previous.getShardsCount() - 1, Math::max);
     Topology.Builder topology =
         PlacementPlanner.planSite(settings.site(), nodes, lastShardId).toBuilder()
             .setRestoredAtMillis(previous.getRestoredAtMillis())
             .setRestoreTimePending(true)
-            .setPlacementsUnverified(previous.getPlacementsUnverified() || backup.manifest().getSalvaged())
+            .setPlacementsUnverified(
+                previous.getPlacementsUnverified() || backup.manifest().getSalvaged())
             .setPlacementEpoch(previous.getPlacementEpoch())
             .setShardsPerThreeNodes(previous.getShardsPerThreeNodes());
     // Their certificates stay revoked, unless the operator has listed them again.

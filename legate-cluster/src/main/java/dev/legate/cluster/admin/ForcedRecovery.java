@@ -73,7 +73,8 @@ public final class ForcedRecovery {
     if (!unknownNodes.isEmpty()) {
       throw new RefusedException(
           Refusal.Code.INVALID,
-          "%s is not another node of site %s".formatted(String.join(", ", unknownNodes), settings.site()));
+          "%s is not another node of site %s"
+              .formatted(String.join(", ", unknownNodes), settings.site()));
     }
   }
 }

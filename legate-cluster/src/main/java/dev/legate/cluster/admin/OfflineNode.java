@@ -1,6 +1,5 @@
 package dev.legate.cluster.admin;
 
-import dev.legate.cluster.proto.MemberStatus;
 import com.google.protobuf.ByteString;
 import dev.legate.cluster.DataDirectory;
 import dev.legate.cluster.NodeSettings;
@@ -9,6 +8,7 @@ import dev.legate.cluster.proto.CommandBatch;
 import dev.legate.cluster.proto.CommittedEntry;
 import dev.legate.cluster.proto.Exclusion;
 import dev.legate.cluster.proto.GroupMembers;
+import dev.legate.cluster.proto.MemberStatus;
 import dev.legate.cluster.proto.Topology;
 import dev.legate.cluster.raft.GroupDirectory;
 import dev.legate.cluster.shard.ShardApplier;

@@ -83,7 +83,8 @@ public final class Salvage {
       applyWholeLog(shardId);
       LogPosition position = node.getAppliedPosition(shardId);
       if (!position.equals(LogPosition.NONE)) {
-        BackupManifest.Shard.Builder content = copies.saveShard(store.openShard(shardId), lossListener);
+        BackupManifest.Shard.Builder content =
+            copies.saveShard(store.openShard(shardId), lossListener);
         salvaged.putCopies(
             shardId,
             SalvagedNode.Copy.newBuilder()

@@ -69,8 +69,8 @@ final class SalvagePlanner {
     List<SalvagedNode> holders =
         survivors.stream().filter(survivor -> survivor.containsCopies(shardId)).toList();
     Map<Long, String> nodeByLineage = new TreeMap<>();
-    holders.forEach(
-        holder -> nodeByLineage.put(holder.getCopiesOrThrow(shardId).getLineage(), holder.getNode()));
+    holders.forEach(holder ->
+        nodeByLineage.put(holder.getCopiesOrThrow(shardId).getLineage(), holder.getNode()));
     nodeByLineage.remove(0L);
     if (nodeByLineage.size() > 1) {
       throw createRefusal(

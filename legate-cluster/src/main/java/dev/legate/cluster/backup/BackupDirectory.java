@@ -1,10 +1,10 @@
 package dev.legate.cluster.backup;
 
-import com.google.protobuf.Message;
-import com.google.protobuf.Parser;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import com.google.protobuf.Message;
+import com.google.protobuf.Parser;
 import dev.legate.cluster.DurableFiles;
 import dev.legate.cluster.proto.BackupManifest;
 import dev.legate.cluster.proto.BackupManifest.Blob;

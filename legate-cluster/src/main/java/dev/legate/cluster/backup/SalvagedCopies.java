@@ -1,6 +1,5 @@
 package dev.legate.cluster.backup;
 
-import dev.legate.storage.io.CorruptDataException;
 import com.google.protobuf.ByteString;
 import dev.legate.cluster.proto.BackupManifest;
 import dev.legate.cluster.proto.BackupManifest.Blob;
@@ -10,6 +9,7 @@ import dev.legate.core.FormatVersion;
 import dev.legate.storage.FileStore;
 import dev.legate.storage.ShardSnapshot;
 import dev.legate.storage.ShardStore;
+import dev.legate.storage.io.CorruptDataException;
 import dev.legate.storage.proto.SnapshotFrame;
 import java.io.IOException;
 import java.io.InputStream;
@@ -54,7 +54,8 @@ public final class SalvagedCopies {
       snapshot.visitFrames(
           (_, _) -> true,
           frame -> {
-            if (!frame.hasFile() || (!frame.getFile().getLost() && saveFile(shard, frame.getFile()))) {
+            if (!frame.hasFile()
+                || (!frame.getFile().getLost() && saveFile(shard, frame.getFile()))) {
               splitter.visit(frame);
               return;
             }

@@ -1,10 +1,10 @@
 package dev.legate.cluster.backup;
 
-import dev.legate.cluster.concurrent.Parallel;
 import com.google.common.collect.Lists;
 import com.google.common.hash.Hashing;
 import com.google.common.io.ByteSource;
 import com.google.protobuf.ByteString;
+import dev.legate.cluster.concurrent.Parallel;
 import dev.legate.cluster.proto.BackupChunk;
 import dev.legate.cluster.proto.BackupManifest.Blob;
 import dev.legate.storage.ShardSnapshot;

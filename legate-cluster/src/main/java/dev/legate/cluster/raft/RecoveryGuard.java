@@ -64,7 +64,8 @@ final class RecoveryGuard {
         Maps.filterValues(
             statuses,
             status -> status.getLineage() == 0 || status.getLineage() == own.getLineage());
-    boolean sufficient = updateFloor(related, maySkipExcluded ? findSkippedMembers(related) : Set.of());
+    boolean sufficient =
+        updateFloor(related, maySkipExcluded ? findSkippedMembers(related) : Set.of());
     if (!sufficient && related.size() < statuses.size()) {
       waitReason = describeSeparation(Sets.difference(statuses.keySet(), related.keySet()));
     }

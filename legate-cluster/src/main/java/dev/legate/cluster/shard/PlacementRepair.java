@@ -29,8 +29,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Gives each project one active copy after the restore of a salvaged backup, which can leave the directory, the
- * source and the target of a move at different steps of it.
+ * Gives each project one active copy after the restore of a salvaged backup, which can leave the
+ * directory, the source and the target of a move at different steps of it.
  */
 public final class PlacementRepair {
   private static final Logger logger = LoggerFactory.getLogger(PlacementRepair.class);
@@ -48,8 +48,7 @@ public final class PlacementRepair {
   private final ShardRegistry shards;
   private final ProjectDirectory directory;
 
-  public PlacementRepair(
-      SiteCluster cluster, ShardRegistry shards, ProjectDirectory directory) {
+  public PlacementRepair(SiteCluster cluster, ShardRegistry shards, ProjectDirectory directory) {
     this.cluster = cluster;
     this.shards = shards;
     this.directory = directory;
@@ -84,7 +83,8 @@ public final class PlacementRepair {
       SiteTopology.update(
           cluster,
           Command.getDefaultInstance(),
-          current -> current.toBuilder().clearMovesHeldAtMillis().clearPlacementsUnverified().build());
+          current ->
+              current.toBuilder().clearMovesHeldAtMillis().clearPlacementsUnverified().build());
     }
   }
 

@@ -1,6 +1,5 @@
 package dev.legate.cluster.witness;
 
-import dev.legate.cluster.topology.SiteTopology;
 import static dev.legate.core.RefusedException.requireAccepted;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
@@ -8,6 +7,7 @@ import dev.legate.cluster.SiteCluster;
 import dev.legate.cluster.proto.DiskIdentity;
 import dev.legate.cluster.shard.NodeContext;
 import dev.legate.cluster.shard.ShardRegistry;
+import dev.legate.cluster.topology.SiteTopology;
 import dev.legate.cluster.witness.DiskStatus.State;
 import dev.legate.core.RefusedException;
 import dev.legate.core.proto.Command;
