@@ -1,6 +1,6 @@
 @import dev.legate.core.proto.Release
 @import dev.legate.core.proto.ReleaseAsset
-@import dev.legate.core.review.ReleaseAssets
+@import dev.legate.core.release.ReleaseAssets
 @import dev.legate.server.web.markdown.Markdown
 @import dev.legate.server.web.page.Formats
 @import dev.legate.server.web.page.Page

@@ -14,10 +14,10 @@ import dev.legate.core.proto.StoredFile;
 import dev.legate.core.ref.Protection;
 import dev.legate.core.ref.PushHandler;
 import dev.legate.core.review.Drafts;
-import dev.legate.core.review.MissedStatuses;
 import dev.legate.core.review.ReviewStateMachine;
 import dev.legate.core.site.Membership;
 import dev.legate.core.site.Retirement;
+import dev.legate.core.status.MissedStatuses;
 import dev.legate.core.stream.EarlyRecords;
 
 /** Dispatches the commands that write a record in the local site's stream. */

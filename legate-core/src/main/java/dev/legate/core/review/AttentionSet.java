@@ -11,12 +11,12 @@ import java.util.List;
 import java.util.Map;
 
 /** Collects one command's changes to the users whom a review waits for. */
-final class AttentionSet {
+public final class AttentionSet {
   private final CommandContext context;
   private final int number;
   private final Map<Long, Attention> changesByUserId = new LinkedHashMap<>();
 
-  AttentionSet(CommandContext context, int number) {
+  public AttentionSet(CommandContext context, int number) {
     this.context = context;
     this.number = number;
   }
@@ -31,7 +31,7 @@ final class AttentionSet {
   }
 
   /** Also renews a present entry, so that it outlasts an earlier removal at another site. */
-  void add(ReviewUser user, String reason) {
+  public void add(ReviewUser user, String reason) {
     changesByUserId.put(
         user.getId(), createEntry(user).setRequired(true).setReason(reason).build());
   }
@@ -57,7 +57,7 @@ final class AttentionSet {
         .forEach(removal -> changesByUserId.put(removal.getUser().getId(), removal));
   }
 
-  void emitChanges() {
+  public void emitChanges() {
     for (Attention entry : changesByUserId.values()) {
       ReviewEmitter.emit(context, number, ReviewChange.newBuilder().setAttention(entry));
     }

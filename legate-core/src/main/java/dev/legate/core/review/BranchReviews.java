@@ -3,6 +3,7 @@ package dev.legate.core.review;
 import dev.legate.core.CommandContext;
 import dev.legate.core.RefusedException;
 import dev.legate.core.lease.Scopes;
+import dev.legate.core.mergequeue.AutoMerges;
 import dev.legate.core.proto.CreateReview;
 import dev.legate.core.proto.RefState;
 import dev.legate.core.proto.Refusal.Code;
@@ -18,7 +19,7 @@ import java.util.List;
 import java.util.Set;
 
 /** Keeps the reviews of a source branch in step with the branch. */
-final class BranchReviews {
+public final class BranchReviews {
   private BranchReviews() {}
 
   static void create(CommandContext context, CreateReview command) {
@@ -35,7 +36,8 @@ final class BranchReviews {
   }
 
   /** Adds a revision to each open review of {@code branch}, and opens one if asked to. */
-  static void advance(CommandContext context, String branch, String headId, ReviewUpload upload) {
+  public static void advance(
+      CommandContext context, String branch, String headId, ReviewUpload upload) {
     List<Review> reviews = new ReviewView(context.view()).listOpenBySource(branch);
     ReviewEdit edit = upload.getEdit();
     // A target retargets the only review. With `create` or several reviews, it selects one.
@@ -143,7 +145,7 @@ final class BranchReviews {
   }
 
   /** Closes the open reviews of a deleted branch. One on loan follows when it returns. */
-  static void closeAll(CommandContext context, String branch) {
+  public static void closeAll(CommandContext context, String branch) {
     new ReviewView(context.view())
         .listOpenBySource(branch).stream()
             .filter(review -> !review.hasLoan())

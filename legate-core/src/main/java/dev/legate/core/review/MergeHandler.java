@@ -4,6 +4,7 @@ import dev.legate.core.CommandContext;
 import dev.legate.core.RefusedException;
 import dev.legate.core.lease.Placement;
 import dev.legate.core.lease.Scopes;
+import dev.legate.core.mergequeue.AutoMerges;
 import dev.legate.core.proto.CommitMerge;
 import dev.legate.core.proto.DirectMerge;
 import dev.legate.core.proto.LowerMerge;

@@ -2,6 +2,7 @@ package dev.legate.core.review;
 
 import dev.legate.core.ProjectView;
 import dev.legate.core.RefusedException;
+import dev.legate.core.mergequeue.MergeQueueView;
 import dev.legate.core.proto.ProtectionRule;
 import dev.legate.core.proto.Refusal;
 import dev.legate.core.proto.Refusal.Code;
@@ -9,6 +10,7 @@ import dev.legate.core.proto.Review;
 import dev.legate.core.proto.ReviewUser;
 import dev.legate.core.proto.VoteTally;
 import dev.legate.core.review.MergeBlocker.Kind;
+import dev.legate.core.status.RequiredStatuses;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;

@@ -26,12 +26,14 @@ import dev.legate.core.proto.SiteState;
 import dev.legate.core.proto.ThreadResolution;
 import dev.legate.core.proto.WriteStamp;
 import dev.legate.core.ref.Refs;
+import dev.legate.core.release.ReleaseAssets;
+import dev.legate.core.release.Releases;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
 
 /** Applies one review change, at its origin and at every receiver. */
-final class ReviewChanges {
+public final class ReviewChanges {
   private final ChangeContext context;
   private final MutableTables tables;
   private final ReviewView view;
@@ -50,13 +52,13 @@ final class ReviewChanges {
   }
 
   /** Returns {@code site}, or the primary if {@code site} is retired. */
-  static String getSuccessor(ProjectView project, String site) {
+  public static String getSuccessor(ProjectView project, String site) {
     return project.findSite(site).filter(SiteState::getRetired).isPresent()
         ? project.state().getPrimary()
         : site;
   }
 
-  static WriteStamp getOrderStamp(CommitStatus status) {
+  public static WriteStamp getOrderStamp(CommitStatus status) {
     return status.getCheckRun().hasOrderStamp()
         ? status.getCheckRun().getOrderStamp()
         : status.getCreated();

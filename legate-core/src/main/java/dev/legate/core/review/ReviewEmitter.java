@@ -13,7 +13,7 @@ public final class ReviewEmitter {
     emit(context, number, ReviewChange.newBuilder().setLatestVote(latest));
   }
 
-  static void emit(CommandContext context, int number, ReviewChange.Builder change) {
+  public static void emit(CommandContext context, int number, ReviewChange.Builder change) {
     context.emit(Change.newBuilder().setReview(change.setNumber(number)));
   }
 }

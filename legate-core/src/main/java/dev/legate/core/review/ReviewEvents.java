@@ -7,7 +7,7 @@ import dev.legate.core.proto.ReviewEvent;
 import dev.legate.core.proto.ReviewOrBuilder;
 
 /** Creates the entries of a review's timeline. */
-final class ReviewEvents {
+public final class ReviewEvents {
   private ReviewEvents() {}
 
   static ReviewEvent.Builder describe(
@@ -28,7 +28,8 @@ final class ReviewEvents {
   }
 
   /** Adds an event without changing the review, which needs no lease. */
-  static void emit(CommandContext context, Review review, ReviewEvent.Kind kind, String detail) {
+  public static void emit(
+      CommandContext context, Review review, ReviewEvent.Kind kind, String detail) {
     ReviewEmitter.emit(
         context,
         review.getNumber(),

@@ -38,7 +38,7 @@ public final class ReviewLimits {
   }
 
   /** Refuses {@code text} if it is too long or has a control character. */
-  static void checkLine(String field, String text, int maxLength) {
+  public static void checkLine(String field, String text, int maxLength) {
     checkCount("characters in the " + field, text.length(), maxLength);
     if (text.chars().anyMatch(Character::isISOControl)) {
       throw new RefusedException(

@@ -18,6 +18,8 @@ import dev.legate.core.proto.Vote;
 import dev.legate.core.proto.WriteStamp;
 import dev.legate.core.ref.RefNames;
 import dev.legate.core.ref.Refs;
+import dev.legate.core.status.MissedStatuses;
+import dev.legate.core.status.RequiredStatuses;
 import java.util.List;
 import java.util.Optional;
 

@@ -5,6 +5,8 @@ import dev.legate.core.CommandContext;
 import dev.legate.core.ProjectView;
 import dev.legate.core.RefusedException;
 import dev.legate.core.kv.MutableTables;
+import dev.legate.core.mergequeue.AutoMerges;
+import dev.legate.core.mergequeue.MergeQueueHandler;
 import dev.legate.core.proto.AdvanceHead;
 import dev.legate.core.proto.Attention;
 import dev.legate.core.proto.ProjectRecord;
@@ -19,6 +21,9 @@ import dev.legate.core.proto.Revision;
 import dev.legate.core.proto.ThreadResolution;
 import dev.legate.core.ref.RefNames;
 import dev.legate.core.ref.Refs;
+import dev.legate.core.release.ReleaseAssets;
+import dev.legate.core.release.Releases;
+import dev.legate.core.status.StatusHandler;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 

@@ -7,7 +7,6 @@ import dev.legate.core.proto.Comment;
 import dev.legate.core.proto.CommitStatus;
 import dev.legate.core.proto.LatestVote;
 import dev.legate.core.proto.MergeQueueEntry;
-import dev.legate.core.proto.Release;
 import dev.legate.core.proto.Review;
 import dev.legate.core.proto.ReviewActivity;
 import dev.legate.core.proto.ReviewEvent;
@@ -16,7 +15,7 @@ import dev.legate.core.proto.ThreadResolution;
 import dev.legate.core.proto.ThreadSummary;
 
 /** The stored form of reviews. Each comment names the parts of the key. */
-final class ReviewTables {
+public final class ReviewTables {
   /** (number). */
   static final Table<Review> REVIEWS = Table.ofMessages(0x20, Review.parser());
 
@@ -57,25 +56,16 @@ final class ReviewTables {
   static final Table<ReviewActivity> ACTIVITY = Table.ofMessages(0x26, ReviewActivity.parser());
 
   /** (commit ID, logical time, site). */
-  static final Table<CommitStatus> STATUSES = Table.ofMessages(0x27, CommitStatus.parser());
+  public static final Table<CommitStatus> STATUSES = Table.ofMessages(0x27, CommitStatus.parser());
 
   /** (check run ID); the value is the run's latest status. */
   static final Table<CommitStatus> CHECK_RUNS = Table.ofMessages(0x38, CommitStatus.parser());
-
-  /** (release ID), including deleted releases, which the two indexes omit. */
-  static final Table<Release> RELEASES = Table.ofMessages(0x39, Release.parser());
-
-  /** (tag name, release ID). */
-  static final Table<Long> RELEASE_IDS_BY_TAG = Table.ofLongs(0x3a);
-
-  /** (logical time of creation, release ID). */
-  static final Table<Long> RELEASE_IDS_BY_TIME = Table.ofLongs(0x3b);
 
   /** (number, site). */
   static final Table<AutoMerge> AUTO_MERGES = Table.ofMessages(0x28, AutoMerge.parser());
 
   /** (number). */
-  static final Table<MergeQueueEntry> QUEUE_ENTRIES =
+  public static final Table<MergeQueueEntry> QUEUE_ENTRIES =
       Table.ofMessages(0x36, MergeQueueEntry.parser());
 
   /** A key of {@link ReviewIndex}; the value is a review number. */
@@ -92,9 +82,6 @@ final class ReviewTables {
 
   /** Shard-wide: (project ID) of each project with a row in {@link #LOCAL_AUTO_MERGES}. */
   static final Table<Long> AUTO_MERGE_PROJECTS = Table.ofLongs(0xa1);
-
-  /** Site-local: (number) of each merge that a recovery applied, and that is not yet checked. */
-  static final Table<Long> UNCHECKED_MERGES = Table.ofLongs(0xb2);
 
   private ReviewTables() {}
 }

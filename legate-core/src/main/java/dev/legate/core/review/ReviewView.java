@@ -395,7 +395,7 @@ public final class ReviewView {
         .filter(request -> isActive(review, request));
   }
 
-  boolean hasSubmittedAutoMerge(Review review, String site) {
+  public boolean hasSubmittedAutoMerge(Review review, String site) {
     return tables
         .find(ReviewTables.AUTO_MERGES, Key.of(review.getNumber()).add(site))
         .filter(

@@ -27,7 +27,7 @@ import java.util.Set;
 import java.util.TreeSet;
 
 /** Builds the next version of one review at its owner, with the events that explain it. */
-final class ReviewWriter {
+public final class ReviewWriter {
   private final CommandContext context;
   private final Review previous;
   private final Review.Builder review;
@@ -44,7 +44,7 @@ final class ReviewWriter {
   }
 
   /** Starts a change of {@code review}, or refuses with {@code NOT_OWNER}. */
-  static ReviewWriter open(CommandContext context, Review review) {
+  public static ReviewWriter open(CommandContext context, Review review) {
     context.requireOwner(Reviews.getScope(review));
     return new ReviewWriter(context, review, review.toBuilder());
   }
@@ -164,7 +164,7 @@ final class ReviewWriter {
     Reviews.putVote(review, vote);
   }
 
-  void cancelAutoMerges() {
+  public void cancelAutoMerges() {
     review.setMergeEpoch(review.getMergeEpoch() + 1);
     addEvent(Kind.AUTO_MERGE_CANCELED, "");
   }
@@ -198,7 +198,7 @@ final class ReviewWriter {
 
   /** Emits the new version, if anything changed, and returns its entry in the command's result. */
   @CanIgnoreReturnValue
-  ReviewResult.Builder commit() {
+  public ReviewResult.Builder commit() {
     Outcome outcome = classifyOutcome();
     if (outcome != Outcome.UNCHANGED) {
       checkLimits();

@@ -123,7 +123,7 @@ public final class Reviews {
     }
   }
 
-  static void requireOpen(ReviewOrBuilder review) {
+  public static void requireOpen(ReviewOrBuilder review) {
     if (!isOpen(review)) {
       throw new RefusedException(
           Code.INVALID, "review #%d is %s".formatted(review.getNumber(), formatState(review)));

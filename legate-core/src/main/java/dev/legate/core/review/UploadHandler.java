@@ -3,6 +3,7 @@ package dev.legate.core.review;
 import dev.legate.core.CommandContext;
 import dev.legate.core.RefusedException;
 import dev.legate.core.kv.Key;
+import dev.legate.core.mergequeue.AutoMerges;
 import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.proto.Review;
 import dev.legate.core.proto.ReviewEdit;

@@ -8,7 +8,7 @@ public final class WriteStamps {
 
   private WriteStamps() {}
 
-  static WriteStamp create(CommandContext context) {
+  public static WriteStamp create(CommandContext context) {
     return WriteStamp.newBuilder()
         .setTimeMillis(context.timeMillis())
         .setLogicalTime(context.logicalTime())

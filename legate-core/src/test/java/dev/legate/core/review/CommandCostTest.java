@@ -19,6 +19,7 @@ import dev.legate.core.CommandCosts;
 import dev.legate.core.LfsLocks;
 import dev.legate.core.TestSite;
 import dev.legate.core.TwoSiteFixture;
+import dev.legate.core.mergequeue.MergeQueueView;
 import dev.legate.core.proto.Command;
 import dev.legate.core.proto.Command.KindCase;
 import dev.legate.core.proto.CommitStatus.State;

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.base.Splitter;
 import dev.legate.core.TestSite;
 import dev.legate.core.TwoSiteFixture;
+import dev.legate.core.mergequeue.MergeQueueView;
 import dev.legate.core.proto.Command;
 import dev.legate.core.proto.CommitStatus;
 import dev.legate.core.proto.Forwarding;

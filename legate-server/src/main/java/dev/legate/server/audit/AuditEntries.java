@@ -10,7 +10,7 @@ import dev.legate.core.catalog.CatalogView;
 import dev.legate.core.proto.Change;
 import dev.legate.core.proto.ProjectRecord;
 import dev.legate.core.proto.Revocation;
-import dev.legate.core.review.MissedStatuses;
+import dev.legate.core.status.MissedStatuses;
 import dev.legate.server.http.Json;
 import java.time.Instant;
 import java.util.List;

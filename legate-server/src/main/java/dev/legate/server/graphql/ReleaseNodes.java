@@ -1,7 +1,7 @@
 package dev.legate.server.graphql;
 
 import dev.legate.core.proto.Release;
-import dev.legate.core.review.Releases;
+import dev.legate.core.release.Releases;
 import dev.legate.server.auth.Permission;
 import dev.legate.server.auth.ProjectAccess;
 import dev.legate.server.catalog.GitHubJson;

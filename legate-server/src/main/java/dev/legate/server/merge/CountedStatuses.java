@@ -3,8 +3,8 @@ package dev.legate.server.merge;
 import dev.legate.core.proto.CommitStatus;
 import dev.legate.core.proto.Review;
 import dev.legate.core.review.MergeRules;
-import dev.legate.core.review.RequiredStatuses;
 import dev.legate.core.review.Reviews;
+import dev.legate.core.status.RequiredStatuses;
 import dev.legate.server.review.ReviewSnapshot;
 import java.util.List;
 

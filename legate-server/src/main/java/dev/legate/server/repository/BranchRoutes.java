@@ -15,7 +15,7 @@ import dev.legate.core.proto.RefState;
 import dev.legate.core.ref.Redirects;
 import dev.legate.core.ref.RefNames;
 import dev.legate.core.review.MergeRules;
-import dev.legate.core.review.RequiredStatuses;
+import dev.legate.core.status.RequiredStatuses;
 import dev.legate.server.auth.Catalog;
 import dev.legate.server.auth.Permission;
 import dev.legate.server.catalog.AccountJson;

@@ -2,6 +2,7 @@ package dev.legate.testing.simulation;
 
 import dev.legate.core.ProjectView;
 import dev.legate.core.lease.Scopes;
+import dev.legate.core.mergequeue.MergeQueueView;
 import dev.legate.core.proto.Change;
 import dev.legate.core.proto.Command;
 import dev.legate.core.proto.Comment;
@@ -23,7 +24,6 @@ import dev.legate.core.proto.ThreadResolution;
 import dev.legate.core.proto.Verdict;
 import dev.legate.core.proto.WriteStamp;
 import dev.legate.core.ref.RefNames;
-import dev.legate.core.review.MergeQueueView;
 import dev.legate.core.review.ReviewView;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,4 +1,4 @@
-package dev.legate.core.review;
+package dev.legate.core.mergequeue;
 
 import dev.legate.core.CommandContext;
 import dev.legate.core.RefusedException;
@@ -12,16 +12,19 @@ import dev.legate.core.proto.ReviewUpload;
 import dev.legate.core.proto.WriteStamp;
 import dev.legate.core.ref.RefNames;
 import dev.legate.core.ref.Refs;
+import dev.legate.core.review.BranchReviews;
+import dev.legate.core.review.ReviewEmitter;
+import dev.legate.core.review.ReviewView;
 import java.util.Optional;
 
 /** Changes an entry of a merge queue and its branch in one record. */
-final class MergeQueueHandler {
+public final class MergeQueueHandler {
   private static final String SUBJECT = "the merge queue";
 
   private MergeQueueHandler() {}
 
   /** Appends the review for the request with {@code stamp}, unless it is queued already. */
-  static void enqueueReview(CommandContext context, Review review, WriteStamp stamp) {
+  public static void enqueueReview(CommandContext context, Review review, WriteStamp stamp) {
     context.requirePrimary(SUBJECT);
     AutoMerge request =
         AutoMerges.requireActive(context, review, stamp.getSite(), stamp.getSequence());
@@ -39,7 +42,8 @@ final class MergeQueueHandler {
     }
   }
 
-  static void replaceEntry(CommandContext context, Review review, ReplaceQueueEntry command) {
+  public static void replaceEntry(
+      CommandContext context, Review review, ReplaceQueueEntry command) {
     context.requirePrimary(SUBJECT);
     if (!readQueue(context)
         .findRow(review.getNumber())

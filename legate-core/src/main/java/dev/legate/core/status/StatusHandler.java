@@ -1,4 +1,4 @@
-package dev.legate.core.review;
+package dev.legate.core.status;
 
 import dev.legate.core.CommandContext;
 import dev.legate.core.RefusedException;
@@ -7,12 +7,18 @@ import dev.legate.core.proto.CheckRunEdit;
 import dev.legate.core.proto.CommitStatus;
 import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.proto.ReviewChange;
+import dev.legate.core.review.ReviewChanges;
+import dev.legate.core.review.ReviewEmitter;
+import dev.legate.core.review.ReviewLimits;
+import dev.legate.core.review.ReviewView;
+import dev.legate.core.review.Reviews;
+import dev.legate.core.review.WriteStamps;
 
 /** Evaluates commands on commit statuses and check runs. */
-final class StatusHandler {
+public final class StatusHandler {
   private StatusHandler() {}
 
-  static void addStatus(CommandContext context, CommitStatus input) {
+  public static void addStatus(CommandContext context, CommitStatus input) {
     ReviewLimits.checkNotBlank("context", input.getContext());
     ReviewLimits.checkLine("context", input.getContext(), ReviewLimits.MAX_NAME_LENGTH);
     ReviewLimits.checkLine("target_url", input.getTargetUrl(), ReviewLimits.MAX_URL_LENGTH);
@@ -39,7 +45,7 @@ final class StatusHandler {
         .addCreatedIds(status.hasCheckRun() ? status.getCheckRun().getId() : status.getId());
   }
 
-  static void editCheckRun(CommandContext context, CheckRunEdit edit) {
+  public static void editCheckRun(CommandContext context, CheckRunEdit edit) {
     CommitStatus.Builder status =
         edit.hasId()
             ? getEditableRun(context, edit.getId())

@@ -1,10 +1,11 @@
-package dev.legate.core.review;
+package dev.legate.core.release;
 
 import com.google.protobuf.Descriptors.Descriptor;
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.Message;
 import com.google.protobuf.MessageOrBuilder;
 import dev.legate.core.proto.WriteStamp;
+import dev.legate.core.review.StampOrder;
 import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;

@@ -1,4 +1,4 @@
-package dev.legate.core.review;
+package dev.legate.core.status;
 
 import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Iterables;
@@ -6,11 +6,16 @@ import dev.legate.core.ChangeContext;
 import dev.legate.core.CommandContext;
 import dev.legate.core.kv.Key;
 import dev.legate.core.kv.MutableTables;
+import dev.legate.core.kv.Table;
 import dev.legate.core.proto.Change;
 import dev.legate.core.proto.CommitStatus;
 import dev.legate.core.proto.Review;
 import dev.legate.core.proto.ReviewEvent;
 import dev.legate.core.proto.WriteStamp;
+import dev.legate.core.review.MergeRules;
+import dev.legate.core.review.ReviewEvents;
+import dev.legate.core.review.ReviewView;
+import dev.legate.core.review.Reviews;
 import java.util.List;
 import java.util.function.Predicate;
 
@@ -19,6 +24,10 @@ import java.util.function.Predicate;
  * status decides when it applies the merge, because only it knows whether a later run succeeded.
  */
 public final class MissedStatuses {
+
+  /** Site-local: (number) of each merge that a recovery applied, and that is not yet checked. */
+  private static final Table<Long> UNCHECKED_MERGES = Table.ofLongs(0xb2);
+
   private MissedStatuses() {}
 
   public static boolean isMerge(Change change) {
@@ -43,29 +52,29 @@ public final class MissedStatuses {
     if (!context.record().getOrigin().equals(context.view().site())) {
       for (Change change : Iterables.filter(received, MissedStatuses::isMerge)) {
         long number = change.getReview().getNumber();
-        tables.put(ReviewTables.UNCHECKED_MERGES, Key.of(number), number);
+        tables.put(UNCHECKED_MERGES, Key.of(number), number);
       }
       return;
     }
     // Before its restore, the site has checked the merges that its own records depend on.
-    for (long number : tables.list(ReviewTables.UNCHECKED_MERGES, Key.EMPTY)) {
+    for (long number : tables.list(UNCHECKED_MERGES, Key.EMPTY)) {
       WriteStamp merge = new ReviewView(context.view()).getReview((int) number).getClosed();
       if (context.record().getDependenciesOrDefault(merge.getSite(), 0) >= merge.getSequence()) {
-        tables.delete(ReviewTables.UNCHECKED_MERGES, Key.of(number));
+        tables.delete(UNCHECKED_MERGES, Key.of(number));
       }
     }
   }
 
   /** Flags, at the end of a recovery, the merges that {@link #deferMerges} has remembered. */
   public static void flagDeferredMerges(MutableTables tables, CommandContext context) {
-    for (long number : tables.list(ReviewTables.UNCHECKED_MERGES, Key.EMPTY)) {
+    for (long number : tables.list(UNCHECKED_MERGES, Key.EMPTY)) {
       flagMerge(context, new ReviewView(context.view()).getReview((int) number));
-      tables.delete(ReviewTables.UNCHECKED_MERGES, Key.of(number));
+      tables.delete(UNCHECKED_MERGES, Key.of(number));
     }
   }
 
   /** Flags the merges that lacked {@code rescued}, whose site is retired and cannot flag them. */
-  static void flagRescuedStatus(CommandContext context, CommitStatus rescued) {
+  public static void flagRescuedStatus(CommandContext context, CommitStatus rescued) {
     new ReviewView(context.view())
         .listByHead(rescued.getCommitId()).stream()
             .filter(review -> review.getState() == Review.State.MERGED)

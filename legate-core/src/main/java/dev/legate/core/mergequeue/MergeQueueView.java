@@ -1,4 +1,4 @@
-package dev.legate.core.review;
+package dev.legate.core.mergequeue;
 
 import dev.legate.core.kv.Key;
 import dev.legate.core.proto.AutoMerge;
@@ -6,6 +6,11 @@ import dev.legate.core.proto.MergeQueueEntry;
 import dev.legate.core.proto.Review;
 import dev.legate.core.proto.VoteTally;
 import dev.legate.core.ref.RefNames;
+import dev.legate.core.review.MergeBlocker;
+import dev.legate.core.review.ReviewTables;
+import dev.legate.core.review.ReviewView;
+import dev.legate.core.review.Reviews;
+import dev.legate.core.status.RequiredStatuses;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
@@ -63,7 +68,7 @@ public record MergeQueueView(ReviewView reviews) {
   }
 
   /** Returns empty once the review's entry is first in its queue and has passed. */
-  Optional<MergeBlocker> findBlocker(Review review, VoteTally tally) {
+  public Optional<MergeBlocker> findBlocker(Review review, VoteTally tally) {
     return describeWait(review, tally).map(text -> new MergeBlocker(MergeBlocker.Kind.QUEUE, text));
   }
 

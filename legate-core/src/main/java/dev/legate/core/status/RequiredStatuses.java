@@ -1,4 +1,4 @@
-package dev.legate.core.review;
+package dev.legate.core.status;
 
 import static java.util.Objects.requireNonNullElse;
 
@@ -9,6 +9,10 @@ import dev.legate.core.proto.ProtectionRule;
 import dev.legate.core.proto.Review;
 import dev.legate.core.proto.StatusReporter;
 import dev.legate.core.proto.VoteTally;
+import dev.legate.core.review.MergeBlocker;
+import dev.legate.core.review.ReviewTables;
+import dev.legate.core.review.ReviewView;
+import dev.legate.core.review.Reviews;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
@@ -39,7 +43,7 @@ public final class RequiredStatuses {
   }
 
   /** Returns a required status of {@code commitId} that has failed, as opposed to a pending one. */
-  static Optional<MergeBlocker> findFailure(
+  public static Optional<MergeBlocker> findFailure(
       ReviewView view, Review review, String commitId, VoteTally tally) {
     return evaluateRequirements(view, review, commitId, tally.getPusherLoginsList()).stream()
         .filter(requirement -> requirement.counted != null && isFailing(requirement.counted))
@@ -47,12 +51,12 @@ public final class RequiredStatuses {
         .flatMap(Requirement::findBlocker);
   }
 
-  static boolean isFailing(CommitStatus status) {
+  public static boolean isFailing(CommitStatus status) {
     return status.getState() == CommitStatus.State.FAILURE
         || status.getState() == CommitStatus.State.ERROR;
   }
 
-  static List<MergeBlocker> listBlockers(
+  public static List<MergeBlocker> listBlockers(
       ReviewView view, Review review, String commitId, VoteTally tally) {
     return evaluateRequirements(view, review, commitId, tally.getPusherLoginsList()).stream()
         .flatMap(requirement -> requirement.findBlocker().stream())

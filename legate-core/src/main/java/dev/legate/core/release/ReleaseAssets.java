@@ -1,4 +1,4 @@
-package dev.legate.core.review;
+package dev.legate.core.release;
 
 import com.google.common.base.CharMatcher;
 import dev.legate.core.CommandContext;
@@ -13,6 +13,11 @@ import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.proto.ReleaseAsset;
 import dev.legate.core.proto.ReviewChange;
 import dev.legate.core.proto.WriteStamp;
+import dev.legate.core.review.ReviewEmitter;
+import dev.legate.core.review.ReviewLimits;
+import dev.legate.core.review.Reviews;
+import dev.legate.core.review.StampOrder;
+import dev.legate.core.review.WriteStamps;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -79,7 +84,7 @@ public final class ReleaseAssets {
     }
   }
 
-  static void putAsset(CommandContext context, ReleaseAsset input) {
+  public static void putAsset(CommandContext context, ReleaseAsset input) {
     new ReleaseAssets(context.view()).checkAsset(input);
     // This read also keeps the asset's record from overtaking that of its content.
     if (context.view().findLfsObject(input.getSha256()).isEmpty()) {
@@ -96,7 +101,7 @@ public final class ReleaseAssets {
     context.result().addReviewsBuilder().addCreatedIds(asset.getId());
   }
 
-  static void applyAsset(MutableTables tables, ReleaseAsset change) {
+  public static void applyAsset(MutableTables tables, ReleaseAsset change) {
     ReleaseAsset stored = tables.find(ASSETS, Key.of(change.getId())).orElse(change);
     ReleaseAsset asset = mergeEdit(stored, change);
     tables.put(ASSETS, Key.of(asset.getId()), asset);

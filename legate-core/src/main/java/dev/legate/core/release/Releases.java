@@ -1,4 +1,4 @@
-package dev.legate.core.review;
+package dev.legate.core.release;
 
 import dev.legate.core.CommandContext;
 import dev.legate.core.ProjectView;
@@ -6,11 +6,17 @@ import dev.legate.core.RefusedException;
 import dev.legate.core.kv.Key;
 import dev.legate.core.kv.MutableTables;
 import dev.legate.core.kv.ScanOrder;
+import dev.legate.core.kv.Table;
 import dev.legate.core.kv.Tables;
 import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.proto.Release;
 import dev.legate.core.proto.ReviewChange;
 import dev.legate.core.proto.WriteStamp;
+import dev.legate.core.review.ReviewEmitter;
+import dev.legate.core.review.ReviewLimits;
+import dev.legate.core.review.Reviews;
+import dev.legate.core.review.StampOrder;
+import dev.legate.core.review.WriteStamps;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -23,6 +29,15 @@ import java.util.function.Predicate;
 public final class Releases {
   private static final int MAX_BODY_LENGTH = 125_000;
 
+  /** (release ID), including deleted releases, which the two indexes omit. */
+  private static final Table<Release> RELEASES = Table.ofMessages(0x39, Release.parser());
+
+  /** (tag name, release ID). */
+  private static final Table<Long> RELEASE_IDS_BY_TAG = Table.ofLongs(0x3a);
+
+  /** (logical time of creation, release ID). */
+  private static final Table<Long> RELEASE_IDS_BY_TIME = Table.ofLongs(0x3b);
+
   private final Tables tables;
 
   public Releases(ProjectView project) {
@@ -31,7 +46,7 @@ public final class Releases {
 
   /** Finds a release by ID, even a deleted one. */
   public Optional<Release> findRelease(long id) {
-    return tables.find(ReviewTables.RELEASES, Key.of(id));
+    return tables.find(RELEASES, Key.of(id));
   }
 
   /** Returns the release that stands for the tag at every site. */
@@ -45,7 +60,7 @@ public final class Releases {
    */
   public List<Release> listByTag(String tagName) {
     List<Release> all =
-        tables.list(ReviewTables.RELEASE_IDS_BY_TAG, Key.of(tagName)).stream()
+        tables.list(RELEASE_IDS_BY_TAG, Key.of(tagName)).stream()
             .flatMap(id -> findRelease(id).stream())
             .toList();
     List<Release> published = all.stream().filter(release -> !release.getDraft()).toList();
@@ -80,7 +95,7 @@ public final class Releases {
     List<Release> releases = new ArrayList<>();
     AtomicInteger matchCount = new AtomicInteger();
     tables.scan(
-        ReviewTables.RELEASE_IDS_BY_TIME,
+        RELEASE_IDS_BY_TIME,
         Key.EMPTY,
         ScanOrder.DESCENDING,
         id -> {
@@ -110,7 +125,7 @@ public final class Releases {
     }
   }
 
-  static void putRelease(CommandContext context, Release input) {
+  public static void putRelease(CommandContext context, Release input) {
     new Releases(context.view()).checkRelease(input);
     Release.Builder release = input.toBuilder().setUpdated(WriteStamps.create(context));
     if (input.getId() == 0) {
@@ -123,18 +138,14 @@ public final class Releases {
     context.result().addReviewsBuilder().addCreatedIds(release.getId());
   }
 
-  static void applyRelease(MutableTables tables, Release change) {
+  public static void applyRelease(MutableTables tables, Release change) {
     long id = change.getId();
-    Release release =
-        mergeEdit(tables.find(ReviewTables.RELEASES, Key.of(id)).orElse(change), change);
-    tables.put(ReviewTables.RELEASES, Key.of(id), release);
+    Release release = mergeEdit(tables.find(RELEASES, Key.of(id)).orElse(change), change);
+    tables.put(RELEASES, Key.of(id), release);
     tables.putOrDelete(
-        ReviewTables.RELEASE_IDS_BY_TAG,
-        Key.of(release.getTagName()).add(id),
-        id,
-        !release.getDeleted());
+        RELEASE_IDS_BY_TAG, Key.of(release.getTagName()).add(id), id, !release.getDeleted());
     tables.putOrDelete(
-        ReviewTables.RELEASE_IDS_BY_TIME,
+        RELEASE_IDS_BY_TIME,
         Key.of(release.getCreated().getLogicalTime()).add(id),
         id,
         !release.getDeleted());

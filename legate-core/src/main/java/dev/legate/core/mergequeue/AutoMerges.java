@@ -1,4 +1,4 @@
-package dev.legate.core.review;
+package dev.legate.core.mergequeue;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.legate.core.CommandContext;
@@ -12,19 +12,26 @@ import dev.legate.core.proto.ReviewChange;
 import dev.legate.core.proto.ReviewEvent;
 import dev.legate.core.proto.ReviewUpload;
 import dev.legate.core.proto.WriteStamp;
+import dev.legate.core.review.AttentionSet;
+import dev.legate.core.review.ReviewEmitter;
+import dev.legate.core.review.ReviewEvents;
+import dev.legate.core.review.ReviewView;
+import dev.legate.core.review.ReviewWriter;
+import dev.legate.core.review.Reviews;
+import dev.legate.core.review.WriteStamps;
 import java.util.Optional;
 
 /** Records and cancels requests to merge when ready. */
-final class AutoMerges {
+public final class AutoMerges {
   private AutoMerges() {}
 
-  static void enableIfRequested(CommandContext context, int number, ReviewUpload upload) {
+  public static void enableIfRequested(CommandContext context, int number, ReviewUpload upload) {
     if (upload.hasAutoMerge()) {
       enable(context, new ReviewView(context.view()).getReview(number), upload.getAutoMerge());
     }
   }
 
-  static void enable(CommandContext context, Review review, MergeOptions options) {
+  public static void enable(CommandContext context, Review review, MergeOptions options) {
     Reviews.requireOpen(review);
     Reviews.requireExpectedRevision(review, options);
     AutoMerge.Builder request =
@@ -42,7 +49,7 @@ final class AutoMerges {
   }
 
   /** Precedes each merge attempt, so that a cancellation knows whether one can be in flight. */
-  static void submit(CommandContext context, Review review, WriteStamp stamp) {
+  public static void submit(CommandContext context, Review review, WriteStamp stamp) {
     AutoMerge request = requireActive(context, review, context.site(), stamp.getSequence());
     if (!request.getSubmitted()) {
       emit(context, review, request.toBuilder().setSubmitted(true));
@@ -51,7 +58,7 @@ final class AutoMerges {
 
   /** Returns the request of {@code site}, which must have {@code sequence} unless that is 0. */
   @CanIgnoreReturnValue
-  static AutoMerge requireActive(
+  public static AutoMerge requireActive(
       CommandContext context, Review review, String site, long sequence) {
     return new ReviewView(context.view())
         .findAutoMerge(review, site)
@@ -64,7 +71,7 @@ final class AutoMerges {
    * Needs the review's lease, as a merge does, so exactly one of the two is accepted. Format 4 let
    * another site cancel only its own request.
    */
-  static void cancelAll(CommandContext context, Review review) {
+  public static void cancelAll(CommandContext context, Review review) {
     Reviews.requireOpen(review);
     // Also without a visible request, because one may still be in another site's outbox.
     ReviewWriter writer = ReviewWriter.open(context, review);
@@ -72,7 +79,7 @@ final class AutoMerges {
     writer.commit();
   }
 
-  static void cancel(CommandContext context, Review review, CancelAutoMerge command) {
+  public static void cancel(CommandContext context, Review review, CancelAutoMerge command) {
     String site = command.getStamp().getSite();
     Optional<AutoMerge> request =
         new ReviewView(context.view())
