@@ -1,6 +1,7 @@
 package dev.legate.core;
 
 import dev.legate.core.catalog.CatalogStateMachine;
+import dev.legate.core.catalog.ProjectSpecs;
 import dev.legate.core.lease.Delegations;
 import dev.legate.core.lease.Leases;
 import dev.legate.core.lease.Placement;
@@ -28,6 +29,8 @@ final class CommandHandlers {
     Command command = context.command();
     if (command.hasJoinSites()) {
       Membership.createIfMissing(context, command.getJoinSites());
+    } else if (command.hasApplySpec()) {
+      ProjectSpecs.createIfMissing(context, command.getApplySpec());
     }
     requireWritable(context.view());
     Delegations.requireCurrentVersion(context);
@@ -53,7 +56,7 @@ final class CommandHandlers {
       case APPLY_EARLY -> EarlyRecords.handle(requireOpen(context), command.getApplyEarly());
       case WRITE_DRAFT -> Drafts.writeDraft(requireOpen(context), command.getWriteDraft());
       case WRITE_SETTING -> SiteSettings.write(context, command.getWriteSetting());
-      case SET_CLOSED -> Membership.setClosed(context, command.getSetClosed());
+      case APPLY_SPEC -> ProjectSpecs.applySpec(context, command.getApplySpec());
       case JOIN_SITES -> Membership.joinSites(context, command.getJoinSites());
       case GRANT_LEASE ->
           Leases.grant(

@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.legate.core.catalog.Authorizations;
+import dev.legate.core.catalog.ProjectSpecs;
 import dev.legate.core.kv.LimitedReader;
 import dev.legate.core.kv.MutableTables;
 import dev.legate.core.kv.WriteBuffer;
@@ -165,10 +166,7 @@ public final class ShardStateMachine {
     Authorizations.requireUnrevoked(new ProjectView(tables, site), command.getActor());
     requireCurrentPruneEpoch(log, command.getObjects());
     RecordParts.requireDeliverable(command.getObjects());
-    if (command.getLifecycleVersion() > 0 && !Membership.admitLifecycleVersion(tables, command)) {
-      return accept(List.of(), false);
-    }
-    return runHandler(tables, command, CommandHandlers::handle);
+    return runHandler(tables, ProjectSpecs.admitVersion(tables, command), CommandHandlers::handle);
   }
 
   private Outcome receiveRecord(MutableTables tables, Command command) {

@@ -6,6 +6,7 @@ import dev.legate.core.kv.MemoryStore;
 import dev.legate.core.kv.WriteBuffer;
 import dev.legate.core.proto.Command;
 import dev.legate.core.proto.JoinSites;
+import dev.legate.core.proto.LeasePin;
 import dev.legate.core.proto.Refusal.Code;
 import org.junit.jupiter.api.Test;
 
@@ -26,7 +27,9 @@ class ShardStateMachineTest {
 
   @Test
   void ordinaryRefusalIsNoDefect() {
-    Outcome outcome = stateMachine.apply(buffer, Command.newBuilder().setSetClosed(true).build());
+    Outcome outcome =
+        stateMachine.apply(
+            buffer, Command.newBuilder().setPinLease(LeasePin.getDefaultInstance()).build());
 
     assertThat(outcome.result().getRefusal().getCode()).isEqualTo(Code.PROJECT_UNKNOWN);
     assertThat(outcome.defect()).isEmpty();

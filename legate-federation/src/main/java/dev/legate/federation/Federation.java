@@ -1,5 +1,6 @@
 package dev.legate.federation;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.Message;
 import dev.legate.core.OutcomeUnknownException;
 import dev.legate.core.policy.NumberReserve;
@@ -76,8 +77,14 @@ public interface Federation {
    */
   void borrowLease(long projectId, String scope);
 
-  /** Makes a project of the catalog writable, and returns when it is at this site. Idempotent. */
-  void initializeProject(long projectId);
+  /**
+   * Applies a project's specification at the primary, and returns when this site has the result.
+   * Idempotent.
+   *
+   * @return false while the project's archiving or deletion awaits a replica's confirmation
+   */
+  @CanIgnoreReturnValue
+  boolean reconcileProject(long projectId);
 
   /** Moves the personal scopes of a user with write access to this site. Does not block. */
   void recordUserActivity(long projectId, String login);

@@ -1,6 +1,7 @@
 package dev.legate.federation;
 
 import com.google.common.base.Stopwatch;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.Message;
 import dev.legate.cluster.SiteCluster;
 import dev.legate.core.RefusedException;
@@ -29,6 +30,7 @@ import dev.legate.federation.placement.Delegator;
 import dev.legate.federation.placement.LeaseDefaults;
 import dev.legate.federation.placement.LeaseReconciler;
 import dev.legate.federation.placement.PersonalScopes;
+import dev.legate.federation.project.ProjectReconciler;
 import dev.legate.federation.site.LocalSite;
 import dev.legate.federation.site.ProjectWatcher;
 import dev.legate.federation.stream.EarlyDelivery;
@@ -40,7 +42,6 @@ import dev.legate.federation.write.CommandRouter;
 import dev.legate.federation.write.ForwardReceiver;
 import dev.legate.federation.write.HandoffLimiter;
 import dev.legate.federation.write.LeaseSteps;
-import dev.legate.federation.write.ProjectInitializer;
 import dev.legate.federation.write.SiteCalls;
 import dev.legate.storage.admission.Admission;
 import dev.legate.storage.scheduler.Scheduler;
@@ -61,7 +62,7 @@ public final class FederationNode implements Federation, AutoCloseable {
   private final SiteCalls calls;
   private final PrimaryAuthorizer authorizer;
   private final HandoffLimiter handoffs;
-  private final ProjectInitializer initializer;
+  private final ProjectReconciler reconciler;
   private final CommandRouter router;
   private final Delegator delegator;
   private final PersonalScopes personalScopes;
@@ -111,7 +112,6 @@ public final class FederationNode implements Federation, AutoCloseable {
             watcher);
     authorizer = new PrimaryAuthorizer(site, cluster, transport, calls);
     handoffs = new HandoffLimiter(site, cluster, config, scheduler, links, meters);
-    initializer = new ProjectInitializer(site, cluster, scheduler, calls);
     LeaseSteps leaseSteps = new LeaseSteps(site, cluster, config, links, handoffs, streams, calls);
     router =
         new CommandRouter(
@@ -124,11 +124,12 @@ public final class FederationNode implements Federation, AutoCloseable {
             transport,
             calls,
             leaseSteps,
-            initializer,
+            this::reconcileForRouter,
             meters);
+    reconciler = new ProjectReconciler(site, cluster, scheduler, links, calls, router);
     new ForwardReceiver(site, cluster, config, scheduler, router, handoffs).registerMethods(calls);
 
-    delegator = new Delegator(site, cluster, config, scheduler, clock, links, calls, initializer);
+    delegator = new Delegator(site, cluster, config, scheduler, clock, links, calls, reconciler);
     personalScopes = new PersonalScopes(site, cluster, scheduler, clock, links, router, delegator);
     activity = new ActivityObserver(site, cluster, config, scheduler, delegator, meters);
     leaseDefaults = new LeaseDefaults(site, cluster, scheduler, links, calls, router);
@@ -147,15 +148,16 @@ public final class FederationNode implements Federation, AutoCloseable {
             transport,
             digests,
             new HistoryUploader(site, cluster, scheduler, transport, receiver),
-            new LostProjects(site, cluster, transport, initializer));
+            new LostProjects(site, cluster, transport, reconciler));
     recovery =
-        new SiteRecovery(site, cluster, scheduler, transport, digests, historyReplacer, meters);
+        new SiteRecovery(
+            site, cluster, scheduler, transport, digests, historyReplacer, reconciler, meters);
     verifier =
         new SiteVerifier(site, cluster, scheduler, links, digests, monitor, recovery, meters);
     startupCheck = new StartupCheck(site, cluster, config, links, verifier);
     membership =
         new SiteMembership(
-            site, cluster, config, scheduler, links, recovery, initializer, delegator);
+            site, cluster, config, scheduler, links, recovery, reconciler, delegator);
 
     List.of(watcher, streams, receiver, handoffs, activity, leaseReconciler)
         .forEach(cluster::addRecordListener);
@@ -169,7 +171,7 @@ public final class FederationNode implements Federation, AutoCloseable {
     startupCheck.start(scheduler);
     streams.start();
     handoffs.start();
-    initializer.start();
+    reconciler.start();
     activity.start();
     delegator.start();
     leaseDefaults.start();
@@ -266,10 +268,11 @@ public final class FederationNode implements Federation, AutoCloseable {
     router.borrowLease(projectId, scope);
   }
 
+  @CanIgnoreReturnValue
   @Override
-  public void initializeProject(long projectId) {
+  public boolean reconcileProject(long projectId) {
     admission.getCurrentTask().beginCommand();
-    initializer.initializeProject(projectId);
+    return reconciler.reconcileProject(projectId);
   }
 
   @Override
@@ -371,5 +374,10 @@ public final class FederationNode implements Federation, AutoCloseable {
 
   private static boolean isSiteLocal(Command command) {
     return command.hasLocalWrite() || command.hasPurgeProject() || command.hasClearStreamFault();
+  }
+
+  /** The router and the reconciler call each other, so the router is constructed with this. */
+  private void reconcileForRouter(long projectId) {
+    reconciler.reconcileProject(projectId);
   }
 }

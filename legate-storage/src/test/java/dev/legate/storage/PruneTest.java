@@ -16,6 +16,7 @@ import dev.legate.core.kv.Table;
 import dev.legate.core.proto.Command;
 import dev.legate.core.proto.ObjectPayload;
 import dev.legate.core.proto.ProjectSnapshotChunk;
+import dev.legate.core.proto.ProjectSpec;
 import dev.legate.core.proto.PruneObjects;
 import dev.legate.core.proto.SnapshotEntry;
 import dev.legate.core.proto.StreamHead;
@@ -295,7 +296,7 @@ class PruneTest extends StoreFixture {
   void purgeRemovesAllObjectsAndFiles() throws IOException {
     node.push(history, "large", commitLargeFile(1));
     node.execute(Command.newBuilder().setRetireSite(TestNode.PEER));
-    node.execute(Command.newBuilder().setSetClosed(true));
+    node.execute(Command.newBuilder().setApplySpec(ProjectSpec.newBuilder().setClosed(true)));
 
     node.execute(Command.newBuilder().setPurgeProject(true));
     node.deleteOrphans(Instant.MAX);

@@ -57,6 +57,9 @@ final class CatalogTables {
    */
   static final Table<Long> PROJECT_IDS_BY_FORMER_NAME = Table.ofLongs(0x57);
 
+  /** Keyed by (spec_version, project ID). Omits projects that have not changed since format 5. */
+  static final Table<Project> PROJECTS_BY_SPEC_VERSION = Table.ofMessages(0x76, Project.parser());
+
   static final Table<Project> DELETED_PROJECTS = Table.ofMessages(0x54, Project.parser());
 
   /** Keyed by (grantee ID, owner, name), so that a page of a user's projects needs no sort. */

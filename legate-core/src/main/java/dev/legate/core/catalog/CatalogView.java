@@ -224,6 +224,12 @@ public final class CatalogView {
     return tables.streamRange(CatalogTables.PROJECTS, Key.of(afterId + 1), Key.EMPTY);
   }
 
+  /** Streams the projects after ({@code specVersion}, {@code projectId}), in that order. */
+  public Stream<Project> streamProjectsBySpecVersion(long specVersion, long projectId) {
+    return tables.streamRange(
+        CatalogTables.PROJECTS_BY_SPEC_VERSION, Key.of(specVersion).add(projectId + 1), Key.EMPTY);
+  }
+
   /** Returns the ID of the newest project, or 0. */
   public long getLastProjectId() {
     return tables

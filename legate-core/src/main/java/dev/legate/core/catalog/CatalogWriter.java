@@ -257,6 +257,10 @@ final class CatalogWriter {
     Lifecycle lifecycle = project.getLifecycle();
     List<Row<?>> rows = new ArrayList<>();
     rows.add(new Row<>(CatalogTables.PROJECTS, Key.of(project.getId()), project));
+    if (project.getSpecVersion() > 0) {
+      Key key = Key.of(project.getSpecVersion()).add(project.getId());
+      rows.add(new Row<>(CatalogTables.PROJECTS_BY_SPEC_VERSION, key, project));
+    }
     if (lifecycle == Lifecycle.DELETED) {
       rows.add(new Row<>(CatalogTables.DELETED_PROJECTS, Key.of(project.getId()), project));
       return rows;

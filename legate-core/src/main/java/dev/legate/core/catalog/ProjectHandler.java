@@ -36,6 +36,7 @@ final class ProjectHandler {
             .setDefaultBranch(
                 project.getDefaultBranch().isEmpty() ? "main" : project.getDefaultBranch())
             .setLifecycle(Lifecycle.ACTIVE)
+            .setSpecVersion(catalog.getVersion() + 1)
             .setCreatedAtMillis(transaction.timeMillis())
             .setUpdatedAtMillis(transaction.timeMillis()));
     grantAdminToActor(id, project.getOwnerId());
@@ -78,6 +79,9 @@ final class ProjectHandler {
       throw new RefusedException(
           Code.CONFLICT,
           "project %d cannot be both erased and restored".formatted(project.getId()));
+    }
+    if (ProjectSpecs.changesSpec(previous, project)) {
+      project.setSpecVersion(catalog.getVersion() + 1);
     }
     if (!project.build().equals(previous)) {
       // The notices of late writes cover the time since the request to delete the project.

@@ -7,9 +7,6 @@ import dev.legate.core.CommandContext;
 import dev.legate.core.InvariantViolationException;
 import dev.legate.core.ProjectView;
 import dev.legate.core.RefusedException;
-import dev.legate.core.kv.Key;
-import dev.legate.core.kv.MutableTables;
-import dev.legate.core.kv.Table;
 import dev.legate.core.lease.Leases;
 import dev.legate.core.lease.Placement;
 import dev.legate.core.lease.ScopeQueries;
@@ -17,7 +14,6 @@ import dev.legate.core.lease.Scopes;
 import dev.legate.core.number.ReviewNumbers;
 import dev.legate.core.number.UniqueIds;
 import dev.legate.core.proto.Change;
-import dev.legate.core.proto.Command;
 import dev.legate.core.proto.JoinSites;
 import dev.legate.core.proto.LeasePin;
 import dev.legate.core.proto.Refusal.Code;
@@ -28,25 +24,11 @@ import java.util.Optional;
 
 /** The sites of a project: joining, incarnations and closing. */
 public final class Membership {
-  /** Site-local: the highest {@code lifecycle_version} that has closed or reopened the project. */
-  private static final Table<Long> LIFECYCLE_VERSIONS = Table.ofLongs(0xc8);
-
   private Membership() {}
-
-  /** Returns false if a later change of the lifecycle has overtaken {@code command}. */
-  public static boolean admitLifecycleVersion(MutableTables tables, Command command) {
-    // A restore can take the catalog back to an earlier version.
-    Key key = Key.of(command.getIncarnation());
-    if (command.getLifecycleVersion() < tables.find(LIFECYCLE_VERSIONS, key).orElse(0L)) {
-      return false;
-    }
-    tables.put(LIFECYCLE_VERSIONS, key, command.getLifecycleVersion());
-    return true;
-  }
 
   /** Writes the project's first change, if this site is the primary and the project is new. */
   public static void createIfMissing(CommandContext context, JoinSites join) {
-    if (context.view().state().getSitesCount() > 0 || join.getExistingOnly()) {
+    if (context.view().state().getSitesCount() > 0) {
       return;
     }
     if (context.view().log().isInstallingSnapshot()) {
@@ -59,9 +41,6 @@ public final class Membership {
     join(context, context.site(), /* index= */ 0, /* incarnation= */ 0);
     if (context.view().projectId() != ProjectView.CATALOG_ID) {
       Protection.protect(context, Protection.DEFAULT_RULE);
-      if (!join.getDefaultBranch().isEmpty()) {
-        Protection.protectDefaultBranch(context, join.getDefaultBranch());
-      }
     }
   }
 

@@ -26,6 +26,7 @@ import dev.legate.core.proto.CommitStatus.State;
 import dev.legate.core.proto.Delegation;
 import dev.legate.core.proto.MergeQueueEntry;
 import dev.legate.core.proto.ProjectSnapshotChunk;
+import dev.legate.core.proto.ProjectSpec;
 import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.proto.RescueBatch;
 import dev.legate.core.proto.Review;
@@ -93,7 +94,7 @@ class CommandCostTest extends TwoSiteFixture {
     for (int index = 0; index < 11_000; index++) {
       frankfurt.accept(frankfurt.buildUpload());
     }
-    frankfurt.accept(Command.newBuilder().setSetClosed(true));
+    frankfurt.accept(Command.newBuilder().setApplySpec(ProjectSpec.newBuilder().setClosed(true)));
     frankfurt.deliverTo(bangalore);
     bangalore.deliverTo(frankfurt);
     // A site refuses a snapshot whose records it already has.
@@ -307,7 +308,7 @@ class CommandCostTest extends TwoSiteFixture {
           .addEncodedRecords(
               frankfurt.buildDeliveries(bangalore).getFirst().getApplyRecord().getEncodedRecord());
       costs.measure(bangalore, early);
-      measure(command -> command.setSetClosed(true));
+      measure(command -> command.setApplySpec(ProjectSpec.newBuilder().setClosed(true)));
       costs.measure(frankfurt, Command.newBuilder().setRetireSite(bangalore.name));
     }
 

@@ -22,6 +22,7 @@ import dev.legate.core.proto.CommandResult;
 import dev.legate.core.proto.Comment;
 import dev.legate.core.proto.MergeOptions;
 import dev.legate.core.proto.ProjectRecord;
+import dev.legate.core.proto.ProjectSpec;
 import dev.legate.core.proto.ProtectionRule;
 import dev.legate.core.proto.RefState;
 import dev.legate.core.proto.Refusal.Code;
@@ -400,7 +401,7 @@ class ReviewStateMachineTest extends TwoSiteFixture {
             ASHA,
             number,
             command -> command.setEnableAutoMerge(MergeOptions.getDefaultInstance())));
-    frankfurt.accept(Command.newBuilder().setSetClosed(true));
+    frankfurt.accept(Command.newBuilder().setApplySpec(ProjectSpec.newBuilder().setClosed(true)));
     exchangeRecords();
     exchangeRecords();
 

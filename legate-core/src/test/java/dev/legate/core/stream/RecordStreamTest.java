@@ -10,6 +10,7 @@ import dev.legate.core.proto.Command;
 import dev.legate.core.proto.LogState;
 import dev.legate.core.proto.ProjectRecord;
 import dev.legate.core.proto.ProjectSnapshotChunk;
+import dev.legate.core.proto.ProjectSpec;
 import dev.legate.core.proto.RefHistoryEntry;
 import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.proto.TrimLog;
@@ -125,7 +126,7 @@ class RecordStreamTest extends TwoSiteFixture {
 
   @Test
   void confirmsCloseRequestThatArrivesInASnapshot() {
-    frankfurt.accept(Command.newBuilder().setSetClosed(true));
+    frankfurt.accept(Command.newBuilder().setApplySpec(ProjectSpec.newBuilder().setClosed(true)));
 
     bangalore.accept(
         Command.newBuilder()
@@ -227,7 +228,7 @@ class RecordStreamTest extends TwoSiteFixture {
 
   @Test
   void purgesProjectOnlyAfterEveryReplicaHasClosedIt() {
-    frankfurt.accept(Command.newBuilder().setSetClosed(true));
+    frankfurt.accept(Command.newBuilder().setApplySpec(ProjectSpec.newBuilder().setClosed(true)));
     bangalore.accept(bangalore.buildPush("bangalore/a", 2));
     frankfurt.expectRefusal(Command.newBuilder().setPurgeProject(true), Code.CONFLICT);
 

@@ -22,10 +22,10 @@ import dev.legate.core.stream.VersionVectors;
 import dev.legate.federation.SiteMethod;
 import dev.legate.federation.link.SiteTransport;
 import dev.legate.federation.link.SiteTransport.Callers;
+import dev.legate.federation.project.SpecScanner;
 import dev.legate.federation.proto.LostRevocationList;
 import dev.legate.federation.site.Blocking;
 import dev.legate.federation.site.LocalSite;
-import dev.legate.federation.write.ProjectInitializer;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
@@ -164,8 +164,7 @@ final class CatalogReplacer {
   private Empty resumeCatalog(long discardedVersion) {
     site.requireWritable();
     clearStreamFault();
-    site.writeLocal(
-        CATALOG_ID, ProjectInitializer.planReconciliation(site.getIncarnation(site.name())));
+    site.writeLocal(CATALOG_ID, SpecScanner.planReconciliation(site.getIncarnation(site.name())));
     Command increment =
         site.newCommand(CATALOG_ID)
             .setWriteSetting(LocalEntries.deleteKey("catalog_history/" + CATALOG_ID))

@@ -21,10 +21,10 @@ import dev.legate.core.proto.Team;
 import dev.legate.federation.SiteMethod;
 import dev.legate.federation.link.SiteTransport;
 import dev.legate.federation.link.SiteTransport.Callers;
+import dev.legate.federation.project.ProjectReconciler;
 import dev.legate.federation.proto.CreationTimes;
 import dev.legate.federation.proto.RescueTargetRequest;
 import dev.legate.federation.site.LocalSite;
-import dev.legate.federation.write.ProjectInitializer;
 import java.util.List;
 import java.util.Set;
 
@@ -46,14 +46,14 @@ public final class LostProjects {
   private final LocalSite site;
   private final SiteLog cluster;
   private final SiteTransport transport;
-  private final ProjectInitializer initializer;
+  private final ProjectReconciler reconciler;
 
   public LostProjects(
-      LocalSite site, SiteLog cluster, SiteTransport transport, ProjectInitializer initializer) {
+      LocalSite site, SiteLog cluster, SiteTransport transport, ProjectReconciler reconciler) {
     this.site = site;
     this.cluster = cluster;
     this.transport = transport;
-    this.initializer = initializer;
+    this.reconciler = reconciler;
     transport.register(GET_CREATION_TIMES, Callers.PEERS, (_, _, ids) -> getCreationTimes(ids));
     transport.register(
         GET_RESCUE_TARGET,
@@ -160,7 +160,7 @@ public final class LostProjects {
             .findProject(request.getActor().getLogin(), name)
             .map(Project::getId)
             .orElseGet(() -> createTarget(request, name));
-    initializer.initializeProject(targetId);
+    reconciler.reconcileProject(targetId);
     return targetId;
   }
 

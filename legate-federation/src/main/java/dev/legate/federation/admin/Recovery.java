@@ -229,7 +229,7 @@ public final class Recovery {
 
   /**
    * A project that refuses adopts the incarnation with its next write, and {@code
-   * ProjectInitializer} repeats the retirements.
+   * ProjectReconciler} repeats the retirements.
    */
   private void finishRecovery() {
     boolean writable = incarnation <= ReviewNumbers.MAX_INCARNATION;

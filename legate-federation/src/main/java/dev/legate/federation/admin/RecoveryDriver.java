@@ -16,6 +16,7 @@ import dev.legate.core.proto.LocalMutation;
 import dev.legate.core.stream.VersionVectors;
 import dev.legate.federation.SiteMethod;
 import dev.legate.federation.link.SiteTransport;
+import dev.legate.federation.project.ProjectReconciler;
 import dev.legate.federation.proto.DigestRequest;
 import dev.legate.federation.proto.IncarnationReply;
 import dev.legate.federation.site.Blocking;
@@ -45,6 +46,7 @@ final class RecoveryDriver implements Recovery.Environment {
   private final DigestExchange digests;
   private final HistoryReplacer replacer;
   private final CatalogReplacer catalogReplacer;
+  private final ProjectReconciler reconciler;
   private final LfsRecovery lfsRecovery;
   private final Recovery recovery = new Recovery(this);
 
@@ -55,7 +57,9 @@ final class RecoveryDriver implements Recovery.Environment {
       SiteTransport transport,
       DigestExchange digests,
       HistoryReplacer replacer,
-      CatalogReplacer catalogReplacer) {
+      CatalogReplacer catalogReplacer,
+      ProjectReconciler reconciler) {
+    this.reconciler = reconciler;
     this.catalogReplacer = catalogReplacer;
     this.replacer = replacer;
     this.site = site;
@@ -210,7 +214,7 @@ final class RecoveryDriver implements Recovery.Environment {
     LegacySettingsPublisher.deleteObsoleteHooks(site, log);
     lfsRecovery.recoverObjects(listProjectIds());
     if (writable) {
-      LifecycleRepair.repairProjects(site, log);
+      reconciler.reconcileAllProjects();
     }
     site.writeLocal(
         CATALOG_ID,

@@ -15,17 +15,17 @@ import dev.legate.core.proto.SiteState;
 import dev.legate.federation.FederationConfig;
 import dev.legate.federation.link.Links;
 import dev.legate.federation.placement.Delegator;
+import dev.legate.federation.project.ProjectReconciler;
 import dev.legate.federation.proto.SiteAddresses;
 import dev.legate.federation.site.LocalSite;
 import dev.legate.federation.site.Topology;
-import dev.legate.federation.write.ProjectInitializer;
 import dev.legate.storage.scheduler.Scheduler;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 
 /**
- * Adds and retires replicas. Both commit to the catalog only; {@link ProjectInitializer} then
+ * Adds and retires replicas. Both commit to the catalog only; {@link ProjectReconciler} then
  * carries the change to every project.
  */
 public final class SiteMembership {
@@ -35,7 +35,7 @@ public final class SiteMembership {
   private final Scheduler scheduler;
   private final Links links;
   private final SiteRecovery recovery;
-  private final ProjectInitializer initializer;
+  private final ProjectReconciler reconciler;
   private final Delegator delegator;
 
   public SiteMembership(
@@ -45,7 +45,7 @@ public final class SiteMembership {
       Scheduler scheduler,
       Links links,
       SiteRecovery recovery,
-      ProjectInitializer initializer,
+      ProjectReconciler reconciler,
       Delegator delegator) {
     this.site = site;
     this.cluster = cluster;
@@ -53,7 +53,7 @@ public final class SiteMembership {
     this.scheduler = scheduler;
     this.links = links;
     this.recovery = recovery;
-    this.initializer = initializer;
+    this.reconciler = reconciler;
     this.delegator = delegator;
   }
 
@@ -65,7 +65,7 @@ public final class SiteMembership {
 
   /** Returns how many projects have yet to learn of the last change of sites. */
   public long countOutdatedProjects() {
-    return initializer.countOutdatedProjects();
+    return reconciler.countOutdatedProjects();
   }
 
   /**

@@ -14,6 +14,7 @@ import dev.legate.core.proto.LocalMutation;
 import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.site.Membership;
 import dev.legate.federation.link.SiteTransport;
+import dev.legate.federation.project.ProjectReconciler;
 import dev.legate.federation.site.LocalSite;
 import dev.legate.federation.site.Topology;
 import dev.legate.storage.scheduler.Scheduler;
@@ -60,6 +61,7 @@ public final class SiteRecovery {
       SiteTransport transport,
       DigestExchange digests,
       HistoryReplacer replacer,
+      ProjectReconciler reconciler,
       MeterRegistry meters) {
     this.site = site;
     this.cluster = cluster;
@@ -67,7 +69,8 @@ public final class SiteRecovery {
     this.stoppedNodes = new StoppedNodes(site, cluster);
     this.catalogReplacer = new CatalogReplacer(site, cluster, transport, digests, replacer);
     this.driver =
-        new RecoveryDriver(site, cluster, scheduler, transport, digests, replacer, catalogReplacer);
+        new RecoveryDriver(
+            site, cluster, scheduler, transport, digests, replacer, catalogReplacer, reconciler);
     Gauge.builder("legate.site.recovering", () -> readOnly ? 1 : 0).register(meters);
     cluster
         .rpcServer()

@@ -19,9 +19,9 @@ import dev.legate.core.proto.VersionVector;
 import dev.legate.core.stream.VersionVectors;
 import dev.legate.federation.FederationConfig;
 import dev.legate.federation.SiteMethod;
+import dev.legate.federation.project.ProjectReconciler;
 import dev.legate.federation.site.Blocking;
 import dev.legate.federation.site.LocalSite;
-import dev.legate.federation.write.ProjectInitializer;
 import dev.legate.federation.write.SiteCalls;
 import java.time.Duration;
 import java.util.HashMap;
@@ -44,15 +44,15 @@ final class DelegationBarrier {
   private final SiteCluster cluster;
   private final FederationConfig config;
   private final SiteCalls calls;
-  private final ProjectInitializer initializer;
+  private final ProjectReconciler reconciler;
 
   DelegationBarrier(
       LocalSite site,
       SiteCluster cluster,
       FederationConfig config,
       SiteCalls calls,
-      ProjectInitializer initializer) {
-    this.initializer = initializer;
+      ProjectReconciler reconciler) {
+    this.reconciler = reconciler;
     this.site = site;
     this.cluster = cluster;
     this.config = config;
@@ -82,7 +82,7 @@ final class DelegationBarrier {
 
   /** A project accepts a retired site's records, which no fence stops, until it learns of that. */
   private void requireRetirementsComplete() {
-    if (!site.topology().listRetiredSites().isEmpty() && initializer.countOutdatedProjects() > 0) {
+    if (!site.topology().listRetiredSites().isEmpty() && reconciler.countOutdatedProjects() > 0) {
       throw new RefusedException(
           Code.UNAVAILABLE, "some projects lack the current list of sites; try again");
     }

@@ -18,8 +18,8 @@ import dev.legate.core.proto.Refusal.Code;
 import dev.legate.federation.FederationConfig;
 import dev.legate.federation.SiteMethod;
 import dev.legate.federation.link.Links;
+import dev.legate.federation.project.ProjectReconciler;
 import dev.legate.federation.site.LocalSite;
-import dev.legate.federation.write.ProjectInitializer;
 import dev.legate.federation.write.SiteCalls;
 import dev.legate.storage.scheduler.PeriodicTask;
 import dev.legate.storage.scheduler.Scheduler;
@@ -65,7 +65,7 @@ public final class Delegator {
       Clock clock,
       Links links,
       SiteCalls calls,
-      ProjectInitializer initializer) {
+      ProjectReconciler reconciler) {
     this.site = site;
     this.cluster = cluster;
     this.scheduler = scheduler;
@@ -73,7 +73,7 @@ public final class Delegator {
     this.clock = clock;
     this.links = links;
     this.calls = calls;
-    this.barrier = new DelegationBarrier(site, cluster, config, calls, initializer);
+    this.barrier = new DelegationBarrier(site, cluster, config, calls, reconciler);
     calls.register(TRANSFER, (_, _, requests) -> transferAtPrimary(requests));
   }
 

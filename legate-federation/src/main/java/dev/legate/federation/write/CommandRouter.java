@@ -34,6 +34,7 @@ import java.time.Clock;
 import java.util.IdentityHashMap;
 import java.util.UUID;
 import java.util.function.Function;
+import java.util.function.LongConsumer;
 
 /** Performs the actions of each request's {@link Routing} on this node. */
 public final class CommandRouter {
@@ -52,7 +53,7 @@ public final class CommandRouter {
 
   private final LeaseSteps leaseSteps;
   private final LeaseLoans loans;
-  private final ProjectInitializer initializer;
+  private final LongConsumer projectReconciler;
   private final SiteCalls calls;
   private final NodeEnvironment environment;
   private final NumberRefills numbers;
@@ -68,7 +69,7 @@ public final class CommandRouter {
       SiteTransport transport,
       SiteCalls calls,
       LeaseSteps leaseSteps,
-      ProjectInitializer initializer,
+      LongConsumer projectReconciler,
       MeterRegistry meters) {
     this.site = site;
     this.cluster = cluster;
@@ -78,7 +79,7 @@ public final class CommandRouter {
 
     this.leaseSteps = leaseSteps;
     this.loans = new LeaseLoans(site, cluster, calls, leaseSteps, this::execute);
-    this.initializer = initializer;
+    this.projectReconciler = projectReconciler;
     this.calls = calls;
     this.environment = new NodeEnvironment(site, links);
     this.numbers = new NumberRefills(site, cluster, config, scheduler, links, this::execute);
@@ -255,7 +256,7 @@ public final class CommandRouter {
     switch (refusal.getCode()) {
       case LEASE_REQUIRED -> loans.borrowAll(command, refusal.getRequiredScopesList());
       case PROJECT_UNKNOWN ->
-          Preparation.run(() -> initializer.initializeProject(command.getProjectId()));
+          Preparation.run(() -> projectReconciler.accept(command.getProjectId()));
       case PRUNE_EPOCH_CHANGED -> routing.replaceObjects(revalidateObjects(command, refusal));
       case NUMBERS_EXHAUSTED -> {
         if (!numbers.tryRefill(command.getProjectId())) {

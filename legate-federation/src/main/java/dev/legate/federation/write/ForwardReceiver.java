@@ -33,7 +33,6 @@ public final class ForwardReceiver {
           Command.KindCase.UNPROTECT_PATTERN,
           Command.KindCase.LOCK_LFS_PATH,
           Command.KindCase.RELEASE_LFS_LOCK_ID,
-          Command.KindCase.SET_CLOSED,
           Command.KindCase.GRANT_LEASE,
           Command.KindCase.LEND_LEASE,
           Command.KindCase.PIN_LEASE,

@@ -26,7 +26,7 @@ import java.util.regex.Pattern;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Background work on the catalog: the first administrator, pending closings and erasure. */
+/** Background work on the catalog: the first administrator and erasure. */
 final class CatalogMaintenance implements AutoCloseable {
   private static final Logger logger = LoggerFactory.getLogger(CatalogMaintenance.class);
 
@@ -37,7 +37,6 @@ final class CatalogMaintenance implements AutoCloseable {
   private final Catalog catalog;
   private final SiteCluster cluster;
   private final Federation federation;
-  private final ProjectCloser closer;
   private final CatalogConfig config;
 
   private final PeriodicTask task;
@@ -48,13 +47,11 @@ final class CatalogMaintenance implements AutoCloseable {
       Catalog catalog,
       SiteCluster cluster,
       Federation federation,
-      ProjectCloser closer,
       CatalogConfig config,
       Scheduler scheduler) {
     this.catalog = catalog;
     this.cluster = cluster;
     this.federation = federation;
-    this.closer = closer;
     this.config = config;
 
     this.task = scheduler.createWorker("catalog-maintenance", INTERVAL, this::runOnce);
@@ -70,7 +67,7 @@ final class CatalogMaintenance implements AutoCloseable {
     task.close();
   }
 
-  /** Returns whether this node is not ready yet, or a closing is pending. */
+  /** Returns whether this node is not ready yet. */
   private boolean runOnce() throws IOException {
     if (!cluster.isReady() || !cluster.catalog().exists()) {
       return true;
@@ -81,16 +78,12 @@ final class CatalogMaintenance implements AutoCloseable {
       }
       hasFirstAdmin = true;
     }
-    boolean leader = cluster.isLeader(SiteCluster.METADATA_SHARD_ID);
-    if (leader && federation.sites().stream().allMatch(federation::isConnected)) {
-      closer.resumeClosings();
-    }
     if (nextPurge.isExpired()) {
       nextPurge =
           Deadline.after(Comparators.min(config.deletedProjectRetention(), MAX_PURGE_INTERVAL));
       catalog.view().streamDeletedProjects().forEach(this::purgeIfDue);
     }
-    return leader && !catalog.view().listClosingProjects().isEmpty();
+    return false;
   }
 
   private boolean isCoordinator() {

@@ -55,12 +55,11 @@ public final class CatalogModule implements AutoCloseable {
         .rpcServer()
         .register(AdminRecovery.CHECK_LOGIN, (_, login) -> recovery.checkLogin(login.getValue()));
     organizations = new OrganizationService(catalog);
-    ProjectCloser closer = new ProjectCloser(catalog, cluster, federation);
     defaultBranches = new DefaultBranches(catalog, cluster, federation);
-    projects = new ProjectService(catalog, federation, closer, defaultBranches);
+    projects = new ProjectService(catalog, federation, defaultBranches);
     statistics = new ProjectStatisticsReader(cluster);
     protection = new ProtectionService(catalog, cluster, federation);
-    maintenance = new CatalogMaintenance(catalog, cluster, federation, closer, config, scheduler);
+    maintenance = new CatalogMaintenance(catalog, cluster, federation, config, scheduler);
     TeamMirror teams = new TeamMirror(catalog, federation, clock);
     groupDelivery =
         scheduler.createTask(

@@ -1,13 +1,14 @@
 package dev.legate.server.catalog;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import dev.legate.cluster.concurrent.Deadline;
 import dev.legate.core.OutcomeUnknownException;
 import dev.legate.core.RefusedException;
 import dev.legate.core.catalog.CatalogView;
 import dev.legate.core.proto.Account;
 import dev.legate.core.proto.Actor;
 import dev.legate.core.proto.CatalogCommand;
-import dev.legate.core.proto.CommandResult;
 import dev.legate.core.proto.Grant;
 import dev.legate.core.proto.Project;
 import dev.legate.core.proto.Refusal.Code;
@@ -20,28 +21,29 @@ import dev.legate.server.auth.Principal;
 import dev.legate.server.auth.ProjectAccess;
 import dev.legate.server.auth.ProjectPermissions;
 import dev.legate.server.auth.TokenScope;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Projects, their settings and their grants. */
 public final class ProjectService {
+  private static final Logger logger = LoggerFactory.getLogger(ProjectService.class);
+  private static final Duration CLOSING_TIMEOUT = Duration.ofSeconds(5);
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
+
   private final Catalog catalog;
   private final Federation federation;
-  private final ProjectCloser closer;
   private final DefaultBranches defaultBranches;
 
   /** A direct grant. {@code name} is a user's login or a team's slug. */
   public record Member(long id, String name, boolean team, Permission permission) {}
 
-  ProjectService(
-      Catalog catalog,
-      Federation federation,
-      ProjectCloser closer,
-      DefaultBranches defaultBranches) {
+  ProjectService(Catalog catalog, Federation federation, DefaultBranches defaultBranches) {
     this.catalog = catalog;
     this.federation = federation;
-    this.closer = closer;
     this.defaultBranches = defaultBranches;
   }
 
@@ -60,7 +62,7 @@ public final class ProjectService {
                 .setCreateProject(settings.toBuilder().setOwnerId(owner.getId())),
             requestId);
     try {
-      federation.initializeProject(id);
+      federation.reconcileProject(id);
       if (reusesName) {
         // A rename at another site has expired no copy at this one.
         catalog.expireOlderCopies();
@@ -115,17 +117,16 @@ public final class ProjectService {
     if (archived) {
       return access.project().getLifecycle() == Project.Lifecycle.ARCHIVED
           ? updateProject(access, update, requestId)
-          : closer.awaitClosed(
+          : awaitReconciliation(
               executeUpdate(access, update.setLifecycle(Project.Lifecycle.ARCHIVING), requestId));
     }
-    // The catalog goes first, because it refuses while a deletion is in progress.
     Project project =
         executeUpdate(access, update.setLifecycle(Project.Lifecycle.ACTIVE), requestId);
-    CommandResult result = closer.reopenProject(access.newCommand(requestId));
-    if (result.hasRefusal()) {
+    try {
+      federation.reconcileProject(project.getId());
+    } catch (RefusedException e) {
       throw new OutcomeUnknownException(
-          "the project is still read-only; repeat the request: "
-              + result.getRefusal().getMessage());
+          "the project was unarchived, but is not writable yet: " + e.getMessage(), e);
     }
     return project;
   }
@@ -134,7 +135,7 @@ public final class ProjectService {
   @CanIgnoreReturnValue
   public Project deleteProject(ProjectAccess access, String requestId) {
     Project project =
-        closer.awaitClosed(setLifecycle(access, Project.Lifecycle.DELETING, requestId));
+        awaitReconciliation(setLifecycle(access, Project.Lifecycle.DELETING, requestId));
     catalog.expireOlderCopies();
     return project;
   }
@@ -151,13 +152,11 @@ public final class ProjectService {
     if (project.getLifecycle() != Project.Lifecycle.DELETED) {
       throw new RefusedException(Code.CONFLICT, "project %d is not deleted".formatted(projectId));
     }
-    if (!project.getPurged()) {
-      closer.closeDeletedProject(projectId);
-    }
-    return setLifecycle(
-        new ProjectAccess(project, caller, Permission.ADMIN, catalog.view().getVersion()),
-        Project.Lifecycle.ARCHIVED,
-        requestId);
+    return awaitReconciliation(
+        setLifecycle(
+            new ProjectAccess(project, caller, Permission.ADMIN, catalog.view().getVersion()),
+            Project.Lifecycle.ARCHIVED,
+            requestId));
   }
 
   public List<Member> listMembers(ProjectAccess access) {
@@ -178,6 +177,27 @@ public final class ProjectService {
             .setRole(permission.toRole());
     catalog.execute(
         access.toCatalogActor(), CatalogCommand.newBuilder().setPutGrant(grant), requestId);
+  }
+
+  /** Returns the project once it is closed, or as it is if a site does not confirm promptly. */
+  private Project awaitReconciliation(Project project) {
+    Deadline deadline = Deadline.after(CLOSING_TIMEOUT);
+    while (!tryReconcile(project)
+        && federation.sites().stream().allMatch(federation::isConnected)
+        && !deadline.isExpired()) {
+      Uninterruptibles.sleepUninterruptibly(POLL_INTERVAL);
+    }
+    catalog.syncAllNodes();
+    return catalog.syncView().requireProject(project.getId());
+  }
+
+  private boolean tryReconcile(Project project) {
+    try {
+      return federation.reconcileProject(project.getId());
+    } catch (RefusedException | OutcomeUnknownException e) {
+      logger.debug("Reconciliation continues in the background: projectId={}", project.getId(), e);
+      return false;
+    }
   }
 
   private static Member describeGrant(CatalogView view, Grant grant) {

@@ -13,6 +13,7 @@ import dev.legate.core.proto.LeasePin;
 import dev.legate.core.proto.MergeOptions;
 import dev.legate.core.proto.MergeQueueEntry;
 import dev.legate.core.proto.NewComment;
+import dev.legate.core.proto.ProjectSpec;
 import dev.legate.core.proto.PublishComments;
 import dev.legate.core.proto.RefUpdate;
 import dev.legate.core.proto.ReplaceQueueEntry;
@@ -122,7 +123,9 @@ final class Workload {
               .setPinLease(
                   LeasePin.newBuilder().setScope(scope).setSite(random.nextBoolean() ? site : ""));
       case 7 -> Command.newBuilder().setSkipNumbersThrough(random.nextInt(80));
-      case 8, 9 -> Command.newBuilder().setSetClosed(random.nextInt(30) == 0);
+      case 8, 9 ->
+          Command.newBuilder()
+              .setApplySpec(ProjectSpec.newBuilder().setClosed(random.nextInt(30) == 0));
       case 10 -> Commands.createPlacement(view);
       case 11 -> Commands.createLoan(scope, site);
       default -> Commands.createGrant(scope, site).setActor(Commands.createActor(1));

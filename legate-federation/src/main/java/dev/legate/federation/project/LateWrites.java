@@ -1,4 +1,4 @@
-package dev.legate.server.catalog;
+package dev.legate.federation.project;
 
 import com.google.common.collect.HashBasedTable;
 import com.google.common.collect.Table;

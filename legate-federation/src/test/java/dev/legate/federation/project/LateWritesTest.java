@@ -1,4 +1,4 @@
-package dev.legate.server.catalog;
+package dev.legate.federation.project;
 
 import static dev.legate.core.RefusedException.requireAccepted;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -10,6 +10,7 @@ import dev.legate.core.kv.WriteBuffer;
 import dev.legate.core.proto.Actor;
 import dev.legate.core.proto.Command;
 import dev.legate.core.proto.JoinSites;
+import dev.legate.core.proto.ProjectSpec;
 import dev.legate.core.proto.RescueNotice;
 import org.junit.jupiter.api.Test;
 
@@ -26,7 +27,8 @@ class LateWritesTest {
         1000, Command.newBuilder().setJoinSites(JoinSites.newBuilder().addSites(PRIMARY)));
     executeCommand(2000, createPush("refs/heads/before"));
     executeCommand(4000, createPush("refs/heads/after"));
-    executeCommand(5000, Command.newBuilder().setSetClosed(true));
+    executeCommand(
+        5000, Command.newBuilder().setApplySpec(ProjectSpec.newBuilder().setClosed(true)));
 
     assertThat(
             LateWrites.listNotices(

@@ -1,0 +1,81 @@
+package dev.legate.core.catalog;
+
+import dev.legate.core.CommandContext;
+import dev.legate.core.kv.Key;
+import dev.legate.core.kv.MutableTables;
+import dev.legate.core.kv.Table;
+import dev.legate.core.proto.Command;
+import dev.legate.core.proto.Project;
+import dev.legate.core.proto.Project.Lifecycle;
+import dev.legate.core.proto.ProjectOrBuilder;
+import dev.legate.core.proto.ProjectSpec;
+import dev.legate.core.ref.Protection;
+import dev.legate.core.site.Membership;
+import dev.legate.core.site.Retirement;
+
+/**
+ * Derives a project's specification from the catalog, and applies it in the project's shard, which
+ * cannot read the catalog.
+ */
+public final class ProjectSpecs {
+  /**
+   * Site-local: the highest applied {@code ProjectSpec.version}. The key is the site's incarnation,
+   * because a restore can take the catalog back to an earlier version.
+   */
+  private static final Table<Long> APPLIED_VERSIONS = Table.ofLongs(0xf5);
+
+  private ProjectSpecs() {}
+
+  /**
+   * Adds the fields of {@code project} to {@code sharedSpec}, which all projects have in common.
+   */
+  public static ProjectSpec.Builder createSpec(ProjectSpec sharedSpec, Project project) {
+    return sharedSpec.toBuilder()
+        .setVersion(project.getSpecVersion())
+        .setDefaultBranch(project.getDefaultBranch())
+        .setClosed(project.getLifecycle() != Lifecycle.ACTIVE)
+        .setExistingOnly(project.getLifecycle() == Lifecycle.DELETED);
+  }
+
+  /** Returns whether an update from {@code previous} needs a new {@code spec_version}. */
+  static boolean changesSpec(Project previous, ProjectOrBuilder updated) {
+    return previous.getLifecycle() != updated.getLifecycle();
+  }
+
+  /** Returns {@code command} without its lifecycle if a later specification has been applied. */
+  public static Command admitVersion(MutableTables tables, Command command) {
+    ProjectSpec spec = command.getApplySpec();
+    if (!spec.hasClosed()) {
+      return command;
+    }
+    Key key = Key.of(command.getIncarnation());
+    if (spec.getVersion() < tables.find(APPLIED_VERSIONS, key).orElse(0L)) {
+      // The lists of sites only grow, so an outdated specification cannot undo a later one.
+      return command.toBuilder().setApplySpec(spec.toBuilder().clearClosed()).build();
+    }
+    tables.put(APPLIED_VERSIONS, key, spec.getVersion());
+    return command;
+  }
+
+  /** Starts the first record of a missing project, unless {@code spec} is for an existing one. */
+  public static void createIfMissing(CommandContext context, ProjectSpec spec) {
+    if (context.view().state().getSitesCount() > 0 || spec.getExistingOnly()) {
+      return;
+    }
+    Membership.createIfMissing(context, spec.getSites());
+    if (!spec.getDefaultBranch().isEmpty()) {
+      Protection.protectDefaultBranch(context, spec.getDefaultBranch());
+    }
+  }
+
+  /** Emits the differences between the project and {@code spec}, so a repeat writes no record. */
+  public static void applySpec(CommandContext context, ProjectSpec spec) {
+    // Retirements come first, because a reopening needs the confirmation of every active site.
+    spec.getRetiredSitesList().forEach(site -> Retirement.retire(context, site));
+    if (spec.hasClosed()) {
+      Membership.setClosed(context, spec.getClosed());
+    }
+    // Sites join last, because one that joins a closed project has nothing to confirm.
+    Membership.joinSites(context, spec.getSites());
+  }
+}

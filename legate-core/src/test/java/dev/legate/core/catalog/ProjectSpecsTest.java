@@ -1,0 +1,98 @@
+package dev.legate.core.catalog;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.legate.core.TestSite;
+import dev.legate.core.proto.Command;
+import dev.legate.core.proto.JoinSites;
+import dev.legate.core.proto.Project;
+import dev.legate.core.proto.Project.Lifecycle;
+import dev.legate.core.proto.ProjectSpec;
+import dev.legate.core.proto.Refusal.Code;
+import org.junit.jupiter.api.Test;
+
+class ProjectSpecsTest {
+  private final TestSite frankfurt = new TestSite("frankfurt");
+  private final TestSite bangalore = new TestSite("bangalore");
+  private final ProjectSpec.Builder sharedSpec =
+      ProjectSpec.newBuilder()
+          .setSites(JoinSites.newBuilder().addSites("frankfurt").addSites("bangalore"));
+
+  @Test
+  void firstRecordProtectsTheDefaultBranchAndARepeatWritesNothing() {
+    assertThat(frankfurt.accept(buildCommand(1, Lifecycle.ACTIVE)).getSequence()).isEqualTo(1);
+
+    assertThat(frankfurt.view().isProtected("refs/heads/trunk")).isTrue();
+    assertThat(frankfurt.getOwner("bangalore/topic")).isEqualTo("bangalore");
+    assertThat(frankfurt.accept(buildCommand(1, Lifecycle.ACTIVE)).getSequence()).isZero();
+  }
+
+  @Test
+  void repeatKeepsTheRemovalOfTheDefaultBranchRule() {
+    frankfurt.accept(buildCommand(1, Lifecycle.ACTIVE));
+    frankfurt.accept(Command.newBuilder().setUnprotectPattern("trunk"));
+
+    frankfurt.accept(buildCommand(2, Lifecycle.ACTIVE));
+
+    assertThat(frankfurt.view().isProtected("refs/heads/trunk")).isFalse();
+  }
+
+  @Test
+  void missingArchivedProjectIsCreatedClosedAndADeletedOneIsNotCreated() {
+    frankfurt.expectRefusal(buildCommand(1, Lifecycle.DELETED), Code.PROJECT_UNKNOWN);
+
+    frankfurt.accept(buildCommand(2, Lifecycle.ARCHIVED));
+
+    assertThat(frankfurt.view().isClosedEverywhere()).isTrue();
+  }
+
+  @Test
+  void outdatedVersionAddsItsSitesButKeepsTheLaterLifecycle() {
+    frankfurt.accept(buildCommand(1, Lifecycle.ACTIVE));
+    frankfurt.accept(buildCommand(3, Lifecycle.ARCHIVING));
+    exchangeRecords();
+    sharedSpec.getSitesBuilder().addSites("austin");
+
+    frankfurt.accept(buildCommand(2, Lifecycle.ACTIVE));
+
+    assertThat(frankfurt.view().findSite("austin")).isPresent();
+    assertThat(frankfurt.view().isClosedEverywhere()).isTrue();
+  }
+
+  @Test
+  void restoredPrimaryAppliesALowerVersion() {
+    frankfurt.accept(buildCommand(3, Lifecycle.ARCHIVED));
+    frankfurt.incarnation = 1;
+
+    frankfurt.accept(buildCommand(2, Lifecycle.ACTIVE));
+
+    assertThat(frankfurt.view().isClosed()).isFalse();
+  }
+
+  @Test
+  void reopeningWaitsForAReplicaUntilItIsRetired() {
+    frankfurt.accept(buildCommand(1, Lifecycle.ACTIVE));
+    frankfurt.accept(buildCommand(2, Lifecycle.ARCHIVING));
+    frankfurt.expectRefusal(buildCommand(3, Lifecycle.ACTIVE), Code.CONFLICT);
+    sharedSpec.addRetiredSites("bangalore").getSitesBuilder().setSites(1, "");
+
+    frankfurt.accept(buildCommand(3, Lifecycle.ACTIVE));
+
+    assertThat(frankfurt.view().isClosed()).isFalse();
+  }
+
+  private void exchangeRecords() {
+    frankfurt.deliverTo(bangalore);
+    bangalore.deliverTo(frankfurt);
+  }
+
+  private Command.Builder buildCommand(long version, Lifecycle lifecycle) {
+    Project project =
+        Project.newBuilder()
+            .setSpecVersion(version)
+            .setLifecycle(lifecycle)
+            .setDefaultBranch("trunk")
+            .build();
+    return Command.newBuilder().setApplySpec(ProjectSpecs.createSpec(sharedSpec.build(), project));
+  }
+}
