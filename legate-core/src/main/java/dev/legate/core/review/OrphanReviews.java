@@ -17,6 +17,8 @@ import dev.legate.core.proto.ReviewUpdate;
 import dev.legate.core.proto.ReviewUser;
 import dev.legate.core.proto.ThreadResolution;
 import dev.legate.core.proto.WriteStamp;
+import dev.legate.core.release.ReleaseAssets;
+import dev.legate.core.release.Releases;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.LinkedHashMap;
@@ -99,13 +101,10 @@ public final class OrphanReviews {
     view.forEachStatus(row ->
         visitor.accept(
             new Row(newChange(0).setStatus(row).build(), row.getCreated(), row.getCreator())));
-    copy.tables()
-        .forEach(
-            ReviewTables.RELEASES,
-            row ->
-                visitor.accept(
-                    new Row(
-                        newChange(0).setRelease(row).build(), row.getUpdated(), row.getAuthor())));
+    new Releases(copy)
+        .forEachRelease(row ->
+            visitor.accept(
+                new Row(newChange(0).setRelease(row).build(), row.getUpdated(), row.getAuthor())));
     new ReleaseAssets(copy)
         .forEachAsset(row ->
             visitor.accept(

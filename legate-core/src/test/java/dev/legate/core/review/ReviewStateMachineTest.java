@@ -21,6 +21,7 @@ import dev.legate.core.proto.Command;
 import dev.legate.core.proto.CommandResult;
 import dev.legate.core.proto.MergeOptions;
 import dev.legate.core.proto.ProjectRecord;
+import dev.legate.core.proto.ProjectSpec;
 import dev.legate.core.proto.ProtectionRule;
 import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.proto.Review;
@@ -363,7 +364,7 @@ class ReviewStateMachineTest extends TwoSiteFixture {
             ASHA,
             number,
             command -> command.setEnableAutoMerge(MergeOptions.getDefaultInstance())));
-    frankfurt.accept(Command.newBuilder().setSetClosed(true));
+    frankfurt.accept(Command.newBuilder().setApplySpec(ProjectSpec.newBuilder().setClosed(true)));
     exchangeRecords();
     exchangeRecords();
 
