@@ -1,6 +1,7 @@
 package dev.legate.core;
 
 import dev.legate.core.catalog.CatalogStateMachine;
+import dev.legate.core.catalog.ProjectSpecs;
 import dev.legate.core.lease.Delegations;
 import dev.legate.core.lease.Leases;
 import dev.legate.core.lease.Placement;
@@ -14,10 +15,10 @@ import dev.legate.core.proto.StoredFile;
 import dev.legate.core.ref.Protection;
 import dev.legate.core.ref.PushHandler;
 import dev.legate.core.review.Drafts;
-import dev.legate.core.review.MissedStatuses;
 import dev.legate.core.review.ReviewStateMachine;
 import dev.legate.core.site.Membership;
 import dev.legate.core.site.Retirement;
+import dev.legate.core.status.MissedStatuses;
 import dev.legate.core.stream.EarlyRecords;
 
 /** Dispatches the commands that write a record in the local site's stream. */
@@ -28,6 +29,8 @@ final class CommandHandlers {
     Command command = context.command();
     if (command.hasJoinSites()) {
       Membership.createIfMissing(context, command.getJoinSites());
+    } else if (command.hasApplySpec()) {
+      ProjectSpecs.createIfMissing(context, command.getApplySpec());
     }
     checkCommand(context);
     switch (command.getKindCase()) {
@@ -51,7 +54,7 @@ final class CommandHandlers {
       case APPLY_EARLY -> EarlyRecords.handle(requireOpen(context), command.getApplyEarly());
       case WRITE_DRAFT -> Drafts.writeDraft(requireOpen(context), command.getWriteDraft());
       case WRITE_SETTING -> SiteSettings.write(context, command.getWriteSetting());
-      case SET_CLOSED -> Membership.setClosed(context, command.getSetClosed());
+      case APPLY_SPEC -> ProjectSpecs.applySpec(context, command.getApplySpec());
       case JOIN_SITES -> Membership.joinSites(context, command.getJoinSites());
       case GRANT_LEASE ->
           Leases.grant(

@@ -1,8 +1,8 @@
 package dev.legate.cli.cluster;
 
-import dev.legate.cli.CommandException;
 import static java.util.Objects.requireNonNull;
 
+import dev.legate.cli.CommandException;
 import dev.legate.cluster.admin.Salvage;
 import dev.legate.cluster.backup.BackupDirectory;
 import dev.legate.core.RefusedException;

@@ -49,7 +49,8 @@ public final class CatalogStateMachine {
 
   /** Adds a project that keeps its ID and its creation time. */
   public static void recreateProject(CommandContext context, Project.Builder project) {
-    new ProjectHandler(new CatalogTransaction(context)).putProject(project);
+    new ProjectHandler(new CatalogTransaction(context))
+        .putProject(project.setSpecVersion(context.sequence()));
   }
 
   public static void apply(ChangeContext context, CatalogChange change) {

@@ -19,6 +19,7 @@ import dev.legate.core.CommandCosts;
 import dev.legate.core.LfsLocks;
 import dev.legate.core.TestSite;
 import dev.legate.core.TwoSiteFixture;
+import dev.legate.core.mergequeue.MergeQueueView;
 import dev.legate.core.proto.Command;
 import dev.legate.core.proto.Command.KindCase;
 import dev.legate.core.proto.CommitStatus.State;
@@ -27,6 +28,7 @@ import dev.legate.core.proto.MergeQueueEntry;
 import dev.legate.core.proto.Orphan;
 import dev.legate.core.proto.OrphanReviewChange;
 import dev.legate.core.proto.ProjectSnapshotChunk;
+import dev.legate.core.proto.ProjectSpec;
 import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.proto.Review;
 import dev.legate.core.proto.ReviewCommand;
@@ -93,7 +95,7 @@ class CommandCostTest extends TwoSiteFixture {
     for (int index = 0; index < 11_000; index++) {
       frankfurt.accept(frankfurt.buildUpload());
     }
-    frankfurt.accept(Command.newBuilder().setSetClosed(true));
+    frankfurt.accept(Command.newBuilder().setApplySpec(ProjectSpec.newBuilder().setClosed(true)));
     frankfurt.deliverTo(bangalore);
     bangalore.deliverTo(frankfurt);
     // A site refuses a snapshot whose records it already has.
@@ -311,7 +313,7 @@ class CommandCostTest extends TwoSiteFixture {
           .addEncodedRecords(
               frankfurt.buildDeliveries(bangalore).getFirst().getApplyRecord().getEncodedRecord());
       costs.measure(bangalore, early);
-      measure(command -> command.setSetClosed(true));
+      measure(command -> command.setApplySpec(ProjectSpec.newBuilder().setClosed(true)));
       costs.measure(frankfurt, Command.newBuilder().setRetireSite(bangalore.name));
     }
 

@@ -41,13 +41,15 @@ final class SiteRecoveries {
             sites
                 .path("sites")
                 .valueStream()
-                .anyMatch(entry -> entry.path("site").asText().equals(site.name()) && entry.hasNonNull("state")));
+                .anyMatch(entry ->
+                    entry.path("site").asText().equals(site.name()) && entry.hasNonNull("state")));
     runUntilAvailable(primary, "site", "rejoin", site.name(), "--replace");
   }
 
   void promoteSite(TestSite site, List<TestSite> lostSites) {
     awaitStatus(site, status -> !status.path("disks").asText().equals("checking"));
-    List<String> arguments = new ArrayList<>(List.of("site", "promote", "--confirm=" + site.name()));
+    List<String> arguments =
+        new ArrayList<>(List.of("site", "promote", "--confirm=" + site.name()));
     lostSites.forEach(lost -> arguments.add("--lost=" + lost.name()));
     runUntilAvailable(site, arguments.toArray(String[]::new));
     primary = site;

@@ -1,11 +1,11 @@
 package dev.legate.testing.federation;
 
-import dev.legate.testing.cluster.Endpoint;
-import dev.legate.testing.cluster.TestUser;
 import static org.awaitility.Awaitility.await;
 
 import dev.legate.cli.CommandException;
 import dev.legate.testing.cluster.ClusterClient;
+import dev.legate.testing.cluster.Endpoint;
+import dev.legate.testing.cluster.TestUser;
 import java.util.concurrent.Callable;
 
 /** Waits that the federation tests share. */

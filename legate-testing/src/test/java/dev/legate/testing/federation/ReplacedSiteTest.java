@@ -140,7 +140,12 @@ class ReplacedSiteTest {
       cluster.awaitState(toSite(removedNode), "detached");
       waitUntil(
           "the link of the removed node",
-          () -> removedNode.api(admin).get(Conditions.STATUS_PATH).at("/peers/0/connected").asBoolean());
+          () ->
+              removedNode
+                  .api(admin)
+                  .get(Conditions.STATUS_PATH)
+                  .at("/peers/0/connected")
+                  .asBoolean());
       liveNodes.forEach(node -> cluster.process(node).resume());
 
       assertThat(removedNode.isReady()).as("readiness of the removed node").isFalse();

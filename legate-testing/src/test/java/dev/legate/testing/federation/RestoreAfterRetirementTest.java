@@ -64,7 +64,8 @@ class RestoreAfterRetirementTest {
   }
 
   @Test
-  void restoredPrimaryTakesNoRecordsOfASiteThatItNamesAsLost(@TempDir Path backup) throws IOException {
+  void restoredPrimaryTakesNoRecordsOfASiteThatItNamesAsLost(@TempDir Path backup)
+      throws IOException {
     try (TestCluster cluster = TestCluster.builder().nodesPerSite(1).start()) {
       TestSite frankfurt = cluster.primary();
       TestUser admin = cluster.admin();

@@ -198,7 +198,8 @@ class RestoreOfOldBackupTest {
     cluster.rejoinSite(bangalore);
 
     List.of(lost, first, second).forEach(branch -> branch.verifyContent(frankfurt));
-    assertThat(frankfurt.api(admin).get(commentsPath).findValuesAsText("body")).containsExactly("Text");
+    assertThat(frankfurt.api(admin).get(commentsPath).findValuesAsText("body"))
+        .containsExactly("Text");
     assertThat(frankfurt.api(admin).get(STATUS_PATH).path("stoppedStreams"))
         .as("stopped streams")
         .isEmpty();
@@ -209,7 +210,11 @@ class RestoreOfOldBackupTest {
     cluster.startNode(bangalore.node(0));
     waitUntil(
         "the start of the rejoin",
-        () -> frankfurt.api(admin).post("/api/legate/v1/sites/bangalore/rejoin", Map.of()).has("sites"));
+        () ->
+            frankfurt
+                .api(admin)
+                .post("/api/legate/v1/sites/bangalore/rejoin", Map.of())
+                .has("sites"));
   }
 
   private void awaitTrimming() {

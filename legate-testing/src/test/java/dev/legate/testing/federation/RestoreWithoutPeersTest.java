@@ -1,7 +1,5 @@
 package dev.legate.testing.federation;
 
-import java.util.ArrayList;
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.legate.testing.benchmark.federation.TrackedBranch;
@@ -10,6 +8,8 @@ import dev.legate.testing.cluster.TestProject;
 import dev.legate.testing.cluster.TestSite;
 import dev.legate.testing.cluster.TestUser;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -26,12 +26,7 @@ class RestoreWithoutPeersTest {
 
       var result =
           site.runCli(
-              admin,
-              "node",
-              "recover-admin",
-              "--config=" + config,
-              "--promote",
-              admin.login());
+              admin, "node", "recover-admin", "--config=" + config, "--promote", admin.login());
 
       assertThat(result.exitCode()).as(result.stderr()).isZero();
       cluster.createProjectWithMain(admin);
@@ -56,7 +51,7 @@ class RestoreWithoutPeersTest {
               "recover-admin",
               "--config=" + cluster.local().getDirectory().configFile(primary.node(0).name()),
               "--promote",
-"--lost=bangalore",
+              "--lost=bangalore",
               admin.login());
 
       assertThat(result.exitCode()).as(result.stderr()).isZero();

@@ -1,6 +1,5 @@
 package dev.legate.testing.node;
 
-import dev.legate.cluster.backup.BackupSource.Plan;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -10,6 +9,7 @@ import dev.legate.cli.cluster.RestBackupSource;
 import dev.legate.cluster.SiteCluster;
 import dev.legate.cluster.backup.BackupDirectory;
 import dev.legate.cluster.backup.BackupSource;
+import dev.legate.cluster.backup.BackupSource.Plan;
 import dev.legate.cluster.backup.BackupWriter;
 import dev.legate.cluster.backup.KnownChunks;
 import dev.legate.storage.proto.SnapshotFrame;
