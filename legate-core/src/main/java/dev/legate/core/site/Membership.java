@@ -163,7 +163,8 @@ public final class Membership {
                       .clearSuccessors());
       case RESCUED_SEQUENCE ->
           context.updateSite(name, site -> site.setRescuedSequence(change.getRescuedSequence()));
-      case KIND_NOT_SET -> throw new InvariantViolationException("unknown kind of site change");
+      case SEALED, ADMITTED, PROMOTED, KIND_NOT_SET ->
+          throw new InvariantViolationException("unknown kind of site change");
     }
   }
 

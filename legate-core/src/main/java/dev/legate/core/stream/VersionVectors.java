@@ -1,6 +1,7 @@
 package dev.legate.core.stream;
 
 import dev.legate.core.proto.ProjectRecord;
+import dev.legate.core.proto.ProjectRecordOrBuilder;
 import dev.legate.core.proto.RecordHeader;
 import dev.legate.core.proto.StreamHead;
 import dev.legate.core.proto.VersionVector;
@@ -11,28 +12,41 @@ import java.util.TreeMap;
 public final class VersionVectors {
   private VersionVectors() {}
 
-  public static StreamHead getHead(VersionVector vector, String origin) {
-    return vector.getHeadsOrDefault(origin, StreamHead.getDefaultInstance());
+  /** Returns the head of {@code stream}, which has no hash before the first record. */
+  public static StreamHead getHead(VersionVector vector, String stream) {
+    return vector.containsHeads(stream) ? vector.getHeadsOrThrow(stream) : StreamHead.newBuilder().setSequence(Streams.getBase(stream)).build();
   }
 
-  public static long getSequence(VersionVector vector, String origin) {
-    return getHead(vector, origin).getSequence();
+  public static long getSequence(VersionVector vector, String stream) {
+    return getHead(vector, stream).getSequence();
   }
 
-  /** Returns the sequence numbers of all origins but one, sorted so that they encode alike. */
-  public static Map<String, Long> getOtherSequences(VersionVector vector, String excludedOrigin) {
+  /**
+   * Returns whether {@code vector} includes the record of {@code site} numbered {@code sequence}.
+   */
+  public static boolean covers(VersionVector vector, String site, long sequence) {
+    return getSequence(vector, Streams.getName(site, sequence)) >= sequence;
+  }
+
+  /** Returns whether the origin of {@code record} had applied that record of another stream. */
+  public static boolean dependsOn(ProjectRecordOrBuilder record, String site, long sequence) {
+    return record.getDependenciesOrDefault(Streams.getName(site, sequence), 0) >= sequence;
+  }
+
+  /** Returns the sequence numbers of all streams but one, sorted so that they encode alike. */
+  public static Map<String, Long> getOtherSequences(VersionVector vector, String excludedStream) {
     Map<String, Long> sequences = new TreeMap<>();
     vector.getHeadsMap().forEach((origin, head) -> sequences.put(origin, head.getSequence()));
-    sequences.remove(excludedOrigin);
+    sequences.remove(excludedStream);
     return sequences;
   }
 
   public static boolean covers(VersionVector vector, ProjectRecord record) {
-    return getSequence(vector, record.getOrigin()) >= record.getSequence();
+    return covers(vector, record.getOrigin(), record.getSequence());
   }
 
   public static boolean covers(VersionVector vector, RecordHeader header) {
-    return getSequence(vector, header.getOrigin()) >= header.getHead().getSequence();
+    return covers(vector, header.getOrigin(), header.getHead().getSequence());
   }
 
   /** Returns whether {@code vector} includes every record that {@code other} includes. */
@@ -62,15 +76,15 @@ public final class VersionVectors {
   public static VersionVector merge(VersionVector vector, VersionVector other) {
     VersionVector merged = vector;
     for (Map.Entry<String, StreamHead> entry : other.getHeadsMap().entrySet()) {
-      merged = advance(merged, entry.getKey(), entry.getValue());
+      merged = advance(merged, Streams.getSite(entry.getKey()), entry.getValue());
     }
     return merged;
   }
 
   /** Returns {@code vector} with the stream of {@code origin} at {@code head} or later. */
   public static VersionVector advance(VersionVector vector, String origin, StreamHead head) {
-    return head.getSequence() > getSequence(vector, origin)
-        ? vector.toBuilder().putHeads(origin, head).build()
-        : vector;
+    return covers(vector, origin, head.getSequence())
+        ? vector
+        : vector.toBuilder().putHeads(Streams.getName(origin, head.getSequence()), head).build();
   }
 }
