@@ -1,5 +1,7 @@
 package dev.legate.core;
 
+import dev.legate.core.proto.VersionVector;
+
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.legate.core.kv.Key;
 import dev.legate.core.kv.MutableTables;
@@ -43,7 +45,7 @@ public final class CommandContext {
       Command command,
       BiConsumer<ChangeContext, Change> applier) {
     LogState log = new LogView(tables).state();
-    StreamHead head = VersionVectors.getHead(log.getApplied(), site);
+    
     this.command = command;
     this.shardId = shardId;
     this.result = CommandResult.newBuilder().setSite(site);
@@ -52,9 +54,7 @@ public final class CommandContext {
             .setFormatVersion(command.getFormatVersion())
             .setProjectId(command.getProjectId())
             .setOrigin(site)
-            .setSequence(head.getSequence() + 1)
-            .setPreviousHash(head.getHash())
-            .putAllDependencies(VersionVectors.getOtherSequences(log.getApplied(), site))
+            
             .setCatalogVersion(command.getCatalogVersion())
             .setRequestId(command.getRequestId())
             .setActor(command.getActor().toBuilder().clearAuthorization())
@@ -65,6 +65,7 @@ public final class CommandContext {
       record.setPushPart(command.getPushPart());
     }
     this.changes = new ChangeContext(tables, site, record, applier);
+    appendToStream(changes.view().getOwnStream());
 
     if (command.hasPush()) {
       // The state machine cannot see which LFS objects the pushed commits point to.
@@ -84,8 +85,19 @@ public final class CommandContext {
     return changes.view();
   }
 
-  MutableTables tables() {
+  public MutableTables tables() {
     return changes.tables();
+  }
+
+  /** Makes the record, which has no change yet, the next one of {@code stream}. */
+  public void appendToStream(String stream) {
+    VersionVector applied = view().log().getApplied();
+    StreamHead head = VersionVectors.getHead(applied, stream);
+    record
+        .setSequence(head.getSequence() + 1)
+        .setPreviousHash(head.getHash())
+        .clearDependencies()
+        .putAllDependencies(VersionVectors.getOtherSequences(applied, stream));
   }
 
   public Command command() {
@@ -146,7 +158,12 @@ public final class CommandContext {
 
   /** Returns an ID below 2^53 that is unique across the installation. */
   public long allocateId() {
-    return UniqueIds.allocate(changes.tables(), requireSite(site()), shardId);
+    SiteState site = requireSite(site());
+    // A project may not know of a restore that a format before 6 has completed.
+    if (command.getIncarnation() > site.getIncarnation()) {
+      site = site.toBuilder().setIncarnation(command.getIncarnation()).build();
+    }
+    return UniqueIds.allocate(changes.tables(), site, shardId);
   }
 
   /** Refuses with {@code NOT_OWNER} unless this site owns {@code name}, a ref name or a scope. */

@@ -1,5 +1,7 @@
 package dev.legate.core;
 
+import dev.legate.core.site.Rejoins;
+
 import dev.legate.core.catalog.CatalogStateMachine;
 import dev.legate.core.lease.Delegations;
 import dev.legate.core.lease.Leases;
@@ -14,10 +16,8 @@ import dev.legate.core.proto.StoredFile;
 import dev.legate.core.ref.Protection;
 import dev.legate.core.ref.PushHandler;
 import dev.legate.core.review.Drafts;
-import dev.legate.core.review.MissedStatuses;
 import dev.legate.core.review.ReviewStateMachine;
 import dev.legate.core.site.Membership;
-import dev.legate.core.site.Retirement;
 import dev.legate.core.stream.EarlyRecords;
 
 /** Dispatches the commands that write a record in the local site's stream. */
@@ -29,9 +29,9 @@ final class CommandHandlers {
     if (command.hasJoinSites()) {
       Membership.createIfMissing(context, command.getJoinSites());
     }
-    requireWritable(context.view());
+    requireWritable(context.view(), command.getIncarnation());
     Delegations.requireCurrentVersion(context);
-    Membership.adoptIncarnation(context);
+    
     switch (command.getKindCase()) {
       case PUSH -> PushHandler.handle(requireOpen(context), command.getPush());
       case REVIEW ->
@@ -83,26 +83,27 @@ final class CommandHandlers {
           ReviewNumbers.reserve(
               context,
               command.getReserveNumbers().getSite(),
-              command.getReserveNumbers().getCount(),
-              command.getReserveNumbers().getIncarnation());
+              command.getReserveNumbers().getCount());
       case SKIP_NUMBERS_THROUGH ->
           ReviewNumbers.skipThrough(context, command.getSkipNumbersThrough());
-      case RETIRE_SITE -> Retirement.retire(context, command.getRetireSite());
-      // The records that arrived while the site was recovering are still unanswered.
-      case ADOPT_INCARNATION -> {
-        MissedStatuses.flagDeferredMerges(context.tables(), context);
-        Membership.confirmClosed(context);
-      }
+      case RETIRE_SITE -> Membership.seal(context, command.getRetireSite(), /* joiningIncarnation= */ 0);
+      case SEAL_SITE -> Rejoins.startRejoin(context, command.getSealSite());
+      case ADMIT_SITE -> Rejoins.admit(context, command.getAdmitSite());
       default ->
           throw new RefusedException(
               Code.INVALID, "unsupported command kind " + command.getKindCase());
     }
   }
 
-  private static void requireWritable(ProjectView view) {
+  private static void requireWritable(ProjectView view, int incarnation) {
     if (!view.exists()) {
       throw new RefusedException(
           Code.PROJECT_UNKNOWN, "the project has not reached %s yet".formatted(view.site()));
+    }
+    if (!view.isAdmitted(incarnation)) {
+      throw new RefusedException(
+          Code.UNAVAILABLE,
+          "%s cannot write the project until it has rejoined or was promoted".formatted(view.site()));
     }
     LogState log = view.log().state();
     if (log.getRolledBack()) {

@@ -1,5 +1,10 @@
 package dev.legate.core;
 
+import com.google.common.collect.Streams;
+import dev.legate.core.proto.LogState;
+import dev.legate.core.site.Incarnations;
+import org.apache.lucene.index.Term;
+
 import dev.legate.core.kv.Key;
 import dev.legate.core.kv.KeyValueReader;
 import dev.legate.core.kv.ScanOrder;
@@ -90,6 +95,63 @@ public final class ProjectView {
     return state().getPrimary().equals(site);
   }
 
+  /** Returns the primary and its incarnation, as of the applied records. */
+  public Term getTerm() {
+    String primary = state().getPrimary();
+    return Term.newBuilder()
+        .setSite(primary)
+        .setIncarnation(findSite(primary).map(SiteState::getIncarnation).orElse(0))
+        .build();
+  }
+
+  /** Returns whether a promotion has begun whose record this site has yet to apply. */
+  public boolean isFenced() {
+    LogState log = log().state();
+    return log.hasFence() && Incarnations.TERM_ORDER.compare(log.getFence(), getTerm()) > 0;
+  }
+
+  /** Returns the term under which this site exchanges records. */
+  public Term getEffectiveTerm() {
+    return isFenced() ? log().state().getFence() : getTerm();
+  }
+
+  /** Returns whether the project names the incarnation that has adopted this copy as current. */
+  public boolean isAdmitted() {
+    return findSite(site)
+        .filter(member -> !member.getRetired())
+        .filter(
+            member ->
+                !Incarnations.isAfter(log().state().getIncarnation(), member.getIncarnation()))
+        .isPresent();
+  }
+
+  /** Returns whether disks that continue the streams from {@code incarnation} on may write. */
+  public boolean isAdmitted(int incarnation) {
+    return log().isAdopted(incarnation) && isAdmitted();
+  }
+
+  /** Returns whether {@code name} has joined the project and is not sealed. */
+  public boolean isCurrent(String name) {
+    return findSite(name).filter(member -> !member.getRetired()).isPresent();
+  }
+
+  /** Returns whether the stream that has the record {@code sequence} of {@code origin} has ended. */
+  public boolean isSealed(String origin, long sequence) {
+    return findSite(origin)
+        .filter(
+            member ->
+                member.getRetired()
+                    || !Streams.getNameOfIncarnation(origin, member.getIncarnation())
+                        .equals(Streams.getName(origin, sequence)))
+        .isPresent();
+  }
+
+  /** Returns the stream of this site's latest incarnation that the project knows. */
+  public String getOwnStream() {
+    return Streams.getNameOfIncarnation(
+        site, findSite(site).map(SiteState::getIncarnation).orElse(0));
+  }
+
   /** Returns whether the primary has asked every site to stop writing. */
   public boolean isClosed() {
     return findSite(state().getPrimary()).filter(SiteState::getClosed).isPresent();
@@ -113,14 +175,12 @@ public final class ProjectView {
 
   /** Returns whether the primary is known to have applied a record that this site has applied. */
   public boolean isFinal(String origin, long sequence) {
-    String primary = state().getPrimary();
-    // Records of other sites arrive only through the primary.
+    String primary = getEffectiveTerm().getSite();
+    // Records of other sites and incarnations arrive only through the primary.
     return site.equals(primary)
-        || !origin.equals(site)
-        || sequence
-            <= VersionVectors.getSequence(log().getOutbox(primary).getAcknowledged(), origin)
-        || EarlyAcknowledgements.contains(tables(), sequence)
-        || EarlyAcknowledgements.isRecovered(tables(), site, sequence);
+        || !Streams.getName(origin, sequence).equals(getOwnStream())
+        || VersionVectors.covers(log().getOutbox(primary).getAcknowledged(), origin, sequence)
+        || EarlyAcknowledgements.contains(tables(), sequence);
   }
 
   /** Returns the rules that protect the fully qualified {@code refName}. */

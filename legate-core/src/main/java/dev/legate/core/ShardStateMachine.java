@@ -1,5 +1,9 @@
 package dev.legate.core;
 
+import dev.legate.core.site.Promotions;
+import dev.legate.core.site.Rejoins;
+import dev.legate.core.stream.Senders;
+
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNullElse;
 
@@ -106,6 +110,10 @@ public final class ShardStateMachine {
         Optional<Divergence> divergence =
             Divergence.find(new ProjectView(tables, site), command.getAcknowledge());
         if (divergence.isPresent()) {
+          // A rolled-back peer must not stop the project for the other sites.
+          if (divergence.get().origin().equals(command.getAcknowledge().getPeer())) {
+            throw new RefusedException(Code.STREAM_FAULT, divergence.get().description());
+          }
           return stopStream(
               buffer,
               command,
@@ -137,7 +145,11 @@ public final class ShardStateMachine {
       case FENCE_DELEGATIONS -> Delegations.raiseFence(tables, command);
       case CLEAR_STREAM_FAULT -> log.setStreamFault("", false);
       case PURGE_PROJECT -> LogRetention.purge(buffer, site, command);
-      case FREEZE_HISTORY -> log.setStreamFault(LogRetention.FROZEN_FAULT, /* rolledBack= */ true);
+      case ADOPT_HISTORY -> Rejoins.adoptHistory(tables, site, command);
+      case FENCE -> Promotions.storeFence(tables, site, command);
+      case PROMOTE -> {
+        return runHandler(tables, command, Promotions::promote);
+      }
       case DISCARD_HISTORY -> LogRetention.discardHistory(buffer, site, command);
       case RESCUE_HISTORY -> {
         requireCurrentPruneEpoch(new LogView(tables), command.getObjects());
@@ -172,6 +184,7 @@ public final class ShardStateMachine {
   }
 
   private Outcome receiveRecord(MutableTables tables, Command command) {
+    Senders.requireAdopted(tables, site, command);
     Optional<ApplyRecord> delivery = RecordParts.assemble(tables, site, command.getApplyRecord());
     if (delivery.isEmpty()) {
       return accept(List.of(), false);
@@ -180,17 +193,12 @@ public final class ShardStateMachine {
     if (receiver.isDuplicate()) {
       return accept(List.of(), false);
     }
-    receiver.requireApplicable();
+    receiver.requireApplicable(command);
     requireCurrentPruneEpoch(new LogView(tables), command.getObjects());
     ProjectRecord record = receiver.record();
     Command.Builder response =
         newResponse(command, Math.max(command.getTimeMillis(), record.getTimeMillis()));
-    if (receiver.isFromRetiredSite()) {
-      return runHandler(
-          tables,
-          response.setActor(record.getActor()).setObjects(command.getObjects()).build(),
-          receiver::rescue);
-    }
+    
     List<LoggedRecord> records = new ArrayList<>();
     records.add(receiver.apply(command.getObjects(), command.getArrivalMillis()));
     if (receiver.needsResponse()) {
@@ -205,11 +213,7 @@ public final class ShardStateMachine {
     MutableTables tables = new MutableTables(buffer, command.getProjectId());
     boolean mayRespond =
         command.getInstallSnapshot().getLast()
-            && command.getInstallSnapshot().getMayRespond()
-            && new ProjectView(tables, site)
-                .findSite(site)
-                .filter(member -> !member.getRetired())
-                .isPresent();
+            && new ProjectView(tables, site).isAdmitted();
     Command response = newResponse(command, command.getTimeMillis()).build();
     return accept(
         mayRespond ? runHandler(tables, response, Membership::confirmClosed).records() : List.of(),
@@ -243,11 +247,8 @@ public final class ShardStateMachine {
                     || change.hasSite()
                     || change.hasEarlyRecord());
     ProjectView view = new ProjectView(buffer, site, command.getProjectId());
-    // A reopening ends with a change of a site, and a recovery with ADOPT_INCARNATION.
-    boolean endsRecovery = command.hasAdoptIncarnation() && !outcome.result().hasRefusal();
-    if (!(changesOwners || endsRecovery)
-        || command.getApplyRecord().getRecovering()
-        || view.isClosed()) {
+    // A reopening and an admission both end with a change of a site.
+    if (!changesOwners || !view.isAdmitted() || view.isClosed()) {
       return outcome;
     }
     List<LoggedRecord> records = new ArrayList<>(outcome.records());

@@ -37,14 +37,20 @@ public interface Federation {
     return site.equals(site()) || getLinkTo(site).connected();
   }
 
-  /** Refuses while a restored site has yet to recover its later records from its peers. */
+  /** Refuses while this site is detached, or has yet to be admitted in the catalog. */
   void requireReadable();
 
   /** Returns whether {@link #requireReadable} passes by this node's catalog. It never blocks. */
   boolean isReadable();
 
-  /** Returns whether this site was restored or rolled back, and has not finished its recovery. */
-  boolean isRecovering();
+  /**
+   * Returns whether this site is admitted in a project that this node holds. A rejoin or a promotion
+   * in progress takes the project next.
+   */
+  boolean servesProject(long projectId);
+
+  /** Never waits for another node. */
+  SiteRole getRole();
 
   /**
    * Asks the primary whether {@code actor} has lost its access, even while the catalog's stream

@@ -1,5 +1,15 @@
 package dev.legate.federation;
 
+import dev.legate.federation.failover.Copies;
+import dev.legate.federation.failover.OrphanedCopies;
+import dev.legate.federation.failover.PromotionDriver;
+import dev.legate.federation.failover.PromotionService;
+import dev.legate.federation.failover.RejoinDriver;
+import dev.legate.federation.failover.RejoinService;
+import dev.legate.federation.link.PeerLink;
+import dev.legate.federation.proto.SiteReport;
+import java.util.Optional;
+
 import com.google.common.base.Stopwatch;
 import com.google.protobuf.Message;
 import dev.legate.cluster.SiteCluster;
@@ -11,15 +21,11 @@ import dev.legate.core.proto.CommandResult;
 import dev.legate.core.proto.Refusal;
 import dev.legate.federation.admin.ContentVerifier;
 import dev.legate.federation.admin.DigestExchange;
-import dev.legate.federation.admin.HistoryReplacer;
-import dev.legate.federation.admin.LostProjects;
 import dev.legate.federation.admin.PrimaryAuthorizer;
 import dev.legate.federation.admin.RescueNotifier;
 import dev.legate.federation.admin.SiteMembership;
 import dev.legate.federation.admin.SiteMonitor;
-import dev.legate.federation.admin.SiteRecovery;
 import dev.legate.federation.admin.SiteVerifier;
-import dev.legate.federation.admin.StartupCheck;
 import dev.legate.federation.admin.StreamResumer;
 import dev.legate.federation.link.CreditIssuer;
 import dev.legate.federation.link.Links;
@@ -32,7 +38,6 @@ import dev.legate.federation.placement.PersonalScopes;
 import dev.legate.federation.site.LocalSite;
 import dev.legate.federation.site.ProjectWatcher;
 import dev.legate.federation.stream.EarlyDelivery;
-import dev.legate.federation.stream.HistoryUploader;
 import dev.legate.federation.stream.StreamReceiver;
 import dev.legate.federation.stream.StreamScheduler;
 import dev.legate.federation.write.CallOrdering;
@@ -71,9 +76,10 @@ public final class FederationNode implements Federation, AutoCloseable {
   private final SiteMonitor monitor;
   private final SiteVerifier verifier;
   private final ContentVerifier contentVerifier;
-  private final HistoryReplacer historyReplacer;
-  private final SiteRecovery recovery;
-  private final StartupCheck startupCheck;
+  private final RejoinDriver rejoinDriver;
+  private final RejoinService rejoins;
+  private final PromotionDriver promotionDriver;
+  private final PromotionService promotions;
   private final SiteMembership membership;
 
   public FederationNode(
@@ -107,8 +113,7 @@ public final class FederationNode implements Federation, AutoCloseable {
                 cluster,
                 streams,
                 new EarlyDelivery(site, cluster, scheduler, clock, transport, receiver, meters),
-                admission),
-            watcher);
+                admission), watcher, this::servesProject);
     authorizer = new PrimaryAuthorizer(site, cluster, transport, calls);
     handoffs = new HandoffLimiter(site, cluster, config, scheduler, links, meters);
     initializer = new ProjectInitializer(site, cluster, scheduler, calls);
@@ -140,22 +145,21 @@ public final class FederationNode implements Federation, AutoCloseable {
     monitor = new SiteMonitor(site, cluster, config, scheduler, clock, links, streams, meters);
     DigestExchange digests = new DigestExchange(site, cluster, config, transport, monitor);
     contentVerifier = new ContentVerifier(site, cluster, scheduler, transport, digests);
-    historyReplacer =
-        new HistoryReplacer(
+    verifier = new SiteVerifier(site, cluster, scheduler, links, digests, monitor, meters);
+    membership = new SiteMembership(site, cluster, config, scheduler, links, initializer, delegator);
+    Copies copies = new Copies(site, cluster, config);
+    rejoins = new RejoinService(site, cluster, config, links, transport, streams);
+    rejoinDriver =
+        new RejoinDriver(
             site,
             cluster,
+            scheduler,
             transport,
-            digests,
-            new HistoryUploader(site, cluster, scheduler, transport, receiver),
-            new LostProjects(site, cluster, transport, initializer));
-    recovery =
-        new SiteRecovery(site, cluster, scheduler, transport, digests, historyReplacer, meters);
-    verifier =
-        new SiteVerifier(site, cluster, scheduler, links, digests, monitor, recovery, meters);
-    startupCheck = new StartupCheck(site, cluster, config, links, verifier);
-    membership =
-        new SiteMembership(
-            site, cluster, config, scheduler, links, recovery, initializer, delegator);
+            calls,
+            copies,
+            new OrphanedCopies(site, cluster, scheduler, transport, uploader));
+    promotionDriver = new PromotionDriver(site, cluster, config, scheduler, links, transport, copies);
+    promotions = new PromotionService(site, cluster, config, links, transport, streams, copies);
 
     List.of(watcher, streams, receiver, handoffs, activity, leaseReconciler)
         .forEach(cluster::addRecordListener);
@@ -166,7 +170,7 @@ public final class FederationNode implements Federation, AutoCloseable {
   /** Starts the background work, after the cluster has started. */
   public void start() {
     links.start();
-    startupCheck.start(scheduler);
+    
     streams.start();
     handoffs.start();
     initializer.start();
@@ -176,7 +180,9 @@ public final class FederationNode implements Federation, AutoCloseable {
     leaseReconciler.start();
     monitor.start();
     verifier.start();
-    recovery.start();
+    membership.start();
+    rejoinDriver.start();
+    promotionDriver.start();
     new RescueNotifier(site, cluster, scheduler).start();
     new StreamResumer(site, cluster).start(scheduler);
   }
@@ -217,8 +223,13 @@ public final class FederationNode implements Federation, AutoCloseable {
   }
 
   @Override
-  public boolean isRecovering() {
-    return site.isRecovering();
+  public boolean servesProject(long projectId) {
+    return promotionDriver.servesProject(projectId) && rejoinDriver.servesProject(projectId);
+  }
+
+  @Override
+  public SiteRole getRole() {
+    return site.getRole();
   }
 
   @Override
@@ -344,12 +355,17 @@ public final class FederationNode implements Federation, AutoCloseable {
     return contentVerifier;
   }
 
-  public HistoryReplacer getHistoryReplacer() {
-    return historyReplacer;
+  public RejoinService rejoins() {
+    return rejoins;
   }
 
-  public SiteRecovery recovery() {
-    return recovery;
+  public PromotionService promotions() {
+    return promotions;
+  }
+
+  /** Returns what {@code otherSite} has said of itself, if it is connected. */
+  public Optional<SiteReport> findReport(String otherSite) {
+    return links.findDirect(otherSite).filter(PeerLink::isConnected).flatMap(_ -> site.findReport(otherSite));
   }
 
   public SiteMembership membership() {

@@ -9,14 +9,11 @@ import java.util.Optional;
  * Replication status of a whole site.
  *
  * @param stoppedStreams projects that no longer replicate and need an operator
- * @param recovering the site was restored from a backup and does not write yet
- * @param replacementReason why the site serves no users, if a restore on other nodes replaced it
  */
 public record SiteStatus(
     String site,
     boolean primary,
-    boolean recovering,
-    Optional<String> replacementReason,
+    SiteRole role,
     List<Peer> peers,
     List<StoppedStream> stoppedStreams) {
 

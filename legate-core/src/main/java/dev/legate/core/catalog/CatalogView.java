@@ -1,5 +1,8 @@
 package dev.legate.core.catalog;
 
+import com.google.common.collect.Streams;
+import org.apache.lucene.index.Term;
+
 import static dev.legate.core.catalog.CatalogTables.createNameKey;
 import static dev.legate.core.catalog.CatalogTables.createProjectKey;
 
@@ -35,9 +38,11 @@ public final class CatalogView {
     this.tables = view.tables();
   }
 
-  /** Returns the sequence number of the last applied record of the primary. */
+  /** Returns the sequence number of the primary's last applied record. A promotion raises it. */
   public long getVersion() {
-    return view.log().getAppliedSequence(view.state().getPrimary());
+    Term term = view.getTerm();
+    return view.log()
+        .getAppliedSequence(Streams.getNameOfIncarnation(term.getSite(), term.getIncarnation()));
   }
 
   public boolean isEmpty() {

@@ -31,7 +31,12 @@ public final class LeaseRows {
   static void setRow(CommandContext context, Lease.Builder row) {
     long epoch = context.view().leases().findLongestMatch(row.getScope()).getEpoch() + 1;
     context.emit(
-        Change.newBuilder().setLease(row.setEpoch(epoch).setSinceMillis(context.timeMillis())));
+        Change.newBuilder().setLease(row.setEpoch(epoch).setSinceMillis(context.timeMillis()).setHolder(selectHolder(context.view(), row.getSite()))));
+  }
+
+  /** The origin decides this, because a release can cross a promotion. */
+  static Lease.Holder selectHolder(ProjectView view, String site) {
+    return site.equals(view.state().getPrimary()) ? Lease.Holder.ROLE : Lease.Holder.SITE;
   }
 
   public static void apply(ChangeContext context, Lease row) {
@@ -67,7 +72,7 @@ public final class LeaseRows {
         row.getScope(),
         current.getEpoch());
     checkInvariant(
-        origin.equals(primary) || row.getSite().equals(origin) || row.getSite().equals(primary),
+        origin.equals(primary) || row.getSite().equals(origin) || view.leases().namesRole(row),
         "replica %s granted %s to %s",
         origin,
         row.getScope(),

@@ -1,5 +1,7 @@
 package dev.legate.core.lease;
 
+import java.util.ArrayList;
+
 import dev.legate.core.kv.Key;
 import dev.legate.core.kv.MutableTables;
 import dev.legate.core.kv.ScanOrder;
@@ -45,7 +47,7 @@ public final class LeaseView {
 
   /** Makes {@code site} the owner of {@code scope}, in tables that the caller will discard. */
   public static void assumeOwner(MutableTables tables, String scope, String site) {
-    tables.put(ROWS, Key.of(scope), Lease.newBuilder().setScope(scope).setSite(site).build());
+    tables.put(ROWS, Key.of(scope), Lease.newBuilder().setScope(scope).setSite(site).setHolder(Lease.Holder.SITE).build());
   }
 
   /** Returns the row that decides {@code name}; without one, the primary with an empty scope. */
@@ -117,8 +119,31 @@ public final class LeaseView {
     return tables.list(PINS, Key.EMPTY).stream().filter(pin -> !isRetired(pin.getSite())).toList();
   }
 
+  /** Returns the scopes whose row names {@code site}, even while that is sealed. */
+  public List<String> listScopesNaming(String site) {
+    List<String> scopes = new ArrayList<>();
+    tables.scan(
+        ROWS,
+        Key.EMPTY,
+        ScanOrder.ASCENDING,
+        row -> {
+          if (row.getSite().equals(site) && !namesRole(row)) {
+            scopes.add(row.getScope());
+          }
+          return true;
+        });
+    return scopes;
+  }
+
+  boolean namesRole(Lease row) {
+    return row.getHolder() == Lease.Holder.UNSPECIFIED
+        ? state.getSitesList().stream()
+            .anyMatch(site -> site.getIndex() == 0 && site.getName().equals(row.getSite()))
+        : row.getHolder() == Lease.Holder.ROLE;
+  }
+
   private Lease resolveOwner(Lease row) {
-    return isRetired(row.getSite()) ? row.toBuilder().setSite(state.getPrimary()).build() : row;
+    return namesRole(row) || isRetired(row.getSite()) ? row.toBuilder().setSite(state.getPrimary()).build() : row;
   }
 
   private boolean isRetired(String site) {

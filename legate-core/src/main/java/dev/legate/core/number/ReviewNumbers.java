@@ -22,21 +22,14 @@ import java.util.function.Consumer;
  * Review numbers. The primary takes its own from a cursor and grants blocks to replicas from the
  * same cursor, which never moves back.
  *
- * <p>Each incarnation of the primary has its own span of numbers, so a primary restored from backup
- * cannot repeat a number that it issued and then lost. The start of a span serves ordinary blocks,
- * the rest overflow blocks.
+ * <p>Each incarnation of a primary has its own {@link NumberSpan}, so a promoted site cannot repeat a
+ * number that it never received.
  */
 public final class ReviewNumbers {
   /** The reserve of a replica in a project with no history. */
   public static final int MINIMUM_RESERVE = 20;
 
-  public static final int OVERFLOW_BLOCK_SIZE = 1_000_000;
-
-  private static final int SPAN_SIZE = 100_000_000;
-  private static final int OVERFLOW_OFFSET = 10_000_000;
-
-  /** The highest incarnation whose span lies below 2^31. */
-  public static final int MAX_INCARNATION = Integer.MAX_VALUE / SPAN_SIZE - 1;
+  
 
   private static final String SUBJECT = "the review number cursor";
 
@@ -56,53 +49,43 @@ public final class ReviewNumbers {
   }
 
   public static boolean isOverflow(int number) {
-    return number % SPAN_SIZE >= OVERFLOW_OFFSET;
+    return number >= NumberSpan.containing(number).overflowStart();
   }
 
   /** Returns the cursor with which an incarnation of the primary starts. */
-  public static NumberCursor restartCursor(NumberCursor cursor, int incarnation) {
+  public static NumberCursor restartCursor(NumberCursor cursor, NumberSpan span) {
     NumberCursor.Builder restarted =
         cursor.toBuilder()
-            .setNextNumber(incarnation * SPAN_SIZE + 1)
-            .setNextOverflowNumber(incarnation * SPAN_SIZE + OVERFLOW_OFFSET);
+            .setNextNumber(span.start())
+            .setNextOverflowNumber(span.overflowStart());
     cursor.getLaterSkippedThroughList().forEach(number -> advanceCursor(restarted, number));
     return restarted.build();
   }
 
   /** Identifies the range of {@code number}: the ordinary or the overflow part of one span. */
   public static int getRangeIndex(int number) {
-    return number / SPAN_SIZE * 2 + (isOverflow(number) ? 1 : 0);
+    return NumberSpan.containing(number).index() * 2 + (isOverflow(number) ? 1 : 0);
   }
 
-  /** Returns the site's latest known incarnation with its blocks. New blocks go to it. */
-  public static SiteState getLatestIncarnation(SiteState site) {
-    return site.getSuccessorsCount() == 0 ? site : site.getSuccessorsList().getLast();
-  }
 
-  /**
-   * Tops a replica's reserve up to {@code count}, and replaces a missing overflow block.
-   *
-   * @param minIncarnation may be one that the replica has yet to adopt in this project
-   */
-  public static void reserve(
-      CommandContext context, String siteName, int count, int minIncarnation) {
+
+  /** Tops a replica's reserve up to {@code count}, and replaces a missing overflow block. */
+  public static void reserve(CommandContext context, String siteName, int count) {
     context.requirePrimary(SUBJECT);
-    SiteState site = getLatestIncarnation(context.requireSite(siteName));
+    SiteState site = context.requireSite(siteName);
     if (siteName.equals(context.site())) {
       return;
     }
-    if (minIncarnation > site.getIncarnation()) {
-      site = SiteState.newBuilder().setName(siteName).setIncarnation(minIncarnation).build();
-    }
     int start = context.view().state().getNumberCursor().getNextNumber();
-    int missingCount = Math.min(count - countReserved(site), OVERFLOW_OFFSET - start % SPAN_SIZE);
+    int missingCount =
+        Math.min(count - countReserved(site), NumberSpan.containing(start).overflowStart() - start);
     if (missingCount > 0) {
       emit(context, site, NumberChange.newBuilder().setGranted(createRange(start, missingCount)));
     }
     grantOverflowIfMissing(context, site);
   }
 
-  /** Replaces the site's blocks with those that were granted to its new incarnation in advance. */
+  /** Applies a restore of a format before 6, which granted the new blocks in advance. */
   public static void activateBlocks(SiteState.Builder site) {
     List<SiteState> successors = List.copyOf(site.getSuccessorsList());
     // The lost incarnation may have used any number in its blocks.
@@ -119,11 +102,11 @@ public final class ReviewNumbers {
   /** Never issues the numbers up to {@code number} in its {@linkplain #getRangeIndex range}. */
   public static void skipThrough(CommandContext context, int number) {
     context.requirePrimary(SUBJECT);
-    if (number < 0 || number / SPAN_SIZE > MAX_INCARNATION) {
+    if (number < 0 || number >= NumberSpan.LIMIT) {
       throw new RefusedException(
           Code.INVALID,
           "imported review number %d is not between 0 and %d"
-              .formatted(number, (MAX_INCARNATION + 1) * SPAN_SIZE - 1));
+              .formatted(number, NumberSpan.LIMIT - 1));
     }
     if (!isSkipped(context.view().state().getNumberCursor(), number)) {
       emit(
@@ -132,7 +115,7 @@ public final class ReviewNumbers {
           NumberChange.newBuilder().setSkippedThrough(number));
       for (SiteState site : context.view().state().getSitesList()) {
         if (!site.getRetired()) {
-          reserve(context, site.getName(), MINIMUM_RESERVE, site.getIncarnation());
+          reserve(context, site.getName(), MINIMUM_RESERVE);
         }
       }
     }
@@ -227,7 +210,10 @@ public final class ReviewNumbers {
       cursor.setNextNumber(skipped + 1);
     } else if (isOverflow(skipped) && coversNumber(skipped, cursor.getNextOverflowNumber())) {
       // Aligned blocks end with their span.
-      cursor.setNextOverflowNumber((skipped / OVERFLOW_BLOCK_SIZE + 1) * OVERFLOW_BLOCK_SIZE);
+      NumberSpan span = NumberSpan.containing(skipped);
+      int blockSize = span.getOverflowBlockSize();
+      cursor.setNextOverflowNumber(
+          skipped + blockSize - (skipped - span.overflowStart()) % blockSize);
     }
   }
 
@@ -256,7 +242,7 @@ public final class ReviewNumbers {
     context.updateSite(
         change.getSite(),
         site -> {
-          // A restore discards the site's blocks, whether it is applied before or after this grant.
+          // Before format 6, a restored replica changed its incarnation concurrently with grants.
           if (site.getIncarnation() == change.getSiteIncarnation()) {
             addBlock.accept(site);
           } else if (site.getIncarnation() < change.getSiteIncarnation()) {
@@ -330,7 +316,7 @@ public final class ReviewNumbers {
       emit(
           context,
           site,
-          NumberChange.newBuilder().setOverflowGranted(createRange(start, OVERFLOW_BLOCK_SIZE)));
+          NumberChange.newBuilder().setOverflowGranted(createRange(start, NumberSpan.containing(start).getOverflowBlockSize())));
     }
   }
 

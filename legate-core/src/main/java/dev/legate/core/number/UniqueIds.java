@@ -1,5 +1,7 @@
 package dev.legate.core.number;
 
+import dev.legate.core.site.Incarnations;
+
 import static dev.legate.core.InvariantViolationException.checkInvariant;
 
 import dev.legate.core.ShardView;
@@ -11,27 +13,54 @@ import dev.legate.core.proto.SiteState;
 /**
  * IDs that are unique across the installation without a round trip, and fit a JSON number.
  *
- * <p>From the most significant of 53 bits: site index (5), incarnation (5), shard (10), counter
- * (33).
+ * <p>From the most significant of 53 bits: site index (5), incarnation (10), shard (10), counter
+ * (28). An incarnation with the site's first stream has 5 bits, and leaves the others to the counter.
  */
 public final class UniqueIds {
   public static final int MAX_SITE_COUNT = 1 << 5;
   public static final int MAX_SHARD_COUNT = 1 << 10;
 
-  private static final int INCARNATION_COUNT = 1 << 5;
-  private static final long COUNTER_LIMIT = 1L << 33;
+  private static final int SHARD_BITS = 10;
+  private static final int INCARNATION_BITS = 10;
+  private static final int COUNTER_BITS = 28;
+  private static final int FIRST_STREAM_EXTRA_BITS = 5;
+
+  /** Formats before 6 issued IDs for this many incarnations. */
+  private static final int FIRST_STREAM_INCARNATION_COUNT = 21;
+
   private static final Table<Long> COUNTER = Table.ofLongs(0x94);
 
   private UniqueIds() {}
 
   public static long allocate(MutableTables projectTables, SiteState site, int shardId) {
     MutableTables tables = projectTables.withProject(ShardView.SHARD_TABLES_ID);
-    long counter = tables.find(COUNTER, Key.EMPTY).orElse(0L) + 1;
-    checkInvariant(counter < COUNTER_LIMIT, "shard %d has used all of its IDs", shardId);
-    tables.put(COUNTER, Key.EMPTY, counter);
-    long prefix =
-        ((long) site.getIndex() * INCARNATION_COUNT + site.getIncarnation()) * MAX_SHARD_COUNT
-            + shardId;
-    return prefix * COUNTER_LIMIT + counter;
+    int extraBits = countExtraCounterBits(site);
+    Key key = extraBits > 0 ? Key.EMPTY : Key.of(site.getIncarnation());
+    long counter = tables.find(COUNTER, key).orElse(0L) + 1;
+    int counterBits = COUNTER_BITS + extraBits;
+    checkInvariant(counter < 1L << counterBits, "shard %d has used all of its IDs", shardId);
+    tables.put(COUNTER, key, counter);
+    return ((long) computePrefix(site) << (SHARD_BITS + COUNTER_BITS))
+        + ((long) shardId << counterBits)
+        + counter;
+  }
+
+  /** Returns 15 bits that identify the site and its incarnation. */
+  public static int computePrefix(SiteState site) {
+    int ordinal = Incarnations.toOrdinal(site.getIncarnation());
+    return (site.getIndex() << INCARNATION_BITS)
+        + (ordinal == 0
+            ? site.getIncarnation() << FIRST_STREAM_EXTRA_BITS
+            : (FIRST_STREAM_INCARNATION_COUNT << FIRST_STREAM_EXTRA_BITS) + ordinal - 1);
+  }
+
+  /** Returns how many low bits of {@link #computePrefix} are zero, and free for a counter. */
+  public static int countExtraCounterBits(SiteState site) {
+    return Incarnations.toOrdinal(site.getIncarnation()) == 0 ? FIRST_STREAM_EXTRA_BITS : 0;
+  }
+
+  /** Returns whether {@code site}, which has rejoined or was promoted, has issued {@code id}. */
+  public static boolean isIssuedBy(long id, SiteState site) {
+    return id >> (SHARD_BITS + COUNTER_BITS) == computePrefix(site);
   }
 }

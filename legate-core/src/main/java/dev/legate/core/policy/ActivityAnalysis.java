@@ -5,7 +5,6 @@ import com.google.protobuf.ByteString;
 import dev.legate.core.ProjectView;
 import dev.legate.core.catalog.CatalogView;
 import dev.legate.core.lease.Scopes;
-import dev.legate.core.number.ReviewNumbers;
 import dev.legate.core.proto.Change;
 import dev.legate.core.proto.Lease;
 import dev.legate.core.proto.LocalMutation;
@@ -60,7 +59,7 @@ public final class ActivityAnalysis {
     return record.getChangesList().stream()
             .anyMatch(change ->
                 change.getNumbers().hasConsumed()
-                    || change.getSite().hasIncarnation()
+                    
                     || isBranchCreation(change))
         || isManualGrant(record);
   }
@@ -70,7 +69,7 @@ public final class ActivityAnalysis {
     for (SiteState site : view.state().getSitesList()) {
       if (!site.getRetired() && !site.getName().equals(view.site())) {
         NumberReservations.planRefill(
-                ReviewNumbers.getLatestIncarnation(site), getRate(site.getName()))
+                site, getRate(site.getName()))
             .ifPresent(count ->
                 refills.add(
                     ReserveNumbers.newBuilder().setSite(site.getName()).setCount(count).build()));

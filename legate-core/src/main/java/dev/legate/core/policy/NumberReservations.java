@@ -2,11 +2,9 @@ package dev.legate.core.policy;
 
 import dev.legate.core.ProjectView;
 import dev.legate.core.number.ReviewNumbers;
-import dev.legate.core.proto.ReserveNumbers;
 import dev.legate.core.proto.ReviewRate;
 import dev.legate.core.proto.SiteState;
 import java.time.Duration;
-import java.util.Optional;
 import java.util.OptionalInt;
 
 /** Decides how many review numbers a replica holds. */
@@ -50,25 +48,12 @@ public final class NumberReservations {
         .build();
   }
 
-  /** Returns the grant that a new {@code incarnation} of {@code replica} still needs, if any. */
-  public static Optional<ReserveNumbers> planRestore(
-      ProjectView view, String replica, int incarnation) {
-    SiteState granted =
-        view.findSite(replica)
-            .map(ReviewNumbers::getLatestIncarnation)
-            .filter(site -> site.getIncarnation() >= incarnation)
-            .orElse(SiteState.getDefaultInstance());
+  /** Returns the reserve with which a new incarnation of {@code replica} starts. */
+  public static int planAdmission(ProjectView view, String replica) {
     ReviewRate rate =
         StoredActivity.readActivity(view)
             .getReviewRatesBySiteOrDefault(replica, ReviewRate.getDefaultInstance());
-    return planRefill(granted, rate).stream()
-        .mapToObj(count ->
-            ReserveNumbers.newBuilder()
-                .setSite(replica)
-                .setCount(count)
-                .setIncarnation(incarnation)
-                .build())
-        .findFirst();
+    return planRefill(SiteState.getDefaultInstance(), rate).orElseThrow();
   }
 
   /** Returns the count to top the reserve of {@code site} up to, or empty if it has enough. */

@@ -1,5 +1,7 @@
 package dev.legate.core.review;
 
+import dev.legate.core.stream.VersionVectors;
+
 import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Iterables;
 import dev.legate.core.ChangeContext;
@@ -37,7 +39,7 @@ public final class MissedStatuses {
     }
   }
 
-  /** Remembers the merges of a record that a recovering site applies, which cannot write yet. */
+  /** Remembers the merges of a record that a rejoining site applies, which cannot write yet. */
   public static void deferMerges(ChangeContext context, List<Change> received) {
     MutableTables tables = context.tables();
     if (!context.record().getOrigin().equals(context.view().site())) {
@@ -50,13 +52,13 @@ public final class MissedStatuses {
     // Before its restore, the site has checked the merges that its own records depend on.
     for (long number : tables.list(ReviewTables.UNCHECKED_MERGES, Key.EMPTY)) {
       WriteStamp merge = new ReviewView(context.view()).getReview((int) number).getClosed();
-      if (context.record().getDependenciesOrDefault(merge.getSite(), 0) >= merge.getSequence()) {
+      if (VersionVectors.dependsOn(context.record(), merge.getSite(), merge.getSequence())) {
         tables.delete(ReviewTables.UNCHECKED_MERGES, Key.of(number));
       }
     }
   }
 
-  /** Flags, at the end of a recovery, the merges that {@link #deferMerges} has remembered. */
+  /** Flags, at the site's admission, the merges that {@link #deferMerges} has remembered. */
   public static void flagDeferredMerges(MutableTables tables, CommandContext context) {
     for (long number : tables.list(ReviewTables.UNCHECKED_MERGES, Key.EMPTY)) {
       flagMerge(context, new ReviewView(context.view()).getReview((int) number));

@@ -1,5 +1,7 @@
 package dev.legate.core.review;
 
+import dev.legate.core.stream.VersionVectors;
+
 import dev.legate.core.CommandContext;
 import dev.legate.core.lease.LeaseRows;
 import dev.legate.core.lease.Scopes;
@@ -203,7 +205,7 @@ final class ReviewRescue {
 
   private boolean precedesRecord(WriteStamp stamp) {
     return stamp.getSite().equals(retiredSite)
-        || stamp.getSequence() <= record.getDependenciesOrDefault(stamp.getSite(), 0);
+        || VersionVectors.dependsOn(record, stamp.getSite(), stamp.getSequence());
   }
 
   /**

@@ -17,7 +17,6 @@ import dev.legate.core.proto.Review;
 import dev.legate.core.proto.ReviewActivity;
 import dev.legate.core.proto.ReviewEvent;
 import dev.legate.core.proto.Revision;
-import dev.legate.core.proto.SiteState;
 import dev.legate.core.proto.Verdict;
 import dev.legate.core.proto.Vote;
 import dev.legate.core.proto.WriteStamp;
@@ -85,9 +84,7 @@ public final class ReviewView {
         .map(Comment::getCreated)
         .filter(stamp -> stamp.getSite().equals(project.site()) && !peer.equals(project.site()))
         .filter(stamp ->
-            stamp.getSequence()
-                > VersionVectors.getSequence(
-                    project.log().getOutbox(peer).getAcknowledged(), stamp.getSite()))
+            !VersionVectors.covers(project.log().getOutbox(peer).getAcknowledged(), stamp.getSite(), stamp.getSequence()))
         .isPresent();
   }
 
@@ -479,7 +476,7 @@ public final class ReviewView {
   }
 
   private boolean isActive(Review review, AutoMerge request) {
-    return project.findSite(request.getStamp().getSite()).filter(SiteState::getRetired).isEmpty()
+    return !project.isSealed(request.getStamp().getSite(), request.getStamp().getSequence())
         && !request.getCanceled()
         && request.getMergeEpoch() == review.getMergeEpoch();
   }

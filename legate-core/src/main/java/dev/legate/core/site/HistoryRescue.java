@@ -60,7 +60,7 @@ public final class HistoryRescue {
 
   public static void handle(MutableTables tables, CommandContext context, RescueBatch batch) {
     context.requirePrimary("the rescue of a history");
-    Membership.adoptIncarnation(context);
+    
     for (RescueItem item : batch.getItemsList()) {
       switch (item.getKindCase()) {
         case REF -> rescueRef(tables, context, batch.getSite(), item);

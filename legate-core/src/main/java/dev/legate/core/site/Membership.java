@@ -1,5 +1,14 @@
 package dev.legate.core.site;
 
+import com.google.common.collect.Streams;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import dev.legate.core.number.NumberSpan;
+import dev.legate.core.proto.Seal;
+import dev.legate.core.stream.LogWriter;
+import dev.legate.core.stream.Senders;
+import java.util.List;
+import java.util.stream.IntStream;
+
 import static dev.legate.core.InvariantViolationException.checkInvariant;
 
 import dev.legate.core.ChangeContext;
@@ -26,7 +35,7 @@ import dev.legate.core.proto.SiteState;
 import dev.legate.core.ref.Protection;
 import java.util.Optional;
 
-/** The sites of a project: joining, incarnations and closing. */
+/** The sites of a project: joining, sealing and closing. */
 public final class Membership {
   /** Site-local: the highest {@code lifecycle_version} that has closed or reopened the project. */
   private static final Table<Long> LIFECYCLE_VERSIONS = Table.ofLongs(0xc8);
@@ -53,10 +62,34 @@ public final class Membership {
       throw new RefusedException(
           Code.CONFLICT, "%s has only a part of the project".formatted(context.site()));
     }
-    if (!join.getSites(0).equals(context.site())) {
-      throw RefusedException.forOtherOwner("project creation", join.getSites(0));
+    String primary = join.getMembersCount() > 0 ? join.getPrimary() : join.getSites(0);
+    if (!primary.equals(context.site())) {
+      throw RefusedException.forOtherOwner("project creation", primary);
     }
-    join(context, context.site(), /* index= */ 0, /* incarnation= */ 0);
+    SiteState self =
+        listMembers(join).stream()
+            .filter(member -> member.getName().equals(primary))
+            .findFirst()
+            .orElseThrow();
+    int incarnation = context.command().getIncarnation();
+    // Another history of the project can exist only if an earlier primary has issued its ID.
+    boolean inherited =
+        Incarnations.toOrdinal(self.getIncarnation()) > 0
+            && !UniqueIds.isIssuedBy(context.view().projectId(), self);
+    if (Incarnations.isAfter(incarnation, self.getIncarnation())
+        || (inherited && join.getPromoting())) {
+      throw new RefusedException(
+          Code.UNAVAILABLE, "the promotion of %s has not finished".formatted(primary));
+    }
+    Senders.requireAdopted(context.tables(), primary, context.command());
+    context.appendToStream(Streams.getNameOfIncarnation(primary, self.getIncarnation()));
+    emit(
+        context,
+        primary,
+        inherited
+            ? SiteChange.newBuilder().setPromoted(self.getIncarnation()).setPromotedIndex(self.getIndex())
+            : describeJoin(self));
+    equipSite(context, primary);
     if (context.view().projectId() != ProjectView.CATALOG_ID) {
       Protection.protect(context, Protection.DEFAULT_RULE);
       if (!join.getDefaultBranch().isEmpty()) {
@@ -65,45 +98,73 @@ public final class Membership {
     }
   }
 
+  /** Adds the sites that the project lacks, and seals the incarnations that the catalog has ended. */
   public static void joinSites(CommandContext context, JoinSites join) {
     context.requirePrimary("the list of sites");
-    if (join.getSitesCount() > UniqueIds.MAX_SITE_COUNT) {
+    List<SiteState> members = listMembers(join);
+    if (members.stream().anyMatch(member -> member.getIndex() >= UniqueIds.MAX_SITE_COUNT)) {
       throw new RefusedException(
           Code.INVALID, "an installation has at most %d sites".formatted(UniqueIds.MAX_SITE_COUNT));
     }
-    for (int index = 0; index < join.getSitesCount(); index++) {
-      String site = join.getSites(index);
-      int incarnation = join.getIncarnationsOrDefault(site, 0);
-      Optional<SiteState> member = context.view().findSite(site);
-      if (!site.isEmpty() && member.isEmpty()) {
-        join(context, site, index, incarnation);
-      } else if (context.view().projectId() != ProjectView.CATALOG_ID
-          && member
-              .filter(state -> !state.getRetired() && state.getIncarnation() < incarnation)
-              .isPresent()) {
-        ReviewNumbers.reserve(context, site, ReviewNumbers.MINIMUM_RESERVE, incarnation);
+    sealEndedIncarnations(context, members);
+    boolean created = context.view().log().getApplied().getHeadsCount() == 0;
+    for (SiteState member : members) {
+      Optional<SiteState> known = context.view().findSite(member.getName());
+      if (known.isEmpty() && !member.getRetired()) {
+        emit(context, member.getName(), created ? describeJoin(member) : describeJoin(member).clearJoinedIncarnation());
+        equipSite(context, member.getName());
+        // The site missed this project while it was sealed, and its copy may have orphans.
+        if (!created && Incarnations.toOrdinal(member.getIncarnation()) > 0) {
+          seal(context, member.getName(), member.getIncarnation());
+        }
+      } else if (known.filter(Membership::hasOnlySuccessorBlocks).isPresent()) {
+        ReviewNumbers.reserve(context, member.getName(), ReviewNumbers.MINIMUM_RESERVE);
       }
     }
   }
 
-  /** Records that this site was restored, before the first number or ID that it then issues. */
-  public static void adoptIncarnation(CommandContext context) {
-    int incarnation = context.command().getIncarnation();
-    if (incarnation > context.requireSite(context.site()).getIncarnation()) {
-      requireUsableIncarnation(context.site(), incarnation);
-      emit(context, context.site(), SiteChange.newBuilder().setIncarnation(incarnation));
+  /** {@code members} can come from an outdated catalog, so it never seals a later incarnation. */
+  static void sealEndedIncarnations(CommandContext context, List<SiteState> members) {
+    for (SiteState member : members) {
+      SiteState known = context.view().findSite(member.getName()).orElse(null);
+      if (known == null || member.getName().equals(context.site())) {
+        continue;
+      }
+      int latest = Math.max(known.getIncarnation(), known.getJoiningIncarnation());
+      if (member.getRetired()) {
+        if (!Incarnations.isAfter(latest, member.getIncarnation())) {
+          seal(context, member.getName(), /* joiningIncarnation= */ 0);
+        }
+      } else if (Incarnations.isAfter(member.getIncarnation(), latest)) {
+        seal(context, member.getName(), member.getIncarnation());
+      }
     }
   }
 
-  /** Refuses an incarnation for which no review numbers and IDs are left. */
-  public static void requireUsableIncarnation(String site, int incarnation) {
-    if (incarnation > ReviewNumbers.MAX_INCARNATION) {
-      throw new RefusedException(
-          Code.FORBIDDEN,
-          "%s cannot write after more than %d restores, because no unused review numbers and IDs are left; replace it as \"Too many restores\" in the runbook describes"
-              .formatted(site, ReviewNumbers.MAX_INCARNATION));
+  /** Ends the stream of {@code site}, and revokes its leases and number blocks without its consent. */
+  public static void seal(CommandContext context, String site, int joiningIncarnation) {
+    context.requirePrimary("the list of sites");
+    if (site.equals(context.site())) {
+      throw new RefusedException(Code.INVALID, "the primary cannot be retired");
+    }
+    if (context
+        .view()
+        .findSite(site)
+        .filter(known -> !known.getRetired() || known.getJoiningIncarnation() != joiningIncarnation)
+        .isPresent()) {
+      emit(
+          context,
+          site,
+          SiteChange.newBuilder()
+              .setSealed(Seal.newBuilder().setJoiningIncarnation(joiningIncarnation)));
+      // A record that the site wrote after a rollback may have stopped the project.
+      new LogWriter(context.tables(), context.site()).setStreamFault("", /* rolledBack= */ false);
     }
   }
+
+
+
+
 
   public static void setClosed(CommandContext context, boolean closed) {
     context.requirePrimary("the project's lifecycle");
@@ -138,11 +199,11 @@ public final class Membership {
       context.updateState(state ->
           state
               .setPrimary(context.record().getOrigin())
-              .setNumberCursor(ReviewNumbers.restartCursor(state.getNumberCursor(), 0)));
+              .setNumberCursor(ReviewNumbers.restartCursor(state.getNumberCursor(), NumberSpan.ofFounder(0))));
     }
     boolean concernsOrigin =
         name.equals(context.record().getOrigin())
-            && (change.hasIncarnation() || change.getClosed());
+            && (change.hasIncarnation() || change.getClosed() || change.hasPromoted());
     if (!concernsOrigin) {
       context.checkFromPrimary("a change of site " + name);
     }
@@ -150,20 +211,23 @@ public final class Membership {
       case JOINED_WITH_INDEX ->
           context.updateState(state ->
               state.addSites(
-                  SiteState.newBuilder().setName(name).setIndex(change.getJoinedWithIndex())));
-      case INCARNATION -> applyIncarnation(context, name, change.getIncarnation());
+                  SiteState.newBuilder().setName(name).setIndex(change.getJoinedWithIndex()).setIncarnation(change.getJoinedIncarnation())));
+      case INCARNATION -> applyFormat5Restore(context, name, change.getIncarnation());
       case CLOSED -> context.updateSite(name, site -> site.setClosed(change.getClosed()));
-      case RETIRED ->
-          context.updateSite(
-              name,
-              site ->
-                  site.setRetired(true)
-                      .clearReservedNumbers()
-                      .clearOverflowNumbers()
-                      .clearSuccessors());
+      case RETIRED, SEALED -> {
+        checkStreamEnded(context, name);
+        context.updateSite(
+            name,
+            site ->
+                clearBlocks(site)
+                    .setRetired(true)
+                    .setJoiningIncarnation(change.getSealed().getJoiningIncarnation()));
+      }
+      case ADMITTED -> startIncarnation(context, name, change.getAdmitted());
+      case PROMOTED -> Promotions.apply(context, change);
       case RESCUED_SEQUENCE ->
           context.updateSite(name, site -> site.setRescuedSequence(change.getRescuedSequence()));
-      case SEALED, ADMITTED, PROMOTED, KIND_NOT_SET ->
+      case KIND_NOT_SET ->
           throw new InvariantViolationException("unknown kind of site change");
     }
   }
@@ -172,24 +236,75 @@ public final class Membership {
     context.emit(Change.newBuilder().setSite(change.setSite(site)));
   }
 
-  private static void applyIncarnation(ChangeContext context, String name, int incarnation) {
-    checkInvariant(
-        incarnation <= ReviewNumbers.MAX_INCARNATION,
-        "incarnation %d of %s is above the limit of %d",
-        incarnation,
+  /** Makes {@code incarnation} current. It has nothing to confirm in a project that is closed. */
+  static void startIncarnation(ChangeContext context, String name, int incarnation) {
+    checkStreamEnded(context, name);
+    boolean closed = context.view().isClosed();
+    context.updateSite(
         name,
-        ReviewNumbers.MAX_INCARNATION);
+        site ->
+            clearBlocks(site)
+                .setIncarnation(incarnation)
+                .setClosed(closed)
+                .clearRetired()
+                .clearJoiningIncarnation()
+                .clearRescuedSequence());
+  }
+
+  /** Keeps a site that has applied orphans from continuing with the history that excludes them. */
+  private static void checkStreamEnded(ChangeContext context, String name) {
+    String stream =
+        Streams.getNameOfIncarnation(
+            name, context.view().findSite(name).map(SiteState::getIncarnation).orElse(0));
+    long end = context.record().getDependenciesOrDefault(stream, Streams.getBase(stream));
+    checkInvariant(
+        context.view().log().getAppliedSequence(stream) <= end,
+        "the primary has sealed the stream %s at record %d, but this site has applied more; run `legate site rejoin %s --replace` at the primary",
+        stream,
+        end,
+        context.view().site());
+  }
+
+  /** The ended incarnation may have used any number in its blocks. */
+  @CanIgnoreReturnValue
+  private static SiteState.Builder clearBlocks(SiteState.Builder site) {
+    return site.clearReservedNumbers().clearOverflowNumbers().clearSuccessors();
+  }
+
+  private static void applyFormat5Restore(ChangeContext context, String name, int incarnation) {
     context.updateSite(
         name, site -> ReviewNumbers.activateBlocks(site.setIncarnation(incarnation)));
     if (name.equals(context.view().state().getPrimary())) {
       context.updateState(state ->
-          state.setNumberCursor(ReviewNumbers.restartCursor(state.getNumberCursor(), incarnation)));
+          state.setNumberCursor(
+              ReviewNumbers.restartCursor(
+                  state.getNumberCursor(), NumberSpan.ofFounder(incarnation))));
     }
   }
 
-  /** Adds a site with what it needs to work through a cut: its scope and review numbers. */
-  private static void join(CommandContext context, String site, int index, int incarnation) {
-    emit(context, site, SiteChange.newBuilder().setJoinedWithIndex(index));
+  /** Format 5 gave a restored replica its blocks in a new project only with its first write. */
+  private static boolean hasOnlySuccessorBlocks(SiteState site) {
+    return site.getSuccessorsCount() > 0 && !ReviewNumbers.hasNumbers(site);
+  }
+
+  private static List<SiteState> listMembers(JoinSites join) {
+    return join.getMembersCount() > 0
+        ? join.getMembersList()
+        : IntStream.range(0, join.getSitesCount())
+            .filter(index -> !join.getSites(index).isEmpty())
+            .mapToObj(
+                index -> SiteState.newBuilder().setName(join.getSites(index)).setIndex(index).build())
+            .toList();
+  }
+
+  private static SiteChange.Builder describeJoin(SiteState member) {
+    return SiteChange.newBuilder()
+        .setJoinedWithIndex(member.getIndex())
+        .setJoinedIncarnation(member.getIncarnation());
+  }
+
+  /** Gives a new site what it needs to work through a cut: its scope and review numbers. */
+  private static void equipSite(CommandContext context, String site) {
     ProjectView view = context.view();
     if (view.projectId() == ProjectView.CATALOG_ID) {
       return;
@@ -198,7 +313,7 @@ public final class Membership {
     if (view.isClosed()) {
       emit(context, site, SiteChange.newBuilder().setClosed(true));
     }
-    ReviewNumbers.reserve(context, site, ReviewNumbers.MINIMUM_RESERVE, incarnation);
+    ReviewNumbers.reserve(context, site, ReviewNumbers.MINIMUM_RESERVE);
     String scope = Scopes.ofSite(site);
     if (ScopeQueries.isSiteScope(view, scope)
         && Protection.findPatternBlockingGrant(view, scope).isEmpty()) {

@@ -14,18 +14,18 @@ public record Divergence(String origin, String description) {
     LogView log = view.log();
     for (Map.Entry<String, StreamHead> entry :
         new TreeMap<>(acknowledge.getApplied().getHeadsMap()).entrySet()) {
-      String origin = entry.getKey();
+      String stream = entry.getKey();
+      String origin = Streams.getSite(stream);
       StreamHead head = entry.getValue();
-      if (origin.equals(view.site())
-          && !acknowledge.getRecovering()
-          && head.getSequence() > log.getAppliedSequence(origin)) {
+      if (stream.equals(view.getOwnStream()) && view.isAdmitted()
+          && head.getSequence() > log.getAppliedSequence(stream)) {
         return Optional.of(
             new Divergence(
                 origin,
                 "%s was rolled back: its stream ends at record %d, but %s has record %d"
                     .formatted(
                         origin,
-                        log.getAppliedSequence(origin),
+                        log.getAppliedSequence(stream),
                         acknowledge.getPeer(),
                         head.getSequence())));
       }

@@ -25,17 +25,10 @@ public final class EarlyAcknowledgements {
     return tables.find(SEQUENCES, Key.of(sequence)).isPresent();
   }
 
-  /**
-   * Returns whether a record that the stream of {@code site} lost has returned inside another
-   * record.
-   */
-  public static boolean isRecovered(Tables tables, String site, long sequence) {
-    return sequence > new LogView(tables).getAppliedSequence(site)
-        && tables.list(APPLIED_EARLY, Key.EMPTY).contains(sequence);
-  }
+
 
   /** Stores the new rows, and deletes those that the stream has reached or a rewind has voided. */
-  static void update(MutableTables tables, String site, Acknowledge acknowledge) {
+  static void update(MutableTables tables, String stream, Acknowledge acknowledge) {
     long highest = tables.find(SEQUENCES, Key.EMPTY).orElse(0L);
     for (long sequence : acknowledge.getEarlySequencesList()) {
       highest = Math.max(highest, sequence);
@@ -47,7 +40,7 @@ public final class EarlyAcknowledgements {
     long lastObsolete =
         acknowledge.getRewind()
             ? highest
-            : VersionVectors.getSequence(acknowledge.getApplied(), site);
+            : VersionVectors.getSequence(acknowledge.getApplied(), stream);
     List<Long> obsolete =
         tables.listRange(
             SEQUENCES, Key.of(0L), Key.of(lastObsolete), ScanOrder.ASCENDING, MAX_DELETION_COUNT);

@@ -45,7 +45,7 @@ public final class EarlyRecords {
     }
     for (ByteString encoded : command.getEncodedRecordsList()) {
       ProjectRecord record = LoggedRecord.decode(encoded);
-      if (!isAuthorizedSender(view, sender, record)
+      if (view.isFenced() || !Senders.mayDeliver(view, Senders.getSender(context.command(), sender), record) || (Senders.isOrphan(view, record) && !isApplied(view, encoded))
           || view.log().hasOtherRecordAt(record, encoded)
           || record.getProjectId() != view.projectId()
           || record.getFormatVersion() > FormatVersion.CURRENT) {
@@ -90,8 +90,8 @@ public final class EarlyRecords {
   }
 
   /**
-   * Returns {@code record}, and the records in it that their stream has not delivered. A stream
-   * whose origin was restored never does.
+   * Returns {@code record}, and the records in it that their stream has not delivered. A sealed
+   * stream never does.
    */
   public static List<ProjectRecord> listWithUndelivered(ProjectView view, ProjectRecord record) {
     List<ProjectRecord> records = new ArrayList<>(List.of(record));
@@ -125,10 +125,5 @@ public final class EarlyRecords {
     return Key.of(HexFormat.of().formatHex(LoggedRecord.computeHash(encoded).toByteArray()));
   }
 
-  /** The primary takes a replica's records only from that replica. */
-  static boolean isAuthorizedSender(ProjectView view, String sender, ProjectRecord record) {
-    String primary = view.state().getPrimary();
-    return !record.getOrigin().equals(view.site())
-        && sender.equals(view.isPrimary() || primary.isEmpty() ? record.getOrigin() : primary);
-  }
+
 }

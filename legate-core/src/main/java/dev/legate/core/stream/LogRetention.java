@@ -30,8 +30,7 @@ import java.util.function.Predicate;
  * audit log reads. Neither stage passes an entry that a peer still lacks.
  */
 public final class LogRetention {
-  public static final String FROZEN_FAULT =
-      "the primary's history is to replace this site's; run `legate site recover` here once `legate site resume --use-primary-history` has succeeded";
+  private static final String DISCARD_FAULT = "the primary's history is replacing this site's";
 
   /** Bounds the time for which one command occupies the shard. */
   private static final int MAX_ENTRIES_PER_STAGE = 2000;
@@ -103,10 +102,10 @@ public final class LogRetention {
   public static void discardHistory(WriteBuffer buffer, String site, Command command) {
     MutableTables tables = new MutableTables(buffer, command.getProjectId());
     LogState log = new LogView(tables).state();
-    boolean started = log.getApplied().getHeadsCount() == 0;
-    if (started
-        ? log.getStreamFault().isEmpty()
-        : !log.getApplied().equals(command.getDiscardHistory())) {
+    boolean started = isDiscarding(log);
+    if (!started
+        && (new LogView(tables).isAdopted(command.getIncarnation())
+            || !log.getApplied().equals(command.getDiscardHistory()))) {
       throw new RefusedException(
           Code.CONFLICT, "%s does not have the rescued history".formatted(site));
     }
@@ -129,8 +128,13 @@ public final class LogRetention {
             .setTrimmedPosition(log.getPosition())
             .setPayloadTrimmedPosition(log.getPosition())
             .setPruneEpoch(log.getPruneEpoch() + 1)
-            .setStreamFault(finished ? "" : FROZEN_FAULT)
+            .setStreamFault(finished ? "" : DISCARD_FAULT)
             .build());
+  }
+
+  /** Returns whether {@link #discardHistory} has erased only a part of the copy. */
+  public static boolean isDiscarding(LogState log) {
+    return log.getStreamFault().equals(DISCARD_FAULT);
   }
 
   /** Afterwards the project does not exist, however many of its keys remain. */

@@ -1,5 +1,8 @@
 package dev.legate.core.stream;
 
+import dev.legate.core.proto.SiteState;
+import dev.legate.core.site.Incarnations;
+
 import com.google.protobuf.ByteString;
 import dev.legate.core.FormatVersion;
 import dev.legate.core.RefusedException;
@@ -54,8 +57,29 @@ public final class LogView {
     return state().getApplied();
   }
 
-  public long getAppliedSequence(String origin) {
-    return VersionVectors.getSequence(getApplied(), origin);
+  public long getAppliedSequence(String stream) {
+    return VersionVectors.getSequence(getApplied(), stream);
+  }
+
+  /**
+   * Returns whether this copy can have no orphans, on disks that continue the streams from {@code
+   * incarnation} on.
+   */
+  public boolean isAdopted(int incarnation) {
+    LogState state = state();
+    return incarnation != Incarnations.NONE
+        && (!Incarnations.isAfter(incarnation, state.getIncarnation())
+            || (state.getApplied().getHeadsCount() == 0
+                && !state.hasFence()
+                && state.getStreamFault().isEmpty()));
+  }
+
+  /** Refuses unless {@link #isAdopted}. */
+  public void requireAdopted(int incarnation) {
+    if (!isAdopted(incarnation)) {
+      throw new RefusedException(
+          Code.UNAVAILABLE, "this site has yet to compare its copy with the primary's");
+    }
   }
 
   /** Returns the last record of each stream among the entries through {@code position}. */
@@ -63,21 +87,26 @@ public final class LogView {
     VersionVector.Builder vector = VersionVector.newBuilder();
     getApplied()
         .getHeadsMap()
-        .forEach((origin, head) -> {
+        .forEach((stream, head) -> {
           long sequence = head.getSequence();
-          while (sequence > 0
-              && findIndexEntry(origin, sequence)
+          while (sequence > Streams.getBase(stream) && findIndexEntry(Streams.getSite(stream), sequence)
                   .filter(entry -> entry.getPosition() <= position)
                   .isEmpty()) {
             sequence--;
           }
-          vector.putHeads(origin, StreamHead.newBuilder().setSequence(sequence).build());
+          vector.putHeads(stream, StreamHead.newBuilder().setSequence(sequence).build());
         });
     return vector.build();
   }
 
   public OutboxState getOutbox(String peer) {
     return state().getOutboxesOrDefault(peer, OutboxState.getDefaultInstance());
+  }
+
+  /** Returns whether the outbox for {@code site} was opened for its joining incarnation. */
+  public boolean hasJoiningOutbox(SiteState site) {
+    return site.getJoiningIncarnation() > 0
+        && getOutbox(site.getName()).getJoiningIncarnation() == site.getJoiningIncarnation();
   }
 
   public Optional<LoggedRecord> find(long position) {
@@ -195,12 +224,12 @@ public final class LogView {
   private boolean lacksSnapshotHistory(VersionVector peerVector) {
     return state().getSnapshotHistory().getHeadsMap().entrySet().stream()
         .anyMatch(head -> {
-          String origin = head.getKey();
-          // The records of an unfinished snapshot are not applied.
-          long sequence = Math.min(head.getValue().getSequence(), getAppliedSequence(origin));
-          return sequence > VersionVectors.getSequence(peerVector, origin)
-              && findIndexEntry(origin, sequence).isEmpty();
-        });
+          String stream = head.getKey();
+              // The records of an unfinished snapshot are not applied.
+              long sequence = Math.min(head.getValue().getSequence(), getAppliedSequence(stream));
+              return sequence > VersionVectors.getSequence(peerVector, stream)
+                  && findIndexEntry(Streams.getSite(stream), sequence).isEmpty();
+            });
   }
 
   /** Returns the position up to which every peer has acknowledged all entries. */
@@ -218,7 +247,7 @@ public final class LogView {
         .filter(head ->
             head.getValue().getSequence() > VersionVectors.getSequence(peerVector, head.getKey()))
         .mapToLong(head ->
-            findIndexEntry(head.getKey(), VersionVectors.getSequence(peerVector, head.getKey()) + 1)
+            findIndexEntry(Streams.getSite(head.getKey()), VersionVectors.getSequence(peerVector, head.getKey()) + 1)
                 .map(StreamIndexEntry::getPosition)
                 .orElse(0L));
   }

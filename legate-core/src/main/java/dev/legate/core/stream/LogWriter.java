@@ -1,5 +1,9 @@
 package dev.legate.core.stream;
 
+import dev.legate.core.site.Incarnations;
+import java.util.Optional;
+import org.apache.lucene.index.Term;
+
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.ByteString;
 import dev.legate.core.FormatVersion;
@@ -16,7 +20,6 @@ import dev.legate.core.proto.LogStateOrBuilder;
 import dev.legate.core.proto.ObjectPayload;
 import dev.legate.core.proto.OutboxState;
 import dev.legate.core.proto.ProjectRecord;
-import dev.legate.core.proto.ProjectState;
 import dev.legate.core.proto.PruneObjects;
 import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.proto.SiteState;
@@ -99,14 +102,17 @@ public final class LogWriter {
       OutboxState.Builder outbox =
           previous.containsOutboxes(peer)
               ? previous.getOutboxesOrThrow(peer).toBuilder()
-              : countPending(VersionVector.getDefaultInstance(), previous.getApplied());
+              : countPending(
+                  // A replica has no outbox until its admission, and has only the primary's records.
+                  view.isPrimary() ? VersionVector.getDefaultInstance() : previous.getApplied(),
+                  previous.getApplied());
       if (peer.equals(sender)) {
         advanceOutbox(
             outbox,
             VersionVectors.advance(
                 outbox.getAcknowledged(),
                 record.getOrigin(),
-                VersionVectors.getHead(previous.getApplied(), record.getOrigin())));
+                VersionVectors.getHead(previous.getApplied(), Streams.getName(record))));
         outbox.setAcknowledged(
             VersionVectors.advance(outbox.getAcknowledged(), record.getOrigin(), head));
       } else if (!VersionVectors.covers(outbox.getAcknowledged(), record)) {
@@ -116,14 +122,9 @@ public final class LogWriter {
       }
       putOutbox(state, peer, outbox.build());
     }
-    for (String peer : previous.getOutboxesMap().keySet()) {
-      if (!peers.contains(peer)) {
-        putOutbox(state, peer, OutboxState.getDefaultInstance());
-        state.removeOutboxes(peer);
-      }
-    }
+    retainOutboxes(state, peers);
     if (payload.getSerializedSize() > 0
-        && getDeliveredSequence(state, record.getOrigin()) < record.getSequence()) {
+        && getDeliveredSequence(state, Streams.getName(record)) < record.getSequence()) {
       tables.put(LogView.PAYLOADS, Key.of(position), payload);
     }
     putState(state);
@@ -136,24 +137,27 @@ public final class LogWriter {
     if (!listPeers().contains(acknowledge.getPeer())) {
       return;
     }
-    EarlyAcknowledgements.update(tables, view.site(), acknowledge);
+    EarlyAcknowledgements.update(tables, view.getOwnStream(), acknowledge);
     OutboxState.Builder updated =
         acknowledge.getRewind()
-            ? countPending(acknowledge.getApplied(), previous.getApplied())
+            ? countPending(acknowledge.getApplied(), previous.getApplied()).setJoiningIncarnation(log.getOutbox(acknowledge.getPeer()).getJoiningIncarnation())
             : advanceOutbox(
                 log.getOutbox(acknowledge.getPeer()).toBuilder(), acknowledge.getApplied());
     LogState.Builder state = previous.toBuilder();
     putOutbox(state, acknowledge.getPeer(), updated.build());
     putState(state);
-    for (String origin : previous.getApplied().getHeadsMap().keySet()) {
+    for (String stream : previous.getApplied().getHeadsMap().keySet()) {
       deletePayloads(
-          origin, getDeliveredSequence(previous, origin) + 1, getDeliveredSequence(state, origin));
+          Streams.getSite(stream),
+          getDeliveredSequence(previous, stream) + 1,
+          getDeliveredSequence(state, stream));
     }
   }
 
   /** Counts the records of an installed snapshot in the outbox of each peer that may lack them. */
   void recountOutboxes() {
     LogState.Builder state = log.state().toBuilder();
+    retainOutboxes(state, listPeers());
     for (String peer : listPeers()) {
       putOutbox(
           state,
@@ -162,6 +166,37 @@ public final class LogWriter {
     }
     putState(state);
   }
+
+  /** Stores that the copy has no orphans for {@code incarnation}, unless it is a later one's. */
+  public void raiseIncarnation(int incarnation) {
+    if (Incarnations.isAfter(incarnation, log.state().getIncarnation())) {
+      putState(log.state().toBuilder().setIncarnation(incarnation));
+    }
+  }
+
+  /** Replaces the fence, if {@code fence} is present, and deletes it otherwise. Deletes all outboxes. */
+  public void replaceFence(Optional<Term> fence) {
+    LogState.Builder state = log.state().toBuilder().clearFence().clearFencedVector();
+    fence.ifPresent(term -> state.setFence(term).setFencedVector(state.getApplied()));
+    retainOutboxes(state, List.of());
+    putState(state);
+    EarlyAcknowledgements.update(
+        tables, view.getOwnStream(), Acknowledge.newBuilder().setRewind(true).build());
+  }
+
+  /** Starts an outbox with all that {@code applied} lacks. */
+  public void openOutbox(String peer, VersionVector applied, int joiningIncarnation) {
+    LogState.Builder state = log.state().toBuilder();
+    putOutbox(
+        state,
+        peer,
+        countPending(applied, state.getApplied())
+            .setJoiningIncarnation(joiningIncarnation)
+            .build());
+    putState(state);
+  }
+
+
 
   public void advancePruneEpoch(PruneObjects prune) {
     LogState state = log.state();
@@ -182,8 +217,8 @@ public final class LogWriter {
   /** Stops the project's streams, or resumes them if {@code reason} is empty. */
   public void setStreamFault(String reason, boolean rolledBack) {
     LogState state = log.state();
-    // With another reason, a frozen copy would count as evidence of this site's own rollback.
-    if (!reason.isEmpty() && state.getStreamFault().equals(LogRetention.FROZEN_FAULT)) {
+    // Only the end of a discard makes its copy usable again.
+    if (LogRetention.isDiscarding(state)) {
       return;
     }
     putState(
@@ -198,11 +233,11 @@ public final class LogWriter {
     }
   }
 
-  /** Returns the last record of {@code origin} that every peer has acknowledged. */
-  private static long getDeliveredSequence(LogStateOrBuilder state, String origin) {
-    long sequence = VersionVectors.getSequence(state.getApplied(), origin);
+  /** Returns the last record of {@code stream} that every peer has acknowledged. */
+  private static long getDeliveredSequence(LogStateOrBuilder state, String stream) {
+    long sequence = VersionVectors.getSequence(state.getApplied(), stream);
     for (OutboxState outbox : state.getOutboxesMap().values()) {
-      sequence = Math.min(sequence, VersionVectors.getSequence(outbox.getAcknowledged(), origin));
+      sequence = Math.min(sequence, VersionVectors.getSequence(outbox.getAcknowledged(), stream));
     }
     return sequence;
   }
@@ -221,16 +256,34 @@ public final class LogWriter {
         .forEach(entry -> tables.delete(LogView.PAYLOADS, Key.of(entry.getPosition())));
   }
 
-  /** Replicas exchange records only with the primary. */
+  /** Replicas exchange records only with the primary, or with the site that is being promoted. */
   private List<String> listPeers() {
-    ProjectState project = view.state();
-    if (!view.isPrimary()) {
-      return List.of(project.getPrimary());
+    if (view.isFenced()) {
+      String candidate = log.state().getFence().getSite();
+      return candidate.equals(view.site())
+          ? log.state().getOutboxesMap().keySet().stream().sorted().toList()
+          : List.of(candidate);
     }
-    return project.getSitesList().stream()
-        .filter(site -> !site.getRetired() && !site.getName().equals(view.site()))
+    if (!view.isAdmitted()) {
+      return List.of();
+    }
+    if (!view.isPrimary()) {
+      return List.of(view.state().getPrimary());
+    }
+    return view.state().getSitesList().stream()
+        .filter(site -> !site.getName().equals(view.site()))
+        .filter(site -> !site.getRetired() || log.hasJoiningOutbox(site))
         .map(SiteState::getName)
         .toList();
+  }
+
+  private void retainOutboxes(LogState.Builder state, List<String> peers) {
+    for (String peer : List.copyOf(state.getOutboxesMap().keySet())) {
+      if (!peers.contains(peer)) {
+        putOutbox(state, peer, OutboxState.getDefaultInstance());
+        state.removeOutboxes(peer);
+      }
+    }
   }
 
   /** Subtracts only the newly acknowledged records, so the cost is independent of the backlog. */
@@ -253,11 +306,7 @@ public final class LogWriter {
     outbox.setPendingRecords(VersionVectors.countUncovered(acknowledged, through));
     through
         .getHeadsMap()
-        .forEach((origin, head) ->
-            tables.scanRange(
-                LogView.STREAM_INDEX,
-                Key.of(origin).add(VersionVectors.getSequence(acknowledged, origin) + 1),
-                Key.of(origin).add(head.getSequence()),
+        .forEach((stream, head) -> tables.scanRange( LogView.STREAM_INDEX, Key.of(Streams.getSite(stream)).add(VersionVectors.getSequence(acknowledged, stream) + 1), Key.of(Streams.getSite(stream)).add(head.getSequence()),
                 ScanOrder.ASCENDING,
                 entry -> {
                   outbox.setPendingBytes(outbox.getPendingBytes() + entry.getTransferBytes());

@@ -95,6 +95,12 @@ public final class ProjectSnapshots {
     long projectId = command.getProjectId();
     ProjectSnapshotChunk chunk = command.getInstallSnapshot();
     MutableTables tables = new MutableTables(buffer, projectId);
+    Senders.requireAdopted(tables, site, command);
+    if (command.hasSender() && !Senders.mayRelay(new ProjectView(tables, site), command.getSender())) {
+      throw new RefusedException(
+          Code.FORBIDDEN,
+          "%s accepts no snapshot from %s".formatted(site, command.getSender().getSite()));
+    }
     LogState log = new LogView(tables).state();
     byte[] startKey = Table.encodeBound(projectId, 0);
     byte[] endKey = Table.encodeBound(projectId, Table.FIRST_LOCAL_ID);
@@ -180,10 +186,10 @@ public final class ProjectSnapshots {
             .setLogicalTime(Math.max(log.getLogicalTime(), chunk.getLogicalTime()))
             .build());
     new LogWriter(tables, site).recountOutboxes();
-    String primary = new ProjectView(tables, site).state().getPrimary();
+    String sender = command.hasSender() ? command.getSender().getSite() : new ProjectView(tables, site).state().getPrimary();
     new LogWriter(tables, site)
         .acknowledge(
-            Acknowledge.newBuilder().setPeer(primary).setApplied(chunk.getApplied()).build());
+            Acknowledge.newBuilder().setPeer(sender).setApplied(chunk.getApplied()).build());
   }
 
   private static void reuseOrDeleteRows(

@@ -12,7 +12,6 @@ import dev.legate.core.proto.ObjectPayload;
 import dev.legate.core.proto.RecordHeader;
 import dev.legate.core.proto.RecordPart;
 import dev.legate.core.proto.Refusal.Code;
-import dev.legate.core.site.Retirement;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
@@ -119,7 +118,7 @@ public final class RecordParts {
   }
 
   private static boolean isReceived(ProjectView view, RecordHeader header) {
-    return VersionVectors.covers(Retirement.getReceived(view), header);
+    return VersionVectors.covers(view.log().getApplied(), header);
   }
 
   private static Key createPrefix(RecordHeader header) {

@@ -1,5 +1,7 @@
 package dev.legate.core.stream;
 
+import dev.legate.core.proto.Command;
+
 import static dev.legate.core.InvariantViolationException.checkInvariant;
 
 import dev.legate.core.ChangeAppliers;
@@ -16,11 +18,9 @@ import dev.legate.core.proto.LogState;
 import dev.legate.core.proto.ObjectPayload;
 import dev.legate.core.proto.ProjectRecord;
 import dev.legate.core.proto.Refusal.Code;
-import dev.legate.core.proto.SiteState;
 import dev.legate.core.review.MissedStatuses;
 import dev.legate.core.review.ReceivedVotes;
 import dev.legate.core.site.Membership;
-import dev.legate.core.site.Retirement;
 import java.util.List;
 
 /**
@@ -48,14 +48,11 @@ public final class RecordReceiver {
     return record;
   }
 
-  public void rescue(CommandContext rescue) {
-    Retirement.rescue(
-        context.tables(), rescue, record.toBuilder().clearChanges().addAllChanges(changes).build());
-  }
+
 
   public boolean isDuplicate() {
     view.log().requireRunning();
-    if (!VersionVectors.covers(Retirement.getReceived(view), record)) {
+    if (!VersionVectors.covers(view.log().getApplied(), record)) {
       return false;
     }
     checkInvariant(
@@ -67,7 +64,7 @@ public final class RecordReceiver {
   }
 
   /** Refuses a record that cannot be applied yet, and faults on one that never can. */
-  public void requireApplicable() {
+  public void requireApplicable(Command command) {
     String origin = record.getOrigin();
     if (record.getFormatVersion() > FormatVersion.CURRENT) {
       throw new RefusedException(
@@ -80,37 +77,35 @@ public final class RecordReceiver {
         "a record of project %d was sent to project %d",
         record.getProjectId(),
         view.projectId());
-    if (!delivery.getRecovering()
-        && !EarlyRecords.isAuthorizedSender(view, delivery.getSender(), record)) {
+    if (!Senders.mayDeliver(view, Senders.getSender(command, delivery.getSender()), record)) {
       throw new RefusedException(
           Code.STREAM_GAP,
           "%s does not accept records of %s from %s"
               .formatted(view.site(), origin, delivery.getSender()));
     }
     LogState log = view.log().state();
-    boolean dependenciesApplied = VersionVectors.coversDependencies(log.getApplied(), record);
-    if (record.getSequence() != VersionVectors.getSequence(Retirement.getReceived(view), origin) + 1
+    if (!VersionVectors.covers(log.getApplied(), origin, record.getSequence() - 1)
         || log.getNextSnapshotChunk() > 0
-        // A rescue writes a record of this site, which must wait for the end of a recovery.
-        || (isFromRetiredSite()
-            ? delivery.getRecovering() || !view.isPrimary()
-            : !dependenciesApplied)) {
+        || !VersionVectors.coversDependencies(log.getApplied(), record)) {
       throw new RefusedException(
           Code.STREAM_GAP,
           "record %d of %s arrived before records that it depends on"
               .formatted(record.getSequence(), origin));
     }
+    if (Senders.isOrphan(view, record)) {
+      throw new RefusedException(
+          Code.STREAM_GAP,
+          "record %d of %s is beyond the seal of its stream".formatted(record.getSequence(), origin));
+    }
   }
 
-  public boolean isFromRetiredSite() {
-    return view.findSite(record.getOrigin()).filter(SiteState::getRetired).isPresent();
-  }
+
 
   public LoggedRecord apply(ObjectPayload payload, long arrivalMillis) {
     checkInvariant(
         record
             .getPreviousHash()
-            .equals(VersionVectors.getHead(view.log().getApplied(), record.getOrigin()).getHash()),
+            .equals(VersionVectors.getHead(view.log().getApplied(), Streams.getName(record)).getHash()),
         "%s was rolled back: its record %d breaks the hash chain",
         record.getOrigin(),
         record.getSequence());
@@ -123,7 +118,7 @@ public final class RecordReceiver {
       // The origin has acknowledged the record, so a receiver has no right to refuse it.
       throw new IllegalStateException(e.getMessage(), e);
     }
-    if (delivery.getRecovering()) {
+    if (view.exists() && !view.isAdmitted()) {
       MissedStatuses.deferMerges(context, changes);
     }
     return new LogWriter(context.tables(), view.site())
@@ -132,8 +127,7 @@ public final class RecordReceiver {
 
   /** Returns whether the applied record may ask this site for a record of its own. */
   public boolean needsResponse() {
-    return !delivery.getRecovering()
-        && view.findSite(view.site()).filter(site -> !site.getRetired()).isPresent()
+    return view.isAdmitted()
         && record.getChangesList().stream()
             .anyMatch(change ->
                 change.hasLeaseRecalled()
@@ -145,6 +139,9 @@ public final class RecordReceiver {
   /** Answers the record in the commit that applies it, so that no answer is forgotten. */
   public void respond(CommandContext response) {
     respondToChanges(response, changes);
+    if (changes.stream().anyMatch(change -> change.getSite().hasAdmitted())) {
+      MissedStatuses.flagDeferredMerges(response.tables(), response);
+    }
     Membership.confirmClosed(response);
   }
 

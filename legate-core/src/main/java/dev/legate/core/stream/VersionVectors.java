@@ -14,7 +14,9 @@ public final class VersionVectors {
 
   /** Returns the head of {@code stream}, which has no hash before the first record. */
   public static StreamHead getHead(VersionVector vector, String stream) {
-    return vector.containsHeads(stream) ? vector.getHeadsOrThrow(stream) : StreamHead.newBuilder().setSequence(Streams.getBase(stream)).build();
+    return vector.containsHeads(stream)
+        ? vector.getHeadsOrThrow(stream)
+        : StreamHead.newBuilder().setSequence(Streams.getBase(stream)).build();
   }
 
   public static long getSequence(VersionVector vector, String stream) {

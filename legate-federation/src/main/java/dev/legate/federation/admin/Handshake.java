@@ -8,14 +8,9 @@ import com.google.protobuf.ByteString;
 import dev.legate.core.ProjectView;
 import dev.legate.core.proto.Acknowledge;
 import dev.legate.core.proto.LogState;
-import dev.legate.core.proto.OutboxState;
 import dev.legate.core.proto.RefState;
-import dev.legate.core.proto.SiteState;
-import dev.legate.core.proto.VersionVector;
 import dev.legate.core.ref.RefView;
 import dev.legate.core.stream.Divergence;
-import dev.legate.core.stream.LogRetention;
-import dev.legate.core.stream.VersionVectors;
 import dev.legate.federation.proto.DigestRequest;
 import dev.legate.federation.proto.ProjectDigest;
 import java.util.Optional;
@@ -25,67 +20,28 @@ import java.util.function.Predicate;
 public final class Handshake {
   private Handshake() {}
 
-  /**
-   * Asks a peer for all that this site lacks. The primary first grants number blocks to {@code
-   * incarnation}.
-   */
-  static DigestRequest requestRewind(int incarnation) {
-    return DigestRequest.newBuilder().setRewind(true).setNewIncarnation(incarnation).build();
-  }
 
-  /**
-   * Returns whether a recovering site must refuse {@code request}, because the caller has not yet
-   * fenced its lost incarnation. The caller could otherwise end its own recovery, and then receive
-   * its lost records in a late delivery of that incarnation.
-   */
-  public static boolean awaitsFence(
-      DigestRequest request, boolean needsIncarnation, int incarnation) {
-    return request.hasKnownIncarnation()
-        && (needsIncarnation || request.getKnownIncarnation() < incarnation);
-  }
 
-  /** Returns the command that stops a divergent project, or requeues records that the peer lost. */
+
+
+  /** Returns the command that stops a project whose history differs from the peer's. */
   public static Optional<Acknowledge> planCheck(
-      ProjectView view, DigestRequest request, ProjectDigest peerDigest, boolean recovering) {
-    // A frozen copy exchanges no records, and its digest can arrive after the copy was replaced.
-    if (peerDigest.getStreamFault().equals(LogRetention.FROZEN_FAULT)) {
-      return Optional.empty();
-    }
-    OutboxState outbox = view.log().getOutbox(request.getPeer());
-    // Before format 5, an outbox could be empty although the peer lacked records.
-    VersionVector acknowledged =
-        outbox.getPendingRecords() == 0
-            ? VersionVectors.merge(outbox.getAcknowledged(), view.log().getApplied())
-            : outbox.getAcknowledged();
+      ProjectView view, int incarnation, String peer, ProjectDigest peerDigest) {
     return Optional.of(
-            Acknowledge.newBuilder()
-                .setPeer(request.getPeer())
-                .setApplied(peerDigest.getApplied())
-                .setRecovering(recovering)
-                .setRewind(
-                    request.getRewind()
-                        && !VersionVectors.covers(peerDigest.getApplied(), acknowledged))
-                .build())
-        .filter(acknowledge ->
-            acknowledge.getRewind() || Divergence.find(view, acknowledge).isPresent());
+            Acknowledge.newBuilder().setPeer(peer).setApplied(peerDigest.getApplied()).build())
+        .filter(_ -> !peerDigest.getUnadmitted() && view.isAdmitted(incarnation))
+        .filter(acknowledge -> Divergence.find(view, acknowledge).isPresent());
   }
 
-  /** Returns whether {@code peerDigest} has a record of this site that {@code view} lacks. */
-  static boolean provesRollback(ProjectView view, ProjectDigest peerDigest) {
-    Acknowledge.Builder ownStream = Acknowledge.newBuilder();
-    ownStream
-        .getAppliedBuilder()
-        .putHeads(view.site(), VersionVectors.getHead(peerDigest.getApplied(), view.site()));
-    return Divergence.find(view, ownStream.build()).isPresent();
-  }
 
-  public static ProjectDigest computeDigest(ProjectView view, DigestRequest request) {
+
+  public static ProjectDigest computeDigest(ProjectView view, int incarnation, DigestRequest request) {
     LogState log = view.log().state();
     return ProjectDigest.newBuilder()
         .setProjectId(view.projectId())
         .setApplied(log.getApplied())
         .setAcknowledged(view.log().getOutbox(request.getPeer()).getAcknowledged())
-        .setIncarnation(view.findSite(view.site()).map(SiteState::getIncarnation).orElse(0))
+        .setUnadmitted(view.exists() && !view.isAdmitted(incarnation))
         .setStreamFault(log.getStreamFault())
         .setRolledBack(log.getRolledBack())
         .setSnapshotIncomplete(log.getNextSnapshotChunk() > 0)

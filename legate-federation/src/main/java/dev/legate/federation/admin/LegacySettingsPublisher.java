@@ -17,7 +17,7 @@ import java.util.List;
 /**
  * Replicates the settings that earlier formats stored locally, so that a restore can recover them.
  */
-final class LegacySettingsPublisher {
+public final class LegacySettingsPublisher {
   private static final Duration POLL_INTERVAL = Duration.ofSeconds(5);
   private static final String HOOK_PREFIX = "webhook/";
 
@@ -41,7 +41,7 @@ final class LegacySettingsPublisher {
    * Deletes the local hooks that a restore brought back, if the recovered settings are complete
    * without them. Format 3 kept no record of a deletion.
    */
-  static void deleteObsoleteHooks(LocalSite site, SiteLog log) {
+  public static void deleteObsoleteHooks(LocalSite site, SiteLog log) {
     ProjectView catalog = log.syncCatalog();
     if (new SiteSettings(catalog).find(HOOKS_PUBLISHED_KEY).isPresent()) {
       for (String key : catalog.local().list(HOOK_PREFIX).keySet()) {
@@ -51,7 +51,7 @@ final class LegacySettingsPublisher {
   }
 
   private void publishSettings() {
-    if (finished || !site.isCoordinator() || site.isRecovering() || site.isRetired()) {
+    if (finished || !site.isCoordinator() || !site.isSettled()) {
       return;
     }
     SiteSettings settings = new SiteSettings(log.syncCatalog());

@@ -1,5 +1,16 @@
 package dev.legate.federation.admin;
 
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Multimaps;
+import dev.legate.cluster.ProjectHandle;
+import dev.legate.cluster.ShardHandle;
+import dev.legate.core.ProjectView;
+import dev.legate.core.placement.ProjectPlacements;
+import java.util.HashMap;
+import java.util.function.BiConsumer;
+import java.util.function.ToLongFunction;
+
 import com.google.protobuf.Message;
 import dev.legate.cluster.ShardLocation;
 import dev.legate.cluster.SiteCluster;
@@ -21,14 +32,14 @@ import java.util.function.Function;
 import java.util.stream.Collectors;
 
 /** Runs a query on nodes of this site, with one request for each node that it involves. */
-final class ShardQueries<Q extends Message, R extends Message> {
+public final class ShardQueries<Q extends Message, R extends Message> {
   private final LocalSite site;
   private final SiteCluster cluster;
   private final RpcMethod<Q, R> method;
   private final Duration timeout;
   private final Function<Q, R> handler;
 
-  ShardQueries(
+  public ShardQueries(
       LocalSite site,
       SiteCluster cluster,
       RpcMethod<Q, R> method,
@@ -83,6 +94,47 @@ final class ShardQueries<Q extends Message, R extends Message> {
       }
     }
     return responses;
+  }
+
+  /** Like {@link #queryShards}, with one request for the {@code items} that each node holds. */
+  public <T> List<R> queryProjects(
+      List<T> items, ToLongFunction<T> getProjectId, Function<List<T>, Q> createRequest) {
+    Map<Integer, ShardLocation> shards = new HashMap<>();
+    ListMultimap<Integer, T> itemsByShard = ArrayListMultimap.create();
+    for (T item : items) {
+      ShardLocation shard = cluster.locate(getProjectId.applyAsLong(item));
+      shards.put(shard.shardId(), shard);
+      itemsByShard.put(shard.shardId(), item);
+    }
+    return queryShards(
+        shards.values(),
+        shardIds ->
+            createRequest.apply(
+                shardIds.stream().flatMap(shardId -> itemsByShard.get(shardId).stream()).toList()));
+  }
+
+  /**
+   * Reads each shard of a handler's {@code items} once. A project that is moving is read separately,
+   * after its handover.
+   */
+  public <T> void readProjects(
+      List<T> items, ToLongFunction<T> getProjectId, BiConsumer<T, ProjectView> action) {
+    ListMultimap<Integer, T> itemsByShard =
+        Multimaps.index(items, item -> cluster.locate(getProjectId.applyAsLong(item)).shardId());
+    for (int shardId : itemsByShard.keySet()) {
+      try (ShardHandle shard = cluster.readShard(shardId)) {
+        for (T item : itemsByShard.get(shardId)) {
+          long projectId = getProjectId.applyAsLong(item);
+          if (ProjectPlacements.isActive(shard.reader(), projectId)) {
+            action.accept(item, shard.project(projectId));
+          } else {
+            try (ProjectHandle project = cluster.read(projectId)) {
+              action.accept(item, project.view());
+            }
+          }
+        }
+      }
+    }
   }
 
   private String selectNode(ShardLocation shard, Set<String> failedNodes) {

@@ -1,5 +1,7 @@
 package dev.legate.federation.admin;
 
+import java.time.Duration;
+
 import static com.google.common.base.Preconditions.checkArgument;
 import static dev.legate.core.ProjectView.CATALOG_ID;
 import static dev.legate.core.RefusedException.requireAccepted;
@@ -22,7 +24,6 @@ import dev.legate.federation.write.ProjectInitializer;
 import dev.legate.storage.scheduler.Scheduler;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 
 /**
  * Adds and retires replicas. Both commit to the catalog only; {@link ProjectInitializer} then
@@ -34,7 +35,7 @@ public final class SiteMembership {
   private final FederationConfig config;
   private final Scheduler scheduler;
   private final Links links;
-  private final SiteRecovery recovery;
+  
   private final ProjectInitializer initializer;
   private final Delegator delegator;
 
@@ -44,7 +45,7 @@ public final class SiteMembership {
       FederationConfig config,
       Scheduler scheduler,
       Links links,
-      SiteRecovery recovery,
+      
       ProjectInitializer initializer,
       Delegator delegator) {
     this.site = site;
@@ -52,7 +53,7 @@ public final class SiteMembership {
     this.config = config;
     this.scheduler = scheduler;
     this.links = links;
-    this.recovery = recovery;
+    
     this.initializer = initializer;
     this.delegator = delegator;
   }
@@ -68,58 +69,63 @@ public final class SiteMembership {
     return initializer.countOutdatedProjects();
   }
 
-  /**
-   * Adds a replica, or replaces the addresses of one that was added before. At a recovering
-   * primary, it only names a replica that joined after the backup, and returns false.
-   */
-  public boolean addSite(Actor actor, String name, Map<String, String> addressesByNode) {
+  /** Adds a replica, or replaces the addresses of a site that was added before. */
+  public void addSite(Actor actor, String name, Map<String, String> addressesByNode) {
     Topology topology = requirePrimary();
     requireValidAddresses(name, addressesByNode);
-    if (name.equals(site.name()) || topology.listRetiredSites().contains(name)) {
+    if (name.equals(site.name())) {
       throw new RefusedException(
-          Code.ALREADY_EXISTS,
-          "%s names the primary or a retired site; choose another name".formatted(name));
+          Code.ALREADY_EXISTS, "%s names the primary; choose another name".formatted(name));
     }
+    site.requireWritable();
     SiteAddresses addresses =
         SiteAddresses.newBuilder().putAllAddressesByNode(addressesByNode).build();
     site.writeLocal(CATALOG_ID, LocalEntries.putMessage(Links.ADDRESSES_PREFIX + name, addresses));
-    if (site.isRecovering()) {
-      site.addLaterPeer(name);
-      return false;
-    }
+    
     commitToCatalog(
         site.newCommand(CATALOG_ID)
             .setActor(actor)
             .setWriteSetting(
                 LocalEntries.putMessage(Links.formatAddressesSetting(name), addresses)));
-    if (!topology.listPeers().contains(name)) {
-      delegator.revokeForSite(name);
+    if (topology.findMember(name).isEmpty()) { delegator.revokeForSite(name);
       commitToCatalog(
           site.newCommand(CATALOG_ID)
               .setActor(actor)
-              .setJoinSites(topology.toJoinSites().toBuilder().addSites(name)));
+              .setJoinSites(topology.toJoinSites().toBuilder()
+                      .addMembers(SiteState.newBuilder().setName(name).setIndex(topology.members().getLast().getIndex() + 1))));
     }
-    return true;
   }
 
-  /**
-   * Revokes a replica's leases and number blocks without its consent. This cannot be undone.
-   *
-   * @param restoresSinceBackup read only during a recovery; see {@link
-   *     SiteRecovery#announceRestore}
-   */
-  public void retireSite(Actor actor, String name, Optional<Integer> restoresSinceBackup) {
+  /** Seals a replica, which revokes its leases and number blocks without its consent. */
+  public void retireSite(Actor actor, String name) {
     Topology topology = requirePrimary();
-    if (topology.listRetiredSites().contains(name)) {
-      return;
-    }
-    if (!topology.listPeers().contains(name)) {
+    if (name.equals(site.name()) || topology.findMember(name).isEmpty()) {
       throw new RefusedException(Code.NOT_FOUND, "%s is not a replica".formatted(name));
     }
-    if (site.isRecovering()) {
-      recovery.abandonPeer(name, restoresSinceBackup);
-    } else {
-      commitToCatalog(site.newCommand(CATALOG_ID).setActor(actor).setRetireSite(name));
+    commitToCatalog(site.newCommand(CATALOG_ID).setActor(actor).setRetireSite(name));
+  }
+
+  public void start() {
+    scheduler.repeat("publish-addresses", Duration.ofSeconds(5), this::publishAddresses);
+  }
+
+  /** Lets replicas reach each other, whose addresses only the primary's configuration has. */
+  private void publishAddresses() {
+    Topology topology = site.topology();
+    if (!site.isCoordinator() || !topology.isPrimary() || topology.listPeers().size() < 2 || !site.isSettled()) {
+      return;
+    }
+    for (String peer : topology.listPeers()) {
+      Map<String, String> addresses = config.addresses().getOrDefault(peer, Map.of());
+      if (!addresses.isEmpty()
+          && Links.readAddressesSetting(cluster.catalog(), peer).getAddressesByNodeCount() == 0) {
+        commitToCatalog(
+            site.newCommand(CATALOG_ID)
+                .setWriteSetting(
+                    LocalEntries.putMessage(
+                        Links.formatAddressesSetting(peer),
+                        SiteAddresses.newBuilder().putAllAddressesByNode(addresses).build())));
+      }
     }
   }
 

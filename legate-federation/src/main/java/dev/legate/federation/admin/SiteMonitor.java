@@ -1,5 +1,7 @@
 package dev.legate.federation.admin;
 
+import dev.legate.federation.proto.SiteReport;
+
 import static dev.legate.core.ProjectView.CATALOG_ID;
 
 import com.google.common.collect.Iterables;
@@ -83,7 +85,10 @@ public final class SiteMonitor {
     this.meters = meters;
     this.reporter = new NodeReporter(site, cluster, clock, links, streams, meters);
     this.queries = new ShardQueries<>(site, cluster, REPORT, SHARD_TIMEOUT, reporter::createReport);
-    Gauge.builder("legate.site.replaced", () -> site.describeReplacement().isPresent() ? 1 : 0)
+    Gauge.builder("legate.site.detached", () -> site.getRole().state() == SiteReport.State.DETACHED ? 1 : 0)
+        .register(meters);
+    Gauge.builder("legate.site.conflicts", () -> site.getRole().conflictingSites().size())
+        .description("Sites that this site has sealed, and that have sealed it in turn")
         .register(meters);
   }
 
@@ -106,8 +111,7 @@ public final class SiteMonitor {
     return new SiteStatus(
         site.name(),
         topology.isPrimary(),
-        site.isRecovering(),
-        site.describeReplacement(),
+        site.getRole(),
         topology.listPeers().stream()
             .map(peer -> describePeer(peer, nodeReports, shardReports))
             .toList(),

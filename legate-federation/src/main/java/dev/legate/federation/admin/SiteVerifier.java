@@ -1,5 +1,8 @@
 package dev.legate.federation.admin;
 
+import dev.legate.core.ProjectView;
+import dev.legate.federation.proto.SiteReport;
+
 import com.google.common.collect.Iterators;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.legate.cluster.ShardHandle;
@@ -20,12 +23,10 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -34,7 +35,7 @@ import org.slf4j.LoggerFactory;
 public final class SiteVerifier {
   private static final Logger logger = LoggerFactory.getLogger(SiteVerifier.class);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
-  private static final Duration ROLLBACK_POLL_INTERVAL = Duration.ofSeconds(5);
+  private static final Duration ROLLBACK_POLL_INTERVAL = Duration.ofSeconds(1);
   private static final Duration HANDSHAKE_INTERVAL = Duration.ofHours(1);
 
   /** The outcome of comparing one project. */
@@ -63,9 +64,13 @@ public final class SiteVerifier {
   private final Links links;
   private final DigestExchange digests;
   private final SiteMonitor monitor;
-  private final SiteRecovery recovery;
+  
   private final Counter rollbackCounter;
   private final Map<String, Handshake> handshakesByPeer = new HashMap<>();
+  
+  /** The last compared project of each unfinished handshake, so that cuts do not restart it. */
+  private final Map<String, Long> cursorsByPeer = new HashMap<>();
+
   private final Set<Map.Entry<String, Long>> differentProjects = ConcurrentHashMap.newKeySet();
 
   public SiteVerifier(
@@ -75,7 +80,7 @@ public final class SiteVerifier {
       Links links,
       DigestExchange digests,
       SiteMonitor monitor,
-      SiteRecovery recovery,
+      
       MeterRegistry meters) {
     this.site = site;
     this.cluster = cluster;
@@ -83,7 +88,7 @@ public final class SiteVerifier {
     this.links = links;
     this.digests = digests;
     this.monitor = monitor;
-    this.recovery = recovery;
+    
     this.rollbackCounter = meters.counter("legate.verify.rollbacks");
     Gauge.builder("legate.verify.different.projects", differentProjects::size).register(meters);
   }
@@ -110,54 +115,56 @@ public final class SiteVerifier {
         : verifyProjects(peer, digests.compare(peer, projectIds, true), true);
   }
 
-  /** Compares all projects, and starts a recovery if this site has lost records. */
-  void runHandshake(String peer) {
-    runHandshake(peer, digests.streamProjectIds(-1).iterator());
+
+
+  /** Compares all projects, and detaches this site if it has lost records. */
+  private void runHandshake(String peer) {
+    Iterators.partition(
+            digests.streamProjectIds(cursorsByPeer.getOrDefault(peer, -1L)).iterator(),
+            DigestExchange.PROJECTS_PER_PAGE)
+        .forEachRemaining(
+            page -> {
+              verifyProjects(peer, digests.compare(peer, page, false), false);
+              cursorsByPeer.put(peer, page.getLast());
+            });
+    cursorsByPeer.remove(peer);
   }
 
-  private void runHandshake(String peer, Iterator<Long> projectIds) {
-    Iterators.partition(projectIds, DigestExchange.PROJECTS_PER_PAGE)
-        .forEachRemaining(page -> {
-          if (site.isRetired()) {
-            digests.rewindForRescue(peer, page);
-            return;
-          }
-          List<DigestPair> pairs = digests.compare(peer, page, false);
-          // First, because a rewind removes the evidence.
-          recovery.announceRollback(peer, pairs);
-          verifyProjects(peer, pairs, false);
-        });
+  private void detachSite(long projectId, String evidence) {
+    // An erasure also removes acknowledged records.
+    cluster.syncCatalog();
+    if (site.isSettled() && !site.isPurged(projectId)) {
+      rollbackCounter.increment();
+      cluster
+          .witness()
+          .markOutdated("its disks were rolled back: in project %d, %s".formatted(projectId, evidence));
+    }
   }
 
   /** A delivery can reveal a rollback between handshakes, and stops only its own project. */
   private void checkRolledBackProjects() {
-    Set<Long> projectIds = new TreeSet<>();
     for (ShardLocation location : cluster.listShards()) {
-      if (cluster.isLeader(location.shardId())) {
+      if (cluster.isLeader(location.shardId()) && site.isSettled()) {
         try (ShardHandle shard = cluster.readShardStale(location.shardId())) {
-          shard.view().listStoppedProjects().stream()
-              .filter(projectId -> shard.project(projectId).log().state().getRolledBack())
-              .forEach(projectIds::add);
+          for (long projectId : shard.view().listStoppedProjects()) {
+            ProjectView view = shard.project(projectId);
+            if (view.log().state().getRolledBack() && view.isAdmitted(site.getWritingIncarnation())) {
+              detachSite(projectId, view.log().state().getStreamFault());
+            }
+          }
         }
       }
     }
-    if (projectIds.isEmpty() || site.isRecovering() || site.isRetired()) {
-      return;
-    }
-    links.list().stream()
-        .filter(link -> link.getState().connected())
-        .forEach(link -> runHandshake(link.peer(), projectIds.iterator()));
   }
 
   private void runDueHandshakes() {
-    if (!site.isCoordinator() || site.isRecovering()) {
+    if (!site.isCoordinator() || !site.isSettled()) {
       return;
     }
     for (PeerLink link : links.list()) {
       PeerState state = link.getState();
       Handshake last = handshakesByPeer.get(link.peer());
-      if (state.connected()
-          && (last == null
+      if (state.connected() && site.findReport(link.peer()).filter(SiteReport::getAdmitted).isPresent() && (last == null
               || !last.connectedSince().equals(state.since())
               || last.expiry().isExpired())) {
         runHandshake(link.peer());
@@ -170,7 +177,7 @@ public final class SiteVerifier {
   @CanIgnoreReturnValue
   private List<Result> verifyProjects(String peer, List<DigestPair> pairs, boolean scanRefs) {
     List<Result> results = new ArrayList<>();
-    List<Long> rolledBackIds = new ArrayList<>();
+    
     Map<Long, String> stalls = scanRefs ? monitor.listStalls(peer) : Map.of();
     for (DigestPair pair : pairs) {
       long projectId = pair.getProjectId();
@@ -188,18 +195,10 @@ public final class SiteVerifier {
             "Project {} has the same records as at site {}, but different refs", projectId, peer);
       } else if (comparison == DigestComparison.EQUAL && scanRefs) {
         differentProjects.remove(Map.entry(peer, projectId));
-      } else if (comparison == DigestComparison.IN_TRANSIT && pair.hasLostRecords()) {
-        rolledBackIds.add(projectId);
       }
-    }
-    if (!rolledBackIds.isEmpty()) {
-      // None of this site's own delivered records is missing, so there is only one history.
-      logger.error(
-          "This site was rolled back and lost records of site {} in projects {}",
-          peer,
-          rolledBackIds);
-      rollbackCounter.increment(rolledBackIds.size());
-      digests.rewindStreams(peer, rolledBackIds);
+      if (pair.provesRollback()) {
+        detachSite(projectId, "%s has records that this site has lost".formatted(peer));
+      }
     }
     return results;
   }

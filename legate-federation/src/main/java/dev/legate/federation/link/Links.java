@@ -1,5 +1,14 @@
 package dev.legate.federation.link;
 
+import com.github.benmanes.caffeine.cache.Cache;
+import com.google.common.cache.CacheBuilder;
+import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.Sets;
+import dev.legate.cluster.proto.Topology;
+import dev.legate.core.proto.LocalMutation;
+import java.util.LinkedHashSet;
+import java.util.stream.Stream;
+
 import static dev.legate.core.ProjectView.CATALOG_ID;
 
 import com.google.common.collect.Lists;
@@ -18,7 +27,6 @@ import dev.legate.federation.FederationConfig;
 import dev.legate.federation.PeerState;
 import dev.legate.federation.proto.Heartbeat;
 import dev.legate.federation.proto.HeartbeatReply;
-import dev.legate.federation.proto.Incarnations;
 import dev.legate.federation.proto.RelayRequest;
 import dev.legate.federation.proto.RelayResponse;
 import dev.legate.federation.proto.SiteAddresses;
@@ -35,7 +43,10 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.ToDoubleFunction;
 
-/** Keeps one {@link PeerLink} for each peer in the topology, and answers peers' heartbeats. */
+/**
+ * Keeps one {@link PeerLink} for each peer in the topology, and answers heartbeats. Links to the
+ * other sites carry only heartbeats, and the requests of a rejoin or a promotion.
+ */
 public final class Links {
   /** Followed by a site's name: the addresses that an administrator gave when adding it. */
   public static final String ADDRESSES_PREFIX = "federation/addresses/";
@@ -52,6 +63,8 @@ public final class Links {
   private final MeterRegistry meters;
   private final Map<String, PeerLink> linksByPeer = new ConcurrentHashMap<>();
   private final Map<String, SiteAddresses> addressesByUnknownReplica = new ConcurrentHashMap<>();
+  private final Cache<String, Boolean> requestedSites =
+      CacheBuilder.newBuilder().expireAfterWrite(Duration.ofMinutes(1)).build();
   private final Set<String> meteredPeers = ConcurrentHashMap.newKeySet();
 
   public Links(
@@ -85,6 +98,8 @@ public final class Links {
       Map<String, String> addresses = config.addresses().get(peer);
       if (addresses != null) {
         openLink(peer, addresses);
+        meteredPeers.add(peer);
+        addGauges(peer);
       }
     }
     LoadSensor load = new LoadSensor(meters);
@@ -109,6 +124,44 @@ public final class Links {
   /** Returns the link through which this site reaches {@code destination}. */
   public Optional<PeerLink> findTo(String destination) {
     return Optional.ofNullable(linksByPeer.get(site.topology().getNextHop(destination)));
+  }
+
+  /** Returns the link to {@code otherSite} itself, if this node keeps one. */
+  public Optional<PeerLink> findDirect(String otherSite) {
+    return Optional.ofNullable(linksByPeer.get(otherSite));
+  }
+
+  /** Opens a link to {@code otherSite} if necessary, and refuses unless it connects. */
+  PeerLink requireDirect(String otherSite) {
+    requestedSites.put(otherSite, true);
+    if (!linksByPeer.containsKey(otherSite)) {
+      updateLinks(cluster.catalog());
+    }
+    return findDirect(otherSite)
+        .filter(PeerLink::awaitConnected)
+        .orElseThrow(
+            () ->
+                new RefusedException(
+                    Code.UNAVAILABLE,
+                    getAddresses(cluster.catalog(), otherSite).isEmpty()
+                        ? "%s has no address of %s; set federation.addresses.%s"
+                            .formatted(site.name(), otherSite, otherSite)
+                        : "%s cannot reach %s".formatted(site.name(), otherSite)));
+  }
+
+  /** Returns the replicas that have called this site, and that joined after its backup. */
+  public Set<String> listUnknownReplicas() {
+    return Sets.filter(addressesByUnknownReplica.keySet(), this::isUnknownReplica).stream()
+        .collect(ImmutableSet.toImmutableSet());
+  }
+
+  /** Returns the mutation that keeps the addresses of {@code peer} while the catalog is replaced. */
+  public LocalMutation.Builder planAddressCopy(String peer) {
+    return LocalEntries.putMessage(
+        ADDRESSES_PREFIX + peer,
+        SiteAddresses.newBuilder()
+            .putAllAddressesByNode(getAddresses(cluster.catalog(), peer))
+            .build());
   }
 
   public PeerState getState(String destination) {
@@ -151,13 +204,9 @@ public final class Links {
 
   /** Opens links to sites that joined, and closes those to sites that were retired. */
   public void followTopology() {
-    site.loadIncarnations();
-    adoptUnknownReplicas();
+    site.loadReport();
     updateLinks(cluster.catalog());
-    site.storeReportedIncarnation();
-    if (list().stream().anyMatch(PeerLink::reportsRetirement) && !site.topology().isPrimary()) {
-      site.markRetired();
-    }
+    site.detachIfSealed();
   }
 
   /** Returns the key of the primary's setting that lets {@code replica} know its addresses. */
@@ -165,23 +214,14 @@ public final class Links {
     return "site_addresses/%d/%s/nodes".formatted(CATALOG_ID, replica);
   }
 
-  /** A primary's backup lacks the replicas that joined later, so it learns of them from them. */
-  private void adoptUnknownReplicas() {
-    addressesByUnknownReplica.forEach((replica, addresses) -> {
-      if (site.isRecovering() && isUnknownReplica(replica)) {
-        site.writeLocal(CATALOG_ID, LocalEntries.putMessage(ADDRESSES_PREFIX + replica, addresses));
-        site.addLaterPeer(replica);
-      }
-      addressesByUnknownReplica.remove(replica);
-    });
-  }
+
 
   private boolean isUnknownReplica(String name) {
     return site.topology().isPrimary()
-        && site.topology().members().stream().noneMatch(member -> member.getName().equals(name));
+        && site.topology().findMember(name).isEmpty();
   }
 
-  private static SiteAddresses readAddressesSetting(ProjectView catalog, String replica) {
+  public static SiteAddresses readAddressesSetting(ProjectView catalog, String replica) {
     return new SiteSettings(catalog)
         .listAtAllSites(formatAddressesSetting(replica)).stream()
             .findFirst()
@@ -190,7 +230,12 @@ public final class Links {
   }
 
   private synchronized void updateLinks(ProjectView catalog) {
-    List<String> peers = site.loadTopology().listPeers();
+    Topology topology = site.loadTopology();
+    Set<String> peers = new LinkedHashSet<>(topology.listPeers());
+    // A site learns of its seal from any other, and a promotion needs every survivor.
+    Stream.concat(topology.listActiveSites().stream(), requestedSites.asMap().keySet().stream())
+        .filter(name -> !name.equals(site.name()) && !getAddresses(catalog, name).isEmpty())
+        .forEach(peers::add);
     for (PeerLink link : List.copyOf(linksByPeer.values())) {
       if (!peers.contains(link.peer())
           || !link.addresses().equals(getAddresses(catalog, link.peer()))) {
@@ -203,6 +248,7 @@ public final class Links {
         openLink(peer, getAddresses(catalog, peer));
       }
     }
+    topology.listPeers().stream().filter(meteredPeers::add).forEach(this::addGauges);
     if (catalog.exists() && !catalog.isPrimary()) {
       list().forEach(link -> link.announceMembership(readAddressesSetting(catalog, site.name())));
     }
@@ -213,6 +259,9 @@ public final class Links {
         Messages.readLocal(catalog, ADDRESSES_PREFIX + peer, SiteAddresses.parser());
     SiteAddresses stored =
         added.getAddressesByNodeCount() > 0 ? added : readAddressesSetting(catalog, peer);
+    if (stored.getAddressesByNodeCount() == 0) {
+      stored = addressesByUnknownReplica.getOrDefault(peer, stored);
+    }
     return config.addresses().getOrDefault(peer, stored.getAddressesByNodeMap());
   }
 
@@ -222,9 +271,7 @@ public final class Links {
             site, cluster, config, scheduler, clock, peer, addresses, new FlowControl(sendBudget));
     linksByPeer.put(peer, link);
     link.start();
-    if (meteredPeers.add(peer)) {
-      addGauges(peer);
-    }
+    
   }
 
   private void addGauges(String peer) {
@@ -241,13 +288,13 @@ public final class Links {
   }
 
   private void addGauge(String name, String peer, ToDoubleFunction<PeerLink> value) {
-    Gauge.builder(name, () -> findTo(peer).map(value::applyAsDouble).orElse(Double.NaN))
+    Gauge.builder(name, () -> findDirect(peer).filter(_ -> site.topology().listPeers().contains(peer)).map(value::applyAsDouble).orElse(Double.NaN))
         .tag("peer", peer)
         .register(meters);
   }
 
   private RelayResponse relayCall(RelayRequest call) {
-    return findTo(call.getPeer())
+    return findDirect(call.getPeer())
         .flatMap(link -> link.findNode(call.getNode()))
         .orElseThrow(() ->
             new RefusedException(
@@ -259,10 +306,12 @@ public final class Links {
 
   /** A restore that omits a node also ends its membership, but the node must learn of it. */
   private Optional<HeartbeatReply> answerReplacedNode(NodeIdentity caller, Heartbeat heartbeat) {
-    Incarnations known = site.getIncarnations(caller.site());
-    return heartbeat.hasIncarnations()
-            && heartbeat.getIncarnations().getSender() < known.getReceiver()
-        ? Optional.of(HeartbeatReply.newBuilder().setRefused(true).setIncarnations(known).build())
+    return heartbeat.getReport().getIncarnation() < site.topology().getIncarnation(caller.site())
+        ? Optional.of(
+            HeartbeatReply.newBuilder()
+                .setRefused(true)
+                .setReport(site.getReport(caller.site()))
+                .build())
         : Optional.empty();
   }
 
@@ -274,14 +323,20 @@ public final class Links {
         heartbeat.getNode().isEmpty()
             ? caller
             : new NodeIdentity(caller.site(), heartbeat.getNode());
-    return HeartbeatReply.newBuilder()
-        .setIncarnations(site.getIncarnations(caller.site()))
-        .setReady(cluster.isReady() && scheduler.isRunning())
-        .setCreditBytesPerSecond(credits.issueCredit(sender, heartbeat.getBacklogBytesPerSecond()))
-        .setWindowBytes(credits.issueWindow(sender, heartbeat.getSendingBulk()))
-        .addAllRemovedNodes(cluster.listRemovedNodes())
-        .addAllMemberNodes(Lists.transform(cluster.listNodes(), NodeAddress::name))
-        .setRetired(site.topology().listRetiredSites().contains(caller.site()))
-        .build();
+    site.recordReport(caller.site(), heartbeat.getReport());
+    HeartbeatReply.Builder reply =
+        HeartbeatReply.newBuilder()
+            .setReport(site.getReport(caller.site()))
+            .setReady(cluster.isReady() && scheduler.isRunning())
+            .addAllRemovedNodes(cluster.listRemovedNodes())
+            .addAllMemberNodes(Lists.transform(cluster.listNodes(), NodeAddress::name));
+    // Other replicas send no records, so they take no share of the credit.
+    if (site.topology().getNextHop(caller.site()).equals(caller.site())) {
+      reply
+          .setCreditBytesPerSecond(
+              credits.issueCredit(sender, heartbeat.getBacklogBytesPerSecond()))
+          .setWindowBytes(credits.issueWindow(sender, heartbeat.getSendingBulk()));
+    }
+    return reply.build();
   }
 }

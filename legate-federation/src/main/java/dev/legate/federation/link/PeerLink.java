@@ -186,14 +186,12 @@ public final class PeerLink {
     return nodes.stream().anyMatch(PeerNode::refusesThisNode);
   }
 
-  boolean reportsRetirement() {
-    return streamContacts().anyMatch(contact -> contact.reply().getRetired());
-  }
+
 
   /** Returns the same node for a project for as long as it is ready, so that transfers resume. */
   Optional<PeerNode> selectNode(long projectId) {
     String holder = holdersByProject.getIfPresent(projectId);
-    int incarnation = site.getIncarnations(peer).getReceiver();
+    int incarnation = site.topology().getIncarnation(peer);
     return nodes.stream()
         .filter(node -> node.isReachable() && !removedNodes.contains(node.name()))
         .max(
@@ -283,7 +281,7 @@ public final class PeerLink {
   private Heartbeat createHeartbeat() {
     return heartbeatTemplate.toBuilder()
         .setNode(cluster.nodeName())
-        .setIncarnations(site.getIncarnations(peer))
+        .setReport(site.getReport(peer))
         .setSendingBulk(flowControl.isSendingBulk())
         .setBacklogBytesPerSecond(flowControl.getBacklogBytesPerSecond())
         .build();
@@ -320,7 +318,7 @@ public final class PeerLink {
     // The harmonic mean, because the unused credit of other nodes would hide one congested node.
     OptionalDouble secondsPerByte =
         streamContacts()
-            .mapToDouble(last -> 1.0 / last.reply().getCreditBytesPerSecond())
+            .filter(last -> last.reply().getCreditBytesPerSecond() > 0).mapToDouble(last -> 1.0 / last.reply().getCreditBytesPerSecond())
             .average();
     Optional<Duration> roundTripTime = findRoundTripTime();
     if (secondsPerByte.isPresent() && roundTripTime.isPresent()) {

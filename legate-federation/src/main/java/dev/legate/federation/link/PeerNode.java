@@ -97,10 +97,10 @@ final class PeerNode {
     return findContact().filter(last -> last.reply().getReady()).isPresent();
   }
 
-  /** Returns false for a node that a restore has replaced by {@code incarnation}. */
+  /** Returns false for a node that was replaced by {@code incarnation}. */
   boolean hasIncarnation(int incarnation) {
     return findContact()
-        .filter(last -> last.reply().getIncarnations().getSender() >= incarnation)
+        .filter(last -> last.reply().getReport().getIncarnation() >= incarnation)
         .isPresent();
   }
 
@@ -164,7 +164,7 @@ final class PeerNode {
     Stopwatch stopwatch = Stopwatch.createStarted();
     try {
       HeartbeatReply reply = heartbeat.get();
-      site.recordIncarnations(identity.site(), reply.getIncarnations());
+      site.recordReport(identity.site(), reply.getReport());
       return reply.getRefused()
           ? Optional.empty()
           : Optional.of(new Contact(reply, stopwatch.elapsed()));

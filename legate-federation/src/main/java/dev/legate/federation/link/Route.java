@@ -2,8 +2,6 @@ package dev.legate.federation.link;
 
 import com.google.protobuf.Message;
 import dev.legate.core.Messages;
-import dev.legate.core.OutcomeUnknownException;
-import dev.legate.core.RefusedException;
 import dev.legate.federation.SiteMethod;
 import dev.legate.federation.proto.SiteRequest;
 import dev.legate.federation.proto.SiteResponse;
@@ -50,20 +48,11 @@ public final class Route {
   private <Q extends Message, R extends Message> R exchange(
       SiteMethod<Q, R> method, Q request, boolean bulk) {
 
-    // Read first: once the request is sent, only its handler may throw a refusal.
-    int peerIncarnation = site.getIncarnation(link.peer());
-    SiteRequest envelope = SiteTransport.createRequest(site, method, projectId, request);
+    SiteRequest envelope =
+        SiteTransport.createRequest(site, method, projectId, request).toBuilder()
+            .setReceiverIncarnation(site.getIncarnation(link.peer()))
+            .build();
     SiteResponse response = node.sendRequest(envelope, bulk);
-    if (response.getIncarnation() < peerIncarnation) {
-      throw new OutcomeUnknownException(
-          "%s answered as its replaced incarnation %d"
-              .formatted(link.peer(), response.getIncarnation()));
-    }
-    try {
-      response.getRetiredSitesList().forEach(site::recordLostRetirement);
-    } catch (RefusedException e) {
-      throw new OutcomeUnknownException("cannot store a retirement reported by " + link.peer(), e);
-    }
     link.setPreferredNode(projectId, response.getNode());
     return Messages.parse(method.responseParser(), response.getBody());
   }

@@ -1,5 +1,8 @@
 package dev.legate.federation.link;
 
+import dev.legate.core.ProjectView;
+import dev.legate.federation.proto.SiteIdentity;
+
 import com.google.protobuf.Message;
 import dev.legate.cluster.SiteCluster;
 import dev.legate.cluster.rpc.RpcException;
@@ -17,7 +20,6 @@ import dev.legate.federation.site.LocalSite;
 import dev.legate.federation.site.Topology;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.Consumer;
 
 /**
  * Delivers a request to a node that holds its project. Sites place projects independently, so the
@@ -35,11 +37,10 @@ public final class SiteTransport {
   public enum Callers {
     /** None: only nodes of this site. */
     LOCAL_NODES,
+    /** The current incarnations of the sites that this site exchanges records with. */
     PEERS,
-    /** Also a retired site, which may still deliver its last records. */
-    PEERS_AND_RETIRED_SITES,
-    /** Also a restored peer that has yet to take its new incarnation. */
-    PEERS_OF_ANY_INCARNATION
+    /** Any site with a certificate, in any state of this site. The handler decides. */
+    ANY_SITE
   }
 
   private final LocalSite site;
@@ -48,7 +49,7 @@ public final class SiteTransport {
   private final Links links;
   private final MethodTable methods = new MethodTable();
   private final Map<String, Callers> callersByMethod = new ConcurrentHashMap<>();
-  private volatile Consumer<String> deliveryCheck = _ -> {};
+  
 
   public SiteTransport(LocalSite site, SiteCluster cluster, FederationConfig config, Links links) {
     this.site = site;
@@ -64,14 +65,19 @@ public final class SiteTransport {
     methods.register(method, handler);
   }
 
-  /** Lets {@code check} refuse the sender of any method that a retired site may call too. */
-  public void setDeliveryCheck(Consumer<String> check) {
-    deliveryCheck = check;
-  }
+
 
   /** Returns a route to the next site towards {@code destination}, or refuses during a cut. */
   public Route openRoute(String destination, long projectId) {
-    PeerLink link = links.requireConnected(destination);
+    return openRoute(links.requireConnected(destination), destination, projectId);
+  }
+
+  /** Like {@link #openRoute}, but never through the primary, and also to a sealed site. */
+  public Route openDirectRoute(String destination) {
+    return openRoute(links.requireDirect(destination), destination, ProjectView.CATALOG_ID);
+  }
+
+  private Route openRoute(PeerLink link, String destination, long projectId) {
     PeerNode node =
         link.selectNode(projectId).orElseThrow(() -> links.refuseDisconnected(destination, ""));
     return new Route(site, link, node, projectId);
@@ -92,7 +98,7 @@ public final class SiteTransport {
         .setBody(request.toByteString())
         .setSender(site.name())
         .setSenderIncarnation(site.getIncarnation(site.name()))
-        .setSenderRetired(site.isRetired())
+        
         .build();
   }
 
@@ -108,41 +114,42 @@ public final class SiteTransport {
   }
 
   private void requireAuthorized(String sender, SiteRequest request) {
-    // Only a primary that has lost the retirement in a restore calls a retired site.
-    if (site.isRetired()) {
-      throw new RefusedException(
-          Code.FORBIDDEN,
-          "%1$s was retired, and %2$s has lost that record; once `legate site list` at %2$s shows every current replica, run `legate site retire %1$s` there again"
-              .formatted(site.name(), sender));
-    }
-    Topology topology = site.loadTopology();
-    boolean peer = topology.listPeers().contains(sender) && !request.getSenderRetired();
-    boolean current = request.getSenderIncarnation() >= site.getIncarnation(sender);
     Callers callers = callersByMethod.getOrDefault(request.getMethod(), Callers.PEERS);
-    boolean authorized =
-        switch (callers) {
-          case LOCAL_NODES -> false;
-          case PEERS -> peer && current;
-          case PEERS_AND_RETIRED_SITES -> current && (peer || canRescue(topology, sender));
-          case PEERS_OF_ANY_INCARNATION -> peer;
-        };
-    if (!authorized) {
+    if (callers == Callers.ANY_SITE) {
+      return;
+    }
+    if (callers == Callers.LOCAL_NODES || !isCurrentPeer(sender, request)) {
+      // This node's catalog may lack the commit that has just made the sender a peer.
+      cluster.syncCatalog();
+    }
+    if (callers == Callers.LOCAL_NODES || !isCurrentPeer(sender, request)) {
       throw new RefusedException(
           Code.FORBIDDEN,
-          "%s does not accept %s from incarnation %d of site %s"
-              .formatted(site.name(), request.getMethod(), request.getSenderIncarnation(), sender));
+          "incarnation %d of %s does not accept %s from incarnation %d of site %s"
+              .formatted(
+                  site.getIncarnation(site.name()),
+                  site.name(),
+                  request.getMethod(),
+                  request.getSenderIncarnation(),
+                  sender));
     }
-    if (callers == Callers.PEERS_AND_RETIRED_SITES) {
-      deliveryCheck.accept(sender);
+    if (!site.hasCurrentDisks()) {
+      site.requireWritable();
     }
   }
 
-  /** During a recovery, the catalog has a retirement before the projects do. */
-  private boolean canRescue(Topology topology, String sender) {
-    return topology.isPrimary()
-        && topology.listRetiredSites().contains(sender)
-        && !site.isRecovering();
+  private boolean isCurrentPeer(String sender, SiteRequest request) {
+    SiteIdentity identity = site.identity();
+    if (identity.getPromotion().getSourcesList().contains(sender)) {
+      return true;
+    }
+    Topology topology = site.loadTopology();
+    return topology.listPeers().contains(sender)
+        && request.getSenderIncarnation() >= topology.getIncarnation(sender)
+        && request.getReceiverIncarnation() <= identity.getIncarnation();
   }
+
+
 
   private SiteResponse dispatch(SiteRequest request) {
     if (cluster.isLocal(request.getProjectId())) {
@@ -167,11 +174,7 @@ public final class SiteTransport {
   }
 
   private SiteResponse runHandler(SiteRequest request) {
-    // Read first: once the handler has run, nothing may throw a refusal.
-    int incarnation = site.getIncarnation(site.name());
     return SiteResponse.newBuilder()
-        .setIncarnation(incarnation)
-        .addAllRetiredSites(site.topology().listRetiredSites())
         .setNode(cluster.locate(request.getProjectId()).nodes().getFirst())
         .setBody(
             methods.dispatch(

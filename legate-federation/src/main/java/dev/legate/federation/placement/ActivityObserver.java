@@ -131,7 +131,7 @@ public final class ActivityObserver implements RecordListener {
 
   /** Returns whether any project remains to be analyzed. */
   private boolean analyzeChangedProjects() {
-    if (site.isRecovering()) {
+    if (!site.hasCurrentDisks()) {
       return true;
     }
     if (!cursor.hasNext()) {

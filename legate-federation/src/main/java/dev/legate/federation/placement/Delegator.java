@@ -118,7 +118,7 @@ public final class Delegator {
 
   /** Ends the transfers of a node that failed. If that node is only slow, one of the two wins. */
   private void resumeTransfers() {
-    if (!site.isCoordinator() || !site.topology().isPrimary() || site.isRecovering()) {
+    if (!site.isCoordinator() || !site.topology().isPrimary() || !site.isSettled()) {
       return;
     }
     Set<Delegation> transfers = readDelegations().listTransfers();

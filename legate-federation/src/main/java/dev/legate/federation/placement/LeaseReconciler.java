@@ -141,7 +141,7 @@ public final class LeaseReconciler implements RecordListener {
     if (!site.topology().isPrimary()) {
       return false;
     }
-    if (!site.isRecovering()) {
+    if (site.hasCurrentDisks()) {
       advanceSweep();
       reconcileDirtyProjects();
     }

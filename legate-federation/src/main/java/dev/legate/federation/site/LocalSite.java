@@ -1,17 +1,21 @@
 package dev.legate.federation.site;
 
+import dev.legate.cluster.witness.DiskStatus;
+import dev.legate.core.proto.JoinSites;
+import dev.legate.federation.SiteRole;
+import dev.legate.federation.proto.OperationProgress;
+import dev.legate.federation.proto.SiteIdentity;
+import dev.legate.federation.proto.SiteReport;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
+import org.apache.lucene.index.Term;
+
 import static dev.legate.core.ProjectView.CATALOG_ID;
 import static dev.legate.core.RefusedException.requireAccepted;
 
-import com.google.common.collect.Maps;
 import com.google.common.collect.Streams;
-import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
-import com.google.protobuf.BoolValue;
-import com.google.protobuf.Int32Value;
 import dev.legate.cluster.SiteCluster;
-import dev.legate.core.LocalEntries;
-import dev.legate.core.Messages;
 import dev.legate.core.ProjectView;
 import dev.legate.core.RefusedException;
 import dev.legate.core.catalog.Authorizations;
@@ -21,45 +25,26 @@ import dev.legate.core.proto.LocalMutation;
 import dev.legate.core.proto.LocalWrite;
 import dev.legate.core.proto.Project;
 import dev.legate.core.proto.Refusal.Code;
-import dev.legate.core.proto.SiteState;
 import dev.legate.federation.FederationConfig;
 import dev.legate.federation.proto.Incarnations;
 import java.time.Clock;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.concurrent.CountDownLatch;
-import java.util.concurrent.atomic.AtomicInteger;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * This site's identity, peers and write status, and the commands that it issues in its own name.
  */
 public final class LocalSite {
-  /** A restore from backup leaves this key, and the recovery that follows deletes it. */
-  public static final String RESTORED_KEY = "federation/restored";
-
-  private static final Logger logger = LoggerFactory.getLogger(LocalSite.class);
-  private static final String RETIRED_KEY = "federation/retired";
-  private static final String SUCCESSOR_KEY = "federation/successor";
-  private static final String LOST_RETIREMENT_PREFIX = "federation/lost-retirement/";
-  private static final String LATER_PEER_PREFIX = "federation/later-peer/";
-  private static final String INCARNATION_PREFIX = "federation/incarnation/";
-
   private final SiteCluster cluster;
-
   private final Clock clock;
-
   private final Duration startupTimeout;
-  private final CountDownLatch startupCheck = new CountDownLatch(1);
-  private final AtomicInteger reportedIncarnation = new AtomicInteger();
-  private volatile Map<String, Integer> loadedIncarnations = Map.of();
+  private final Map<String, SiteReport> reportsByPeer = new ConcurrentHashMap<>();
+  private volatile SiteReport loadedReport = SiteReport.getDefaultInstance();
   private volatile Topology topology;
 
   public LocalSite(SiteCluster cluster, FederationConfig config, Clock clock) {
@@ -87,209 +72,253 @@ public final class LocalSite {
 
   private Topology loadTopology(ProjectView catalog) {
     synchronized (this) {
-      List<SiteState> members = new ArrayList<>(catalog.state().getSitesList());
-      if (catalog.local().find(RESTORED_KEY).isPresent()) {
-        catalog.local().list(LATER_PEER_PREFIX).values().stream()
-            .map(value -> Messages.parse(SiteState.parser(), value))
-            .filter(peer -> catalog.findSite(peer.getName()).isEmpty())
-            .forEach(members::add);
-      }
+      SiteIdentity identity = Identities.read(catalog);
       // A joining site replays the catalog from a time when it was not a member.
-      if (members.stream().anyMatch(member -> member.getName().equals(name()))) {
-        topology = new Topology(name(), members);
+      boolean member = catalog.exists();
+      Term term = member ? catalog.getEffectiveTerm() : topology.term();
+      if (identity.hasRejoin() && !catalog.isAdmitted(identity.getFirstIncarnation())) {
+        term = identity.getRejoin();
       }
+      topology =
+          new Topology(name(), term, member ? catalog.state().getSitesList() : topology.members());
       return topology;
     }
   }
 
-  /** Makes a recovering primary wait for a replica that joined after its backup. */
-  public void addLaterPeer(String peer) {
-    writeLocal(
-        CATALOG_ID,
-        LocalEntries.putMessage(
-            LATER_PEER_PREFIX + peer, SiteState.newBuilder().setName(peer).build()));
-    loadTopology(cluster.syncCatalog());
-  }
 
-  /** Stores that a peer knows {@code replica} as retired, if a recovering primary does not. */
-  public void recordLostRetirement(String replica) {
-    if (topology.listPeers().contains(replica) && isRecovering() && !hasLostRetirement(replica)) {
-      writeLocal(
-          CATALOG_ID,
-          LocalEntries.putMessage(LOST_RETIREMENT_PREFIX + replica, BoolValue.of(true)));
-    }
-  }
 
-  public boolean hasLostRetirement(String replica) {
-    return cluster.catalog().local().find(LOST_RETIREMENT_PREFIX + replica).isPresent();
-  }
 
-  /** Lets this node serve users, once its peers could tell it that its site lacks records. */
-  public void completeStartupCheck() {
-    startupCheck.countDown();
-  }
 
-  public boolean isStartupCheckComplete() {
-    return startupCheck.getCount() == 0;
-  }
 
-  private void awaitStartupCheck() {
-    // Reading the catalog first refuses promptly if the site has no majority.
-    if (!isStartupCheckComplete()
-        && cluster.catalog().exists()
-        && !Uninterruptibles.awaitUninterruptibly(startupCheck, startupTimeout)) {
-      throw new RefusedException(
-          Code.UNAVAILABLE,
-          name() + " has restarted, and is comparing its records with those of its peers");
-    }
-  }
+
+
+
+
+
+
 
   /** Returns whether this node runs the work that a site does once. */
   public boolean isCoordinator() {
     return cluster.isLeader(SiteCluster.METADATA_SHARD_ID);
   }
 
-  public boolean isRecovering() {
-    return isRecovering(cluster);
-  }
 
-  public static boolean isRecovering(SiteCluster cluster) {
-    return cluster.dataLossMarker().isPresent()
-        || (cluster.catalog().local().find(RESTORED_KEY).isPresent()
-            && cluster.syncCatalog().local().find(RESTORED_KEY).isPresent());
+
+
+
+  public SiteIdentity identity() {
+    return Identities.read(cluster.catalog());
   }
 
   /** Returns the highest incarnation that {@code site} is known to have taken. */
   public int getIncarnation(String site) {
-    return readIncarnation(cluster.catalog(), site);
+    return site.equals(name()) ? identity().getIncarnation() : topology.getIncarnation(site);
   }
 
-  public static int readIncarnation(ProjectView catalog, String site) {
-    return Math.max(
-        Messages.readLocal(catalog, INCARNATION_PREFIX + site, Int32Value.parser()).getValue(),
-        catalog.findSite(site).map(SiteState::getIncarnation).orElse(0));
+  /** Returns whether no evidence says that this site has lost records or was sealed. */
+  public boolean hasCurrentDisks() {
+    return cluster.witness().getDiskStatus().state() == DiskStatus.State.CURRENT;
   }
 
-  public static LocalMutation.Builder putIncarnation(String site, int incarnation) {
-    return LocalEntries.putMessage(INCARNATION_PREFIX + site, Int32Value.of(incarnation));
+  /** Returns the value of {@code Command.incarnation}, with which the state machine decides. */
+  public int getWritingIncarnation() {
+    // In this order, because one commit makes the disks current and replaces the identity.
+    return hasCurrentDisks() ? identity().getFirstIncarnation() : Incarnations.NONE;
+  }
+
+  /** Returns whether this site follows its primary, with no rejoin or promotion in progress. */
+  public boolean isSettled() {
+    return hasCurrentDisks() && !Identities.hasOperation(identity());
   }
 
   /** Returns what a heartbeat tells {@code peer}. It never blocks. */
-  public Incarnations getIncarnations(String peer) {
-    Map<String, Integer> incarnations = loadedIncarnations;
-    return Incarnations.newBuilder()
-        .setSender(incarnations.getOrDefault(name(), 0))
-        .setReceiver(incarnations.getOrDefault(peer, 0))
-        .build();
+  public SiteReport getReport(String peer) {
+    SiteReport.Builder report = loadedReport.toBuilder();
+    topology.findMember(peer).ifPresent(report::setReceiver);
+    return report.build();
   }
 
-  /** Updates the result of {@link #getIncarnations}, even without a quorum. */
-  public void loadIncarnations() {
+  /** Like {@link #getReport}, with every write that was acknowledged before the call. */
+  public SiteReport syncReport(String peer) {
+    var _ = cluster.witness().awaitDiskStatus(startupTimeout);
+    loadReport(cluster.syncCatalog());
+    return getReport(peer);
+  }
+
+  /** Updates the result of {@link #getReport}, even without a quorum. */
+  public void loadReport() {
+    loadReport(cluster.staleCatalog());
+  }
+
+  private synchronized void loadReport(ProjectView catalog) {
+    DiskStatus.State disks = cluster.witness().getDiskStatus().state();
+    SiteIdentity identity = Identities.read(catalog);
+    loadedReport =
+        SiteReport.newBuilder()
+            .setState(selectState(disks, identity))
+            .setIncarnation(identity.getIncarnation())
+            .setFirstIncarnation(identity.getFirstIncarnation())
+            .setAdmitted(
+                disks == DiskStatus.State.CURRENT
+                    && catalog.isAdmitted(identity.getFirstIncarnation()))
+            .setTerm(loadTopology(catalog).term())
+            .setProgress(Identities.readProgress(catalog, identity).toBuilder().clearWaitReason())
+            .build();
+  }
+
+  private static SiteReport.State selectState(DiskStatus.State disks, SiteIdentity identity) {
+    return switch (disks) {
+      case CHECKING, UNCONFIRMED -> SiteReport.State.STARTING;
+      case OUTDATED -> SiteReport.State.DETACHED;
+      case CURRENT ->
+          switch (identity.getOperationCase()) {
+            case REJOIN -> SiteReport.State.REJOINING;
+            case PROMOTION -> SiteReport.State.PROMOTING;
+            case OPERATION_NOT_SET -> SiteReport.State.SERVING;
+          };
+    };
+  }
+
+  /** Notes what a node of {@code peer} has last reported. It never blocks. */
+  public void recordReport(String peer, SiteReport report) {
+    // Nodes that a later incarnation has replaced do not speak for their site.
+    if (report.getIncarnation() >= topology.getIncarnation(peer)) {
+      reportsByPeer.put(peer, report);
+    }
+  }
+
+  public Optional<SiteReport> findReport(String peer) {
+    return Optional.ofNullable(reportsByPeer.get(peer));
+  }
+
+  /** Stops this site once another reports its seal, unless this site has sealed that one too. */
+  public void detachIfSealed() {
+    // A peer can report this site's new incarnation before this node has applied it.
+    if (findSealingSite().isPresent() && syncReport(name()).getState() != SiteReport.State.DETACHED) {
+      findSealingSite()
+          .ifPresent(
+              peer ->
+                  cluster
+                      .witness()
+                      .markOutdated(
+                          "%s reports that this incarnation of %s was sealed, and follows the primary %s"
+                              .formatted(peer.getKey(), name(), peer.getValue().getTerm().getSite())));
+    }
+  }
+
+  private Optional<Map.Entry<String, SiteReport>> findSealingSite() {
+    return loadedReport.getState() == SiteReport.State.DETACHED
+        ? Optional.empty()
+        : streamSealingReports().filter(peer -> !isSealedHere(peer)).findFirst();
+  }
+
+  private Stream<Map.Entry<String, SiteReport>> streamSealingReports() {
+    return reportsByPeer.entrySet().stream()
+        .filter(peer -> SealReports.hasSealed(peer.getValue(), loadedReport));
+  }
+
+  private boolean isSealedHere(Map.Entry<String, SiteReport> peer) {
+    return topology
+        .findMember(peer.getKey())
+        .filter(member -> SealReports.isEnded(member, peer.getValue()))
+        .isPresent();
+  }
+
+  /** Never waits for another node. */
+  public SiteRole getRole() {
     ProjectView catalog = cluster.staleCatalog();
-    loadedIncarnations =
-        Maps.toMap(topology.listActiveSites(), site -> readIncarnation(catalog, site));
+    loadReport(catalog);
+    SiteReport report = loadedReport;
+    OperationProgress progress = Identities.readProgress(catalog, Identities.read(catalog));
+    return new SiteRole(
+        report.getState(),
+        report.getTerm().getSite(),
+        report.getIncarnation(),
+        hasCurrentDisks() ? progress.getWaitReason() : cluster.witness().getDiskStatus().reason(),
+        progress.getCompletedProjects(),
+        progress.getTotalProjects(),
+        report.getAdmitted()
+            ? streamSealingReports().filter(this::isSealedHere).map(Map.Entry::getKey).sorted().toList()
+            : List.of());
   }
 
-  /** Notes the incarnation of this site that {@code peer} knows. It never blocks. */
-  public void recordIncarnations(String peer, Incarnations incarnations) {
-    if (topology.listPeers().contains(peer)) {
-      reportedIncarnation.accumulateAndGet(incarnations.getReceiver(), Math::max);
-    }
-  }
-
-  /** Makes a reported replacement of this site hold on all nodes, and after a restart in a cut. */
-  public void storeReportedIncarnation() {
-    int reported = reportedIncarnation.get();
-    if (reported > Math.max(readSuccessor(cluster.catalog()), getIncarnation(name()))) {
-      writeLocal(CATALOG_ID, LocalEntries.putMessage(SUCCESSOR_KEY, Int32Value.of(reported)));
-      describeReplacement().ifPresent(reason -> logger.error("Site {}", reason));
-    }
-  }
-
-  /** Returns why this site serves no users, if a restore on other nodes has replaced it. */
-  public Optional<String> describeReplacement() {
-    // A peer can report this site's own new incarnation before this node has applied it.
-    if (!isReplaced(cluster.catalog()) || !isReplaced(cluster.syncCatalog())) {
-      return Optional.empty();
-    }
-    return Optional.of(
-        "%s was replaced by its incarnation %d, from a restore or recovery that these nodes lack, so they serve no users; stop them, or, if no nodes of that incarnation remain in use, run `legate site recover` here, or without a token `legate node recover-admin --restores-since-backup COUNT`"
-            .formatted(name(), getSuccessor(cluster.catalog())));
-  }
-
-  private boolean isReplaced(ProjectView catalog) {
-    int successor = getSuccessor(catalog);
-    return successor > 0
-        && successor > readIncarnation(catalog, name())
-        && catalog.local().find(RESTORED_KEY).isEmpty();
-  }
-
-  private int getSuccessor(ProjectView catalog) {
-    return Math.max(reportedIncarnation.get(), readSuccessor(catalog));
-  }
-
-  private static int readSuccessor(ProjectView catalog) {
-    return Messages.readLocal(catalog, SUCCESSOR_KEY, Int32Value.parser()).getValue();
-  }
-
-  private void requireNotReplaced() {
-    Optional<String> reason = describeReplacement();
-    if (reason.isPresent()) {
-      storeReportedIncarnation();
-      throw new RefusedException(Code.UNAVAILABLE, reason.get());
-    }
-  }
-
-  /** Makes this site refuse writes for good, after the primary has reported its retirement. */
-  public void markRetired() {
-    if (!isRetired()) {
-      writeLocal(CATALOG_ID, LocalEntries.putMessage(RETIRED_KEY, BoolValue.of(true)));
-    }
-  }
-
-  public boolean isRetired() {
-    return cluster.catalog().local().find(RETIRED_KEY).isPresent();
-  }
-
-  /** Refuses while this site lacks writes that it acknowledged and that its peers still hold. */
+  /** Refuses while this site may lack writes that it acknowledged and that other sites hold. */
   public void requireReadable() {
-    awaitStartupCheck();
-    requireNotReplaced();
-    if (isRecovering() && !loadTopology().listPeers().isEmpty()) {
-      throw new RefusedException(
-          Code.UNAVAILABLE,
-          "%s was restored from a backup or rolled back, and is unavailable until it has recovered its later records from %s"
-              .formatted(name(), String.join(", ", topology.listPeers())));
+    // Reading the catalog first refuses promptly if the site has no majority.
+    ProjectView catalog = cluster.catalog();
+    if (!isReadable(cluster.witness().awaitDiskStatus(startupTimeout), catalog)) {
+      requireWritable();
     }
   }
 
   public boolean isReadable() {
-    if (!isStartupCheckComplete()) {
-      return false;
-    }
-    ProjectView catalog = cluster.staleCatalog();
-    if (isReplaced(catalog)) {
-      return false;
-    }
-    return (!cluster.dataLossMarker().isPresent() && catalog.local().find(RESTORED_KEY).isEmpty())
-        || loadTopology(catalog).listPeers().isEmpty();
+    return isReadable(cluster.witness().getDiskStatus(), cluster.staleCatalog());
   }
 
-  /** Refuses unless this site may append to its own streams. */
+  private boolean isReadable(DiskStatus disks, ProjectView catalog) {
+    return switch (disks.state()) {
+      case CURRENT -> !isAwaitingAdmission(catalog);
+      case OUTDATED ->
+          catalog.isPrimary()
+              && loadTopology(catalog).listPeers().isEmpty()
+              && reportsByPeer.isEmpty();
+      case CHECKING, UNCONFIRMED -> false;
+    };
+  }
+
+  private static boolean isAwaitingAdmission(ProjectView catalog) {
+    SiteIdentity identity = Identities.read(catalog);
+    return Identities.hasOperation(identity) && !catalog.isAdmitted(identity.getFirstIncarnation());
+  }
+
+
+
+
+
+
+
+
+
+
+
+
+
+
+
+
+
+
+
+
+
+
+
+
+
+
+
+
+
+
+
+  /** Refuses unless this site may append to its stream of the catalog. */
   public void requireWritable() {
-    awaitStartupCheck();
-    requireNotReplaced();
-    if (isRecovering()) {
-      requireReadable();
+    ProjectView catalog = cluster.catalog();
+    DiskStatus disks = cluster.witness().awaitDiskStatus(startupTimeout);
+    if (disks.state() == DiskStatus.State.OUTDATED) {
       throw new RefusedException(
           Code.UNAVAILABLE,
-          "%s was restored from a backup or rolled back, and is read-only until an administrator has run `legate site recover --restores-since-backup COUNT`; without a token, pass that option to `legate node recover-admin`"
-              .formatted(name()));
+          "%1$s is detached: %2$s; run `legate site rejoin %1$s` at the primary, or `legate site promote --confirm %1$s` here if there is none"
+              .formatted(name(), disks.reason()));
     }
-    if (isRetired()) {
+    if (disks.state() != DiskStatus.State.CURRENT) {
       throw new RefusedException(
-          Code.FORBIDDEN,
-          "site %s was retired and is read-only; use %s".formatted(name(), topology.getPrimary()));
+          Code.UNAVAILABLE, "%s has not confirmed its disks: %s".formatted(name(), disks.reason()));
+    }
+    if (isAwaitingAdmission(catalog)) {
+      throw new RefusedException(
+          Code.UNAVAILABLE,
+          "%s is unavailable until it has received the catalog from the other sites".formatted(name()));
     }
   }
 
@@ -335,7 +364,7 @@ public final class LocalSite {
     if (command.getCatalogVersion() == 0) {
       command.setCatalogVersion(catalog().getVersion());
     }
-    return command.setTimeMillis(clock.millis()).setIncarnation(getIncarnation(name()));
+    return command.setTimeMillis(clock.millis()).setIncarnation(getWritingIncarnation());
   }
 
   /**
@@ -365,6 +394,11 @@ public final class LocalSite {
           }
         });
     return failedProjectIds;
+  }
+
+  /** Returns the list of sites that every project is to have. */
+  public JoinSites getJoinSites() {
+    return loadTopology().toJoinSites().toBuilder().setPromoting(identity().hasPromotion()).build();
   }
 
   /** Commits site-local mutations atomically, or throws the refusal. */

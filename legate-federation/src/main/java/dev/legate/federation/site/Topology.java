@@ -1,17 +1,21 @@
 package dev.legate.federation.site;
 
-import static com.google.common.base.Preconditions.checkArgument;
-
+import com.google.common.primitives.Ints;
 import dev.legate.core.proto.JoinSites;
 import dev.legate.core.proto.SiteState;
 import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import org.apache.lucene.index.Term;
+import static com.google.common.base.Preconditions.checkArgument;
 
 /**
  * The sites of the installation, as seen from {@code site}.
  *
- * @param members in the order of joining, including retired sites
+ * @param term the primary, or the site whose promotion has begun
+ * @param members in the order of joining, including sealed sites
  */
-public record Topology(String site, List<SiteState> members) {
+public record Topology(String site, Term term, List<SiteState> members) {
   /** Returns the topology to assume until the catalog's first record arrives. */
   static Topology ofConfiguredSites(String site, List<String> sites) {
     checkArgument(
@@ -19,18 +23,35 @@ public record Topology(String site, List<SiteState> members) {
         "federation.sites=%s does not list this node's site %s",
         sites,
         site);
+    List<String> names = sites.isEmpty() ? List.of(site) : sites;
     return new Topology(
         site,
-        (sites.isEmpty() ? List.of(site) : sites)
-            .stream().map(name -> SiteState.newBuilder().setName(name).build()).toList());
+        Term.newBuilder().setSite(names.getFirst()).build(),
+        IntStream.range(0, names.size())
+            .mapToObj(
+                index -> SiteState.newBuilder().setName(names.get(index)).setIndex(index).build())
+            .toList());
   }
 
   public String getPrimary() {
-    return members.getFirst().getName();
+    return term.getSite();
   }
 
   public boolean isPrimary() {
     return site.equals(getPrimary());
+  }
+
+  public Optional<SiteState> findMember(String name) {
+    return members.stream().filter(member -> member.getName().equals(name)).findFirst();
+  }
+
+  /** Returns the highest incarnation that {@code name} is known to have taken. */
+  public int getIncarnation(String name) {
+    SiteState member = findMember(name).orElse(SiteState.getDefaultInstance());
+    return Ints.max(
+        member.getIncarnation(),
+        member.getJoiningIncarnation(),
+        name.equals(getPrimary()) ? term.getIncarnation() : 0);
   }
 
   public List<String> listActiveSites() {
@@ -41,9 +62,16 @@ public record Topology(String site, List<SiteState> members) {
     return members.stream().filter(SiteState::getRetired).map(SiteState::getName).toList();
   }
 
-  /** Returns the sites that this site has a link to. */
+  /** Returns the sites that this site exchanges records with. */
   public List<String> listPeers() {
-    return isPrimary() ? listActiveSites().stream().skip(1).toList() : List.of(getPrimary());
+    if (!isPrimary()) {
+      return List.of(getPrimary());
+    }
+    return members.stream()
+        .filter(member -> !member.getRetired() || member.getJoiningIncarnation() > 0)
+        .map(SiteState::getName)
+        .filter(name -> !name.equals(site))
+        .toList();
   }
 
   /** Returns the peer through which this site reaches {@code destination}. */
@@ -51,9 +79,16 @@ public record Topology(String site, List<SiteState> members) {
     return isPrimary() ? destination : getPrimary();
   }
 
+  /** Omits the number blocks and flags, which differ between projects. */
   public JoinSites toJoinSites() {
-    JoinSites.Builder join = JoinSites.newBuilder();
-    members.forEach(member -> join.addSites(member.getRetired() ? "" : member.getName()));
+    JoinSites.Builder join = JoinSites.newBuilder().setPrimary(getPrimary());
+    members.forEach(
+        member ->
+            join.addMembersBuilder()
+                .setName(member.getName())
+                .setIndex(member.getIndex())
+                .setIncarnation(member.getIncarnation())
+                .setRetired(member.getRetired()));
     return join.build();
   }
 }

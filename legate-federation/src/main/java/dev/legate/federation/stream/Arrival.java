@@ -101,19 +101,7 @@ final class Arrival {
     return new Arrival(sender, steps, delivery.getAfter(), catalogVersion);
   }
 
-  /** Like {@link #ofDelivery}, with only the records of {@code sender} and their own order. */
-  static Arrival ofRescue(String sender, Delivery delivery) {
-    return new Arrival(
-        sender,
-        ofDelivery(sender, delivery).steps.stream()
-            .filter(
-                step -> step.header().map(RecordHeader::getOrigin).orElse(sender).equals(sender))
-            .toList(),
-        VersionVector.newBuilder()
-            .putHeads(sender, VersionVectors.getHead(delivery.getAfter(), sender))
-            .build(),
-        /* catalogVersion= */ 0);
-  }
+
 
   List<ObjectPayload> listPayloads() {
     return steps.stream().map(step -> step.command().getObjects()).toList();

@@ -10,14 +10,12 @@ import dev.legate.core.proto.Command;
 import dev.legate.core.proto.LogState;
 import dev.legate.core.proto.RecordHeader;
 import dev.legate.core.proto.VersionVector;
-import dev.legate.core.site.Retirement;
 import dev.legate.core.stream.VersionVectors;
 import dev.legate.federation.proto.MissingContent;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.Supplier;
 
 /** The steps of one project that can go into the next commit, given what this node has applied. */
 final class CommitPlan {
@@ -28,7 +26,7 @@ final class CommitPlan {
 
   private final ReceiverEnvironment environment;
   private final Command template;
-  private final Supplier<Boolean> recoveryCheck;
+  
   private final LogState log;
   private final VersionVector received;
   private final List<Entry> entries = new ArrayList<>();
@@ -42,12 +40,12 @@ final class CommitPlan {
   private VersionVector plannedEnd;
   private long costBytes;
 
-  CommitPlan(ReceiverEnvironment environment, ProjectView view, Supplier<Boolean> recoveryCheck) {
+  CommitPlan(ReceiverEnvironment environment, ProjectView view) {
     this.environment = environment;
     template = environment.newCommand(view.projectId()).build();
-    this.recoveryCheck = recoveryCheck;
+    
     log = view.log().state();
-    received = Retirement.getReceived(view);
+    received = log.getApplied();
     plannedEnd = received;
   }
 
@@ -67,7 +65,7 @@ final class CommitPlan {
   Optional<String> findMissingDependency(Arrival arrival) {
     if (template.getProjectId() != CATALOG_ID
         && template.getCatalogVersion() < arrival.catalogVersion
-        && !environment.isRecoveringWithoutCatalog()) {
+        ) {
       return Optional.of("catalog version " + arrival.catalogVersion);
     }
     return VersionVectors.covers(plannedEnd, arrival.after) || !log.getStreamFault().isEmpty()
@@ -95,9 +93,7 @@ final class CommitPlan {
         command.getObjectsBuilder().setPruneEpoch(log.getPruneEpoch());
       }
       command.setArrivalMillis(template.getTimeMillis());
-      if (command.hasApplyRecord()) {
-        command.getApplyRecordBuilder().setRecovering(recoveryCheck.get());
-      }
+      command.getSenderBuilder().setSite(arrival.sender).setIncarnation(arrival.senderIncarnation);
       entries.add(new Entry(arrival, command.build()));
       costBytes += entries.getLast().command().getSerializedSize() + COMMAND_COST_BYTES;
       plannedEnd = step.addTo(plannedEnd);

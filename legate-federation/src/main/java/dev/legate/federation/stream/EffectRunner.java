@@ -13,7 +13,6 @@ import dev.legate.federation.link.SiteTransport;
 import dev.legate.federation.proto.DeliveryResult;
 import dev.legate.federation.proto.FileProgress;
 import dev.legate.federation.site.Blocking;
-import dev.legate.federation.site.LocalSite;
 import dev.legate.storage.scheduler.Scheduler;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -34,7 +33,7 @@ final class EffectRunner implements AutoCloseable {
   /** A restored peer lacks objects of all projects at once. */
   private static final int MAX_CONCURRENT_CLOSURES = 2;
 
-  private final LocalSite site;
+  
   private final SiteLog cluster;
   private final Scheduler scheduler;
   private final DeliverySender deliveries;
@@ -52,7 +51,7 @@ final class EffectRunner implements AutoCloseable {
   private volatile boolean closed;
 
   EffectRunner(
-      LocalSite site,
+      
       SiteLog cluster,
       Scheduler scheduler,
       DeliverySender deliveries,
@@ -60,7 +59,7 @@ final class EffectRunner implements AutoCloseable {
       PeerLink link,
       DeliveryMeters meters,
       StreamProgress progress) {
-    this.site = site;
+    
     this.cluster = cluster;
     this.scheduler = scheduler;
     this.deliveries = deliveries;
@@ -189,7 +188,7 @@ final class EffectRunner implements AutoCloseable {
           store.positions().keySet());
       meters.countRewind();
     }
-    boolean recovering = site.isRecovering();
+    
     List<Command> commands = new ArrayList<>();
     store
         .positions()
@@ -198,7 +197,7 @@ final class EffectRunner implements AutoCloseable {
                 Command.newBuilder()
                     .setProjectId(projectId)
                     .setAcknowledge(
-                        acknowledge.toBuilder().setPeer(link.peer()).setRecovering(recovering))
+                        acknowledge.toBuilder().setPeer(link.peer()))
                     .build()));
     cluster.submitAll(commands);
     return new Reply.Done();

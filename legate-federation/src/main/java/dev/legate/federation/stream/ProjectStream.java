@@ -8,7 +8,6 @@ import dev.legate.core.proto.Refusal;
 import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.proto.StoredFile;
 import dev.legate.core.proto.VersionVector;
-import dev.legate.core.stream.LogRetention;
 import dev.legate.core.stream.LogView;
 import dev.legate.core.stream.LoggedRecord;
 import dev.legate.core.stream.RecordParts;
@@ -313,8 +312,8 @@ final class ProjectStream {
     VersionVector applied = result.getApplied();
     Refusal refusal = result.getRefusal();
     peerFault = refusal.getCode() == Code.STREAM_FAULT ? refusal.getMessage() : "";
-    if (peerFault.equals(LogRetention.FROZEN_FAULT)) {
-      // The position of a frozen copy would stop the project for the other replicas too.
+    if (!peerFault.isEmpty()) {
+      // The position of a stopped copy may belong to another history.
       fail(peerFault);
       return;
     }

@@ -1,6 +1,5 @@
 package dev.legate.federation.stream;
 
-import com.google.common.base.Suppliers;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Lists;
@@ -14,7 +13,6 @@ import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.proto.StoredFile;
 import dev.legate.core.proto.VersionVector;
 import dev.legate.core.stream.Divergence;
-import dev.legate.core.stream.VersionVectors;
 import dev.legate.federation.proto.Delivery;
 import dev.legate.federation.proto.DeliveryResult;
 import dev.legate.federation.proto.MissingContent;
@@ -46,8 +44,7 @@ public final class Receiver {
   /** The last command of a commit may exceed this. */
   private static final int MAX_COMMIT_COST_BYTES = 96 << 10;
 
-  /** A recovering site has no local writes that could wait behind a commit. */
-  private static final int MAX_RECOVERY_COMMIT_COST_BYTES = 1 << 20;
+  
 
   private record QueueKey(long projectId, boolean backlog) {}
 
@@ -60,8 +57,7 @@ public final class Receiver {
   private final List<ReceiverEffect> effects = new ArrayList<>();
   private long nowMillis;
 
-  /** As of the latest delivery. */
-  private boolean recovering;
+  
 
   /** A delivery whose dependencies do not arrive within {@code waitTimeout} is refused. */
   public Receiver(ReceiverEnvironment environment, Duration waitTimeout) {
@@ -78,9 +74,7 @@ public final class Receiver {
   public CompletableFuture<DeliveryResult> receiveDelivery(
       String sender, long projectId, Delivery delivery) {
     try {
-      return environment.isRetired(sender)
-          ? admitForRescue(sender, projectId, delivery)
-          : checkHistory(sender, projectId, delivery);
+      return  checkHistory(sender, projectId, delivery);
     } catch (RuntimeException e) {
       return CompletableFuture.failedFuture(e);
     }
@@ -122,16 +116,14 @@ public final class Receiver {
 
   private CompletableFuture<DeliveryResult> checkHistory(
       String sender, long projectId, Delivery delivery) {
-    recovering = environment.isRecoveringStale();
+    
     Acknowledge acknowledge =
         Acknowledge.newBuilder()
             .setPeer(sender)
             .setApplied(delivery.getSenderApplied())
-            .setRecovering(recovering)
+            
             .build();
-    if (delivery.getEarly() && recovering) {
-      throw new RefusedException(Code.UNAVAILABLE, "a recovering site applies no record early");
-    }
+    
     Supplier<CompletableFuture<DeliveryResult>> admission =
         () ->
             admitArrival(
@@ -146,6 +138,8 @@ public final class Receiver {
             return CompletableFuture.completedFuture(
                 DeliveryResult.newBuilder().setApplied(delivery.getSenderApplied()).build());
           }
+          // The position of a copy with orphans must not reach the sender's outbox.
+          view.log().requireAdopted(environment.newCommand(projectId).getIncarnation());
           if (Divergence.find(view, acknowledge).isEmpty()) {
             return admission.get();
           }
@@ -161,23 +155,7 @@ public final class Receiver {
         });
   }
 
-  /**
-   * A retired site may hold records and catalog versions that a restored primary gave up with it.
-   * So only its own stream is awaited and answered.
-   */
-  private CompletableFuture<DeliveryResult> admitForRescue(
-      String sender, long projectId, Delivery delivery) {
-    return admitArrival(
-            new QueueKey(projectId, delivery.getBacklog()),
-            Arrival.ofRescue(sender, delivery),
-            delivery.getFilesInFlightList())
-        .thenApply(result ->
-            result.toBuilder()
-                .setApplied(
-                    delivery.getSenderApplied().toBuilder()
-                        .putHeads(sender, VersionVectors.getHead(result.getApplied(), sender)))
-                .build());
-  }
+
 
   private CompletableFuture<DeliveryResult> admitArrival(
       QueueKey key, Arrival arrival, List<StoredFile> filesInFlight) {
@@ -221,11 +199,11 @@ public final class Receiver {
   /** Takes queues from {@code changed} until a commit is full. */
   private void startCommit(SequencedSet<QueueKey> changed) {
     Map<QueueKey, CommitPlan> plans = new LinkedHashMap<>();
-    Supplier<Boolean> recoveryCheck = Suppliers.memoize(environment::isRecovering);
-    long remainingBytes = recovering ? MAX_RECOVERY_COMMIT_COST_BYTES : MAX_COMMIT_COST_BYTES;
+    
+    long remainingBytes =  MAX_COMMIT_COST_BYTES;
     while (!changed.isEmpty() && remainingBytes > 0) {
       QueueKey key = changed.removeFirst();
-      Optional<CommitPlan> plan = tryPlan(key, remainingBytes, recoveryCheck);
+      Optional<CommitPlan> plan = tryPlan(key, remainingBytes);
       if (plan.isPresent()) {
         plans.put(key, plan.get());
         committing.add(key);
@@ -258,12 +236,12 @@ public final class Receiver {
 
   /** A project that cannot be read fails only its own deliveries. */
   private Optional<CommitPlan> tryPlan(
-      QueueKey key, long maxCostBytes, Supplier<Boolean> recoveryCheck) {
+      QueueKey key, long maxCostBytes) {
     List<Arrival> arrivals = waiting.removeAll(key);
     try {
       CommitPlan plan =
           environment.readProject(
-              key.projectId(), view -> new CommitPlan(environment, view, recoveryCheck));
+              key.projectId(), view -> new CommitPlan(environment, view));
       List<Arrival> unplanned = new ArrayList<>(arrivals);
       // Deliveries overtake each other, so one pass can unblock the next.
       boolean advanced = true;
@@ -281,10 +259,10 @@ public final class Receiver {
   /** Returns false if {@code arrival} must keep waiting. */
   private boolean tryAdvance(QueueKey key, Arrival arrival, CommitPlan plan, long maxCostBytes) {
     if (environment.getIncarnation(arrival.sender) > arrival.senderIncarnation) {
-      // The sender's recovery may already have asked which of its records this site has.
+      // The sender's next incarnation may already have asked which records this site has.
       arrival.result.completeExceptionally(
           new RefusedException(
-              Code.FORBIDDEN, arrival.sender + " was restored while its request waited"));
+              Code.FORBIDDEN, arrival.sender + " took a new incarnation while its request waited"));
       return true;
     }
     arrival.steps.removeIf(step -> step.isCoveredBy(plan.received()));

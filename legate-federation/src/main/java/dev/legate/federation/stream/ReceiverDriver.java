@@ -121,27 +121,13 @@ final class ReceiverDriver implements ReceiverEnvironment {
     return site.getIncarnation(peer);
   }
 
-  @Override
-  public boolean isRecovering() {
-    return site.isRecovering();
-  }
 
-  @Override
-  public boolean isRecoveringStale() {
-    return log.catalog().local().find(LocalSite.RESTORED_KEY).isPresent() || site.isRecovering();
-  }
 
-  @Override
-  public boolean isRecoveringWithoutCatalog() {
-    return site.topology().isPrimary()
-        && !log.catalog().log().state().getStreamFault().isEmpty()
-        && site.isRecovering();
-  }
 
-  @Override
-  public boolean isRetired(String peer) {
-    return site.topology().listRetiredSites().contains(peer);
-  }
+
+
+
+
 
   @Override
   public boolean isPurged(long projectId) {

@@ -6,7 +6,6 @@ import dev.legate.core.proto.CommandResult;
 import dev.legate.core.proto.LogState;
 import dev.legate.core.proto.ObjectPayload;
 import dev.legate.core.proto.StoredFile;
-import dev.legate.core.site.Retirement;
 import dev.legate.federation.proto.DeliveryResult;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -42,7 +41,7 @@ public sealed interface ReceiverEffect {
       LogState log = view.log().state();
       DeliveryResult.Builder result =
           DeliveryResult.newBuilder()
-              .setApplied(Retirement.getReceived(view))
+              .setApplied(log.getApplied())
               .setSnapshotIncomplete(log.getNextSnapshotChunk() > 0);
       if (log.hasSnapshotVector()) {
         result.setSnapshotHistory(log.getSnapshotHistory());

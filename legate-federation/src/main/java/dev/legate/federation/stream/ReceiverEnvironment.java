@@ -20,23 +20,16 @@ public interface ReceiverEnvironment {
   /** Returns a command with the time, and the site's incarnation and catalog version. */
   Command.Builder newCommand(long projectId);
 
-  /** Returns the highest incarnation that {@code peer} has announced. */
+  /** Returns the highest incarnation that {@code peer} is known to have taken. */
   int getIncarnation(String peer);
 
-  /** Costs a round trip to another node during a recovery, while all other events wait. */
-  boolean isRecovering();
 
-  /** Asks no other node, so it can stay true for a moment after a recovery. */
-  default boolean isRecoveringStale() {
-    return isRecovering();
-  }
 
-  /** Returns whether this is a primary that must finish its recovery with a stopped catalog. */
-  default boolean isRecoveringWithoutCatalog() {
-    return false;
-  }
+
+
+
 
   boolean isPurged(long projectId);
 
-  boolean isRetired(String peer);
+
 }

@@ -67,7 +67,7 @@ final class ReplicatorDriver implements Replicator.Environment {
     this.deliveries = new DeliverySender(cluster, clock, transport, link, meters);
     this.window = link.flowControl().createWindow();
     this.effects =
-        new EffectRunner(site, cluster, scheduler, deliveries, transport, link, meters, progress);
+        new EffectRunner( cluster, scheduler, deliveries, transport, link, meters, progress);
     this.replicator =
         new Replicator(
             new Replicator.Settings(
@@ -125,7 +125,10 @@ final class ReplicatorDriver implements Replicator.Environment {
     try {
       if (isLeader(projectId)) {
         try (ProjectHandle project = cluster.readStale(projectId)) {
-          reader.accept(project.view().log());
+          // A rejoining site has its orphans rescued instead.
+          if (project.view().log().isAdopted(site.identity().getFirstIncarnation())) {
+            reader.accept(project.view().log());
+          }
         }
       }
     } catch (RefusedException | UncheckedIOException e) {

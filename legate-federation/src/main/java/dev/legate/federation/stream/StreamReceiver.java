@@ -102,21 +102,21 @@ public final class StreamReceiver implements RecordListener {
   public void registerMethods(SiteTransport transport) {
     transport.register(
         FileReceiver.SEND_CHUNK,
-        Callers.PEERS_AND_RETIRED_SITES,
+        Callers.PEERS,
         (_, projectId, chunk) -> copier.receiveChunk(projectId, chunk));
     transport.register(
         STORE_PART,
-        Callers.PEERS_AND_RETIRED_SITES,
+        Callers.PEERS,
         (sender, projectId, part) -> storePart(sender, projectId, part));
     transport.register(
         DELIVER,
-        Callers.PEERS_AND_RETIRED_SITES,
+        Callers.PEERS,
         (sender, projectId, delivery) ->
             runRequest(
                 projectId, receiver -> receiver.receiveDelivery(sender, projectId, delivery)));
     transport.register(
         DELIVER_BUNDLE,
-        Callers.PEERS_AND_RETIRED_SITES,
+        Callers.PEERS,
         (sender, _, bundle) -> receiveBundle(sender, bundle));
     transport.register(INSTALL_SNAPSHOT, Callers.PEERS, this::installSnapshotBatch);
     transport.register(
@@ -224,10 +224,7 @@ public final class StreamReceiver implements RecordListener {
   }
 
   private Empty installSnapshotBatch(String sender, long projectId, BytesValue batch) {
-    if (!sender.equals(site.topology().getPrimary()) && !site.isRecovering()) {
-      throw new RefusedException(
-          Code.FORBIDDEN, "the primary accepts a snapshot only after it was restored");
-    }
+    
     SnapshotBatch.decode(batch, delivery -> installSnapshotChunk(sender, projectId, delivery));
     return Empty.getDefaultInstance();
   }
@@ -237,7 +234,7 @@ public final class StreamReceiver implements RecordListener {
         Command.newBuilder()
             .setProjectId(projectId)
             .setInstallSnapshot(
-                delivery.getChunk().toBuilder().setMayRespond(!site.isRecovering()));
+                delivery.getChunk());
     if (delivery.getObjects().getSerializedSize() > 0) {
       command.setObjects(delivery.getObjects());
     }

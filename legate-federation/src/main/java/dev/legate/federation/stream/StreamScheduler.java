@@ -221,9 +221,7 @@ public final class StreamScheduler implements RecordListener {
         });
   }
 
-  /**
-   * A recovering site sends too, because it accepts only a snapshot that has all of its records.
-   */
+  /** A detached site sends too, because a promotion can collect from it. */
   private boolean maySend() {
     try {
       return cluster.catalog().exists();

@@ -1,5 +1,7 @@
 package dev.legate.federation.write;
 
+import com.google.common.collect.Streams;
+
 import com.google.common.base.Stopwatch;
 import dev.legate.cluster.SiteLog;
 import dev.legate.core.Messages;
@@ -105,11 +107,10 @@ final class Forward {
   /** Selects the command's own record, unless it wrote none or that record was delivered early. */
   private static VersionVector selectRecords(CommandResult result, VersionVector ownerApplied) {
     return result.getSequence() == 0
-            || result.getSequence() > VersionVectors.getSequence(ownerApplied, result.getSite())
+            || !VersionVectors.covers(ownerApplied, result.getSite(), result.getSequence())
         ? ownerApplied
         : VersionVector.newBuilder()
-            .putHeads(
-                result.getSite(), StreamHead.newBuilder().setSequence(result.getSequence()).build())
+            .putHeads(Streams.getName(result.getSite(), result.getSequence()), StreamHead.newBuilder().setSequence(result.getSequence()).build())
             .build();
   }
 }

@@ -149,6 +149,6 @@ public final class HandoffLimiter implements RecordListener {
     LogState log = cluster.readStale(handoff.projectId(), view -> view.log().state());
     OutboxState outbox = log.getOutboxesOrDefault(handoff.peer(), OutboxState.getDefaultInstance());
     return outbox.getPendingRecords() == 0
-        || VersionVectors.getSequence(outbox.getAcknowledged(), site.name()) >= handoff.sequence();
+        || VersionVectors.covers(outbox.getAcknowledged(), site.name(), handoff.sequence());
   }
 }

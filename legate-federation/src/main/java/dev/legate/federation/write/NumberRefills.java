@@ -70,14 +70,14 @@ final class NumberRefills {
         ReserveNumbers.newBuilder()
             .setSite(site.name())
             .setCount(ReviewNumbers.MINIMUM_RESERVE + extraCount)
-            .setIncarnation(site.getIncarnation(site.name()));
+            ;
     executor.accept(
         Command.newBuilder().setProjectId(projectId).setReserveNumbers(reserve).build());
   }
 
   private Optional<SiteState> readBlocks(long projectId) {
     return cluster.readStale(
-        projectId, view -> view.findSite(site.name()).map(ReviewNumbers::getLatestIncarnation));
+        projectId, view -> view.findSite(site.name()));
   }
 
   private static int countPossibleReviews(Command command) {

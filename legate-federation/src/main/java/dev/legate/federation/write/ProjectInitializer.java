@@ -6,7 +6,6 @@ import static dev.legate.core.RefusedException.requireAccepted;
 import com.google.common.collect.Iterables;
 import com.google.common.util.concurrent.RateLimiter;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
-import com.google.protobuf.BoolValue;
 import com.google.protobuf.Empty;
 import dev.legate.cluster.SiteLog;
 import dev.legate.core.LocalEntries;
@@ -14,7 +13,6 @@ import dev.legate.core.Messages;
 import dev.legate.core.RefusedException;
 import dev.legate.core.proto.Command;
 import dev.legate.core.proto.JoinSites;
-import dev.legate.core.proto.LocalMutation;
 import dev.legate.core.proto.Project;
 import dev.legate.core.proto.Refusal.Code;
 import dev.legate.federation.SiteMethod;
@@ -38,7 +36,7 @@ public final class ProjectInitializer {
 
   // The cursor of format 4, under another key, skipped deleted projects.
   private static final String CURSOR_PREFIX = "federation/site-list-cursor/";
-  private static final String AUTHORITATIVE_PREFIX = "federation/authoritative-catalog/";
+  
   private static final Duration SCAN_INTERVAL = Duration.ofMillis(500);
   private static final int PROJECTS_PER_BATCH = 250;
   private static final double RETRIES_PER_SECOND = 0.1;
@@ -66,13 +64,7 @@ public final class ProjectInitializer {
     calls.call(site.topology().getPrimary(), projectId, INITIALIZE, Empty.getDefaultInstance());
   }
 
-  /**
-   * Returns the mutation that makes all projects follow the lifecycles in the primary's catalog
-   * again, even while a replica with another history keeps that catalog stopped.
-   */
-  public static LocalMutation.Builder planReconciliation(int incarnation) {
-    return LocalEntries.putMessage(AUTHORITATIVE_PREFIX + incarnation, BoolValue.of(true));
-  }
+
 
   /** Returns how many projects may not have the current list of sites. Zero at a replica. */
   public long countOutdatedProjects() {
@@ -93,7 +85,7 @@ public final class ProjectInitializer {
         && (site.catalog().findProject(projectId).isEmpty() || site.isDeleted(projectId))) {
       throw new RefusedException(Code.NOT_FOUND, "project %d does not exist".formatted(projectId));
     }
-    JoinSites.Builder sites = createJoinSites(site.loadTopology()).toBuilder();
+    JoinSites.Builder sites = site.getJoinSites().toBuilder();
     site.catalog()
         .findProject(projectId)
         .map(Project::getDefaultBranch)
@@ -104,7 +96,7 @@ public final class ProjectInitializer {
 
   /** Returns whether projects may remain. */
   private boolean advanceCursor() {
-    if (!site.isCoordinator() || !site.loadTopology().isPrimary() || site.isRecovering()) {
+    if (!site.isCoordinator() || !site.loadTopology().isPrimary() || !site.isSettled()) {
       return false;
     }
     if (!cluster.catalog().exists()) {
@@ -139,42 +131,27 @@ public final class ProjectInitializer {
         projects.stream()
             .filter(project -> !project.getPurged())
             .flatMap(project ->
-                createCommands(project, topology, cursor.getSites(), catalogVersion).stream())
+                createCommands(project, cursor.getSites(), catalogVersion).stream())
             .toList();
     next.addAllFailedProjectIds(site.evaluateAll(commands));
     site.writeLocal(CATALOG_ID, LocalEntries.putMessage(cursorKey, next.build()));
     return true;
   }
 
-  private JoinSites createJoinSites(Topology topology) {
-    JoinSites.Builder sites = topology.toJoinSites().toBuilder();
-    for (String replica : topology.listPeers()) {
-      int incarnation = site.getIncarnation(replica);
-      if (incarnation > 0) {
-        sites.putIncarnations(replica, incarnation);
-      }
-    }
-    return sites.build();
-  }
+
 
   /** A backup copies the catalog last, so a restored cursor can be ahead of the projects. */
   private String getCursorKey() {
     return CURSOR_PREFIX
         + site.getIncarnation(site.name())
-        + (isAuthoritative() ? "/authoritative" : "");
+        ;
   }
 
-  private boolean isAuthoritative() {
-    return cluster
-        .catalog()
-        .local()
-        .find(AUTHORITATIVE_PREFIX + site.getIncarnation(site.name()))
-        .isPresent();
-  }
+
 
   /** Returns the stored cursor, or a new one if the sites have changed since it was stored. */
   private MembershipCursor readCursor(Topology topology, String cursorKey) {
-    JoinSites sites = createJoinSites(topology);
+    JoinSites sites = topology.toJoinSites();
     MembershipCursor cursor =
         Messages.readLocal(cluster.catalog(), cursorKey, MembershipCursor.parser());
     return cursor.getSites().equals(sites)
@@ -183,11 +160,9 @@ public final class ProjectInitializer {
   }
 
   private List<Command> createCommands(
-      Project project, Topology topology, JoinSites sites, long catalogVersion) {
+      Project project, JoinSites sites, long catalogVersion) {
     List<Command> commands = new ArrayList<>();
-    for (String retiredSite : topology.listRetiredSites()) {
-      commands.add(site.newCommand(project.getId()).setRetireSite(retiredSite).build());
-    }
+    
     boolean erasable =
         project.getLifecycle() == Project.Lifecycle.DELETING
             || project.getLifecycle() == Project.Lifecycle.DELETED;
@@ -202,7 +177,7 @@ public final class ProjectInitializer {
     // reopening that the other lacks. A stopped catalog can be the older one.
     if (project.getLifecycle() != Project.Lifecycle.DELETED
         && site.getIncarnation(site.name()) > 0
-        && (cluster.catalog().log().state().getStreamFault().isEmpty() || isAuthoritative())) {
+        && (cluster.catalog().log().state().getStreamFault().isEmpty() )) {
       commands.add(
           site.newCommand(project.getId())
               .setLifecycleVersion(catalogVersion)

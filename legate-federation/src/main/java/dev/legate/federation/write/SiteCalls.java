@@ -1,5 +1,8 @@
 package dev.legate.federation.write;
 
+import dev.legate.core.proto.Refusal;
+import java.util.function.LongPredicate;
+
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.BytesValue;
@@ -53,6 +56,7 @@ public final class SiteCalls {
   private final SiteTransport transport;
   private final CallOrdering ordering;
   private final ProjectWatcher watcher;
+  private final LongPredicate servesProject;
   private final ReplyRecords replyRecords;
   private final RelayProgress relayProgress;
   private final MethodTable methods = new MethodTable();
@@ -64,7 +68,9 @@ public final class SiteCalls {
       Scheduler scheduler,
       SiteTransport transport,
       CallOrdering ordering,
-      ProjectWatcher watcher) {
+      ProjectWatcher watcher,
+      LongPredicate servesProject) {
+    this.servesProject = servesProject;
     this.site = site;
     this.cluster = cluster;
     this.config = config;
@@ -184,11 +190,23 @@ public final class SiteCalls {
       throw new RefusedException(
           Code.FORBIDDEN, "%s cannot call on behalf of %s".formatted(sender, request.getCaller()));
     }
+    if (!site.isSettled() && !servesProject.test(projectId)) {
+      // A thrown refusal would only make the caller try another node.
+      return CallResponse.newBuilder()
+          .setRefusal(
+              Refusal.newBuilder()
+                  .setCode(Code.UNAVAILABLE)
+                  .setMessage("%s has yet to receive the project".formatted(site.name())))
+          .build();
+    }
     if (!watcher.awaitCondition(
         projectId,
         config.progressTimeout().dividedBy(4),
         view -> VersionVectors.covers(view.log().getApplied(), request.getAfter()))) {
-      return reportMissingRecords(projectId, request);
+      // The caller repeats the call while the count falls.
+      return CallResponse.newBuilder()
+          .setMissingRecordCount(watcher.countMissing(projectId, request.getAfter()))
+          .build();
     }
     Optional<ReadKeys> uncovered = ordering.findUncoveredReads(projectId, request);
     if (uncovered.isPresent()) {
@@ -215,23 +233,7 @@ public final class SiteCalls {
     }
   }
 
-  /**
-   * The caller repeats the call while the count falls. A recovering site lacks all records since
-   * its backup, so it refuses instead.
-   */
-  private CallResponse reportMissingRecords(long projectId, CallRequest request) {
-    if (site.isRecovering()) {
-      try {
-        site.requireReadable();
-      } catch (RefusedException e) {
-        // A thrown refusal would only make the caller try another node.
-        return CallResponse.newBuilder().setRefusal(e.getRefusal()).build();
-      }
-    }
-    return CallResponse.newBuilder()
-        .setMissingRecordCount(watcher.countMissing(projectId, request.getAfter()))
-        .build();
-  }
+
 
   /**
    * A forwarded command's record is its last effect, so a node that has it needs no read barrier.

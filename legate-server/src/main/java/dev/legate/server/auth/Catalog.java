@@ -1,5 +1,7 @@
 package dev.legate.server.auth;
 
+import dev.legate.federation.site.Identities;
+
 import static dev.legate.core.ProjectView.CATALOG_ID;
 import static dev.legate.core.RefusedException.requireAccepted;
 
@@ -30,7 +32,6 @@ import dev.legate.core.proto.LocalWrite;
 import dev.legate.core.proto.Project;
 import dev.legate.federation.Federation;
 import dev.legate.federation.SiteMethod;
-import dev.legate.federation.site.LocalSite;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -166,10 +167,11 @@ public final class Catalog {
     return cluster.catalog().local();
   }
 
-  /** Returns a number that grows when this site is restored, and again when it has recovered. */
+  /** Returns a number that grows when this site takes an incarnation, and again at its admission. */
   int getRestoreEpoch() {
-    return 2 * LocalSite.readIncarnation(cluster.catalog(), federation.site())
-        + (LocalSite.isRecovering(cluster) ? 1 : 0);
+    ProjectView catalog = cluster.catalog();
+    int incarnation = Identities.read(catalog).getFirstIncarnation();
+    return 2 * incarnation + (catalog.isAdmitted(incarnation) ? 1 : 0);
   }
 
   public LocalView syncLocal() {

@@ -65,8 +65,9 @@ record RetainedGrants(Catalog catalog, long userId, long organizationId) {
    */
   private static void removeLaterGrants(
       Set<Long> projectIds, ProjectView state, long userId, Revocation departure) {
-    String primary = state.state().getPrimary();
-    long lastVersion = new CatalogView(state).getVersion();
+    // Such grants are older than format 5, so they are in the first stream of the founding site.
+    String primary = state.state().getSites(0).getName();
+    long lastVersion = state.log().getAppliedSequence(primary);
     for (long sequence = departure.getCatalogVersion() + 1;
         sequence <= lastVersion && !projectIds.isEmpty();
         sequence++) {

@@ -1,5 +1,7 @@
 package dev.legate.server.catalog;
 
+import dev.legate.federation.proto.SiteReport;
+
 import com.google.protobuf.Empty;
 import com.google.protobuf.StringValue;
 import dev.legate.cluster.rpc.RpcMethod;
@@ -61,8 +63,8 @@ public final class AdminRecovery {
   }
 
   Empty checkLogin(String login) {
-    // A recovery in progress can still bring an administrator who is newer than the backup.
-    if (!federation.isRecovering()) {
+    // A promotion can still bring an administrator who is newer than the backup.
+    if (federation.getRole().state() == SiteReport.State.SERVING) {
       var _ = requireActiveAdmin(login);
     }
     return Empty.getDefaultInstance();

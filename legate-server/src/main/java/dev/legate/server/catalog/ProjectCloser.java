@@ -40,8 +40,7 @@ final class ProjectCloser {
 
   private static final SiteMethod<Empty, BoolValue> ADVANCE_CLOSING =
       new SiteMethod<>("catalog.advanceClosing", Empty.parser(), BoolValue.parser());
-  private static final SiteMethod<Empty, Empty> CONFIRM_CLOSING =
-      new SiteMethod<>("catalog.confirmClosing", Empty.parser(), Empty.parser());
+  
   private static final Duration AWAIT_TIMEOUT = Duration.ofSeconds(5);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
 
@@ -58,7 +57,7 @@ final class ProjectCloser {
     this.federation = federation;
     federation.register(
         ADVANCE_CLOSING, (_, projectId, _) -> BoolValue.of(advanceClosing(projectId)));
-    federation.register(CONFIRM_CLOSING, (_, projectId, _) -> confirmClosing(projectId));
+    
   }
 
   /** Returns the project once it is closed, or as it is if a site does not confirm promptly. */
@@ -105,38 +104,13 @@ final class ProjectCloser {
     for (Project project : catalog.view().listClosingProjects()) {
       if (federation.isPrimary()) {
         requestAdvance(project);
-      } else {
-        requestConfirmation(project);
       }
     }
   }
 
-  private void requestConfirmation(Project project) {
-    try {
-      var _ =
-          federation.call(
-              federation.site(), project.getId(), CONFIRM_CLOSING, Empty.getDefaultInstance());
-    } catch (RefusedException | OutcomeUnknownException e) {
-      logger.debug("The confirmation is delayed: projectId={}", project.getId(), e);
-    }
-  }
 
-  /**
-   * A replica confirms in the commit that applies the request, unless it is recovering and may not
-   * write. Any adoption of its incarnation makes up for that.
-   */
-  private Empty confirmClosing(long projectId) {
-    if (cluster.readStale(
-        projectId,
-        view ->
-            view.isClosed()
-                && view.findSite(view.site()).filter(site -> !site.getClosed()).isPresent())) {
-      requireAccepted(
-          federation.execute(
-              Command.newBuilder().setProjectId(projectId).setAdoptIncarnation(true).build()));
-    }
-    return Empty.getDefaultInstance();
-  }
+
+
 
   @CanIgnoreReturnValue
   private boolean requestAdvance(Project project) {

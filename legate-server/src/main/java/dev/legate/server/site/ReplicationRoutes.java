@@ -18,7 +18,6 @@ import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.proto.ReserveNumbers;
 import dev.legate.core.ref.RefNames;
 import dev.legate.federation.Federation;
-import dev.legate.federation.admin.HistoryReplacer;
 import dev.legate.server.auth.Permission;
 import dev.legate.server.http.AccessRule;
 import dev.legate.server.http.HttpError;
@@ -37,10 +36,9 @@ final class ReplicationRoutes {
 
   private final SiteLog cluster;
   private final Federation federation;
-  private final HistoryReplacer historyReplacer;
+  
 
-  ReplicationRoutes(SiteLog cluster, Federation federation, HistoryReplacer historyReplacer) {
-    this.historyReplacer = historyReplacer;
+  ReplicationRoutes(SiteLog cluster, Federation federation) {
     this.cluster = cluster;
     this.federation = federation;
   }
@@ -111,19 +109,12 @@ final class ReplicationRoutes {
 
   private void resumeStreams(RequestContext request) {
     request.principal().requireSiteAdmin();
-    if (request.queryParam("history").isPresent()) {
-      if (!request.queryParam("history").get().equals("primary")) {
-        throw HttpError.invalid("history must be primary");
-      }
-      historyReplacer.rescueHistory(request.principal().toActor(), request.access().projectId());
-      getOutbox(request);
-      return;
-    }
+    
     try (ProjectHandle project = cluster.read(request.access().projectId())) {
       if (project.view().log().state().getRolledBack()) {
         throw new RefusedException(
             Code.CONFLICT,
-            "this site was rolled back, so new writes would reuse numbers; run `legate site recover`, and if the project stays stopped, resume it at the replica with --use-primary-history");
+            "this site was rolled back, so new writes would reuse numbers; run `legate site rejoin` at the primary, or `legate site promote`");
       }
     }
     requireAccepted(

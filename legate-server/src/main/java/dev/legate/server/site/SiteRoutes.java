@@ -1,10 +1,11 @@
 package dev.legate.server.site;
 
+import dev.legate.federation.proto.SiteReport;
+
 import static dev.legate.core.ProjectView.CATALOG_ID;
 import static dev.legate.server.site.SiteModule.API_PATH;
 import static java.util.Objects.requireNonNullElse;
 
-import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.base.Strings;
@@ -28,20 +29,13 @@ import java.time.Duration;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** The status of this site, and the administration of the installation's sites. */
 final class SiteRoutes {
   private record AddSiteBody(@Nullable Map<String, String> addresses) {}
 
-  private record RetireSiteBody(
-      @Nullable String confirm,
-      @JsonProperty("restoresSinceBackup") @Nullable Integer restoresSinceBackup) {}
-
-  private record RecoveryBody(
-      @JsonProperty("usePrimaryCatalog") @Nullable Boolean usePrimaryCatalog,
-      @JsonProperty("restoresSinceBackup") @Nullable Integer restoresSinceBackup) {}
+  private record RetireSiteBody(@Nullable String confirm) {}
 
   private final FederationNode federation;
   private final Catalog catalog;
@@ -59,7 +53,7 @@ final class SiteRoutes {
     routes.post(API_PATH + "/sites/{site}/verify", AccessRule.SITE_ADMIN, this::verifyProjects);
     routes.post(
         API_PATH + "/sites/{site}/verify-content", AccessRule.SITE_ADMIN, this::verifyContent);
-    routes.post(API_PATH + "/recovery", AccessRule.SITE_ADMIN, this::startRecovery);
+    new FailoverRoutes(federation, this).register(routes);
   }
 
   private void getStatus(RequestContext request) {
@@ -68,12 +62,16 @@ final class SiteRoutes {
         Json.object()
             .put("site", status.site())
             .put("role", status.primary() ? "primary" : "replica")
-            .put("recovering", status.recovering())
-            .put("replacementReason", status.replacementReason().orElse(null));
+            .put("state", formatState(status.role().state()))
+            .put("primary", status.role().primary())
+            .put("incarnation", status.role().incarnation())
+            .put("completedProjects", status.role().completedProjects())
+            .put("totalProjects", status.role().totalProjects());
+    status.role().conflictingSites().forEach(json.putArray("conflictingSites")::add);
     json.putArray("peers").addAll(status.peers().stream().map(SiteRoutes::toJson).toList());
     // The names of private projects are not for every user.
     if (request.principal().isSiteAdmin()) {
-      json.put("recoveryWaitReason", Strings.emptyToNull(federation.recovery().getWaitReason()));
+      json.put("reason", Strings.emptyToNull(status.role().reason()));
       ArrayNode stopped = json.putArray("stoppedStreams");
       for (SiteStatus.StoppedStream stream : status.stoppedStreams()) {
         stopped
@@ -115,16 +113,30 @@ final class SiteRoutes {
     request.respond(describeSites());
   }
 
-  private ObjectNode describeSites() {
+  private static String formatState(SiteReport.State state) {
+    return state.name().toLowerCase(Locale.ROOT);
+  }
+
+  ObjectNode describeSites() {
     ObjectNode json = Json.object();
     ArrayNode sites = json.putArray("sites");
     for (SiteState site : federation.membership().listSites()) {
       String activeRole = site.getName().equals(federation.primary()) ? "primary" : "replica";
-      sites
-          .addObject()
-          .put("site", site.getName())
-          .put("role", site.getRetired() ? "retired" : activeRole)
-          .put("incarnation", site.getIncarnation());
+      String sealedRole = site.getJoiningIncarnation() > 0 ? "rejoining" : "retired";
+      ObjectNode entry =
+          sites
+              .addObject()
+              .put("site", site.getName())
+              .put("role", site.getRetired() ? sealedRole : activeRole)
+              .put("incarnation", Math.max(site.getIncarnation(), site.getJoiningIncarnation()));
+      federation
+          .findReport(site.getName())
+          .ifPresent(
+              report ->
+                  entry
+                      .put("state", formatState(report.getState()))
+                      .put("completedProjects", report.getProgress().getCompletedProjects())
+                      .put("totalProjects", report.getProgress().getTotalProjects()));
     }
     return json.put("outdatedProjects", federation.membership().countOutdatedProjects());
   }
@@ -135,23 +147,22 @@ final class SiteRoutes {
     if (addresses.values().stream().anyMatch(Objects::isNull)) {
       throw HttpError.invalid("each value of addresses must be host:port");
     }
-    boolean added =
-        federation
+    federation
             .membership()
             .addSite(request.principal().toActor(), request.pathParam("site"), addresses);
-    request.respond(describeSites().put("recovering", !added));
+    request.respond(describeSites());
   }
 
   private void retireSite(RequestContext request) {
     String site = request.pathParam("site");
     RetireSiteBody body = request.readBody(RetireSiteBody.class);
     if (!site.equals(body.confirm())) {
-      throw HttpError.invalid("retirement cannot be undone; set confirm to the site's name");
+      throw HttpError.invalid("retirement stops the site until it rejoins; set confirm to the site's name");
     }
     federation
         .membership()
         .retireSite(
-            request.principal().toActor(), site, Optional.ofNullable(body.restoresSinceBackup()));
+            request.principal().toActor(), site);
     listSites(request);
   }
 
@@ -222,17 +233,7 @@ final class SiteRoutes {
     }
   }
 
-  private void startRecovery(RequestContext request) {
-    RecoveryBody body = request.readBody(RecoveryBody.class);
-    if (!Boolean.TRUE.equals(body.usePrimaryCatalog())) {
-      federation.recovery().announceRestore(Optional.ofNullable(body.restoresSinceBackup()));
-    } else if (body.restoresSinceBackup() == null) {
-      federation.recovery().replaceCatalog();
-    } else {
-      throw HttpError.invalid("usePrimaryCatalog cannot be combined with restoresSinceBackup");
-    }
-    request.respond(202, Json.object().put("recovering", true));
-  }
+
 
   private String getProjectName(long projectId) {
     return projectId == CATALOG_ID

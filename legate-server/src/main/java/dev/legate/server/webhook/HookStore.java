@@ -1,5 +1,7 @@
 package dev.legate.server.webhook;
 
+import dev.legate.core.number.UniqueIds;
+
 import dev.legate.cluster.SiteCluster;
 import dev.legate.core.LocalEntries;
 import dev.legate.core.Messages;
@@ -23,8 +25,7 @@ import java.util.stream.Stream;
 final class HookStore {
   private static final String KEY_PREFIX = "webhook/";
   private static final String COUNTER_KEY = SiteSettings.HOOK_COUNTER_KEY;
-  private static final int COUNTER_BITS = 21;
-  private static final int INCARNATION_BITS = 5;
+  private static final int COUNTER_BITS = 16;
   private static final int MAX_INSERT_ATTEMPTS = 50;
 
   private final SiteCluster cluster;
@@ -88,10 +89,10 @@ final class HookStore {
 
   /** Returns an ID of 31 bits that no other site or incarnation can issue. */
   int allocateId(SiteState site) {
-    int idPrefix = ((site.getIndex() << INCARNATION_BITS) | site.getIncarnation()) << COUNTER_BITS;
+    int idPrefix = UniqueIds.computePrefix(site) << COUNTER_BITS;
     for (int attempt = 1; ; attempt++) {
       long counter = LocalEntries.readCounter(catalog.syncLocal(), COUNTER_KEY);
-      if (counter + 1 == 1 << COUNTER_BITS) {
+      if (counter + 1 >= 1 << (COUNTER_BITS + UniqueIds.countExtraCounterBits(site))) {
         throw new RefusedException(Code.INVALID, "this site has used all of its webhook IDs");
       }
       try {

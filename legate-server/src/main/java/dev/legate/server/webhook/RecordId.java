@@ -24,6 +24,6 @@ record RecordId(String origin, long sequence, long timeMillis) {
   }
 
   boolean isCoveredBy(VersionVector vector) {
-    return sequence <= VersionVectors.getSequence(vector, origin);
+    return VersionVectors.covers(vector, origin, sequence);
   }
 }

@@ -131,7 +131,7 @@ final class RecordReader {
   }
 
   private static boolean coversPredecessors(VersionVector vector, ProjectRecord record) {
-    return VersionVectors.getSequence(vector, record.getOrigin()) >= record.getSequence() - 1
+    return VersionVectors.covers(vector, record.getOrigin(), record.getSequence() - 1)
         && VersionVectors.coversDependencies(vector, record);
   }
 

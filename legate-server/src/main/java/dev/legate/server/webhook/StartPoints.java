@@ -1,5 +1,7 @@
 package dev.legate.server.webhook;
 
+import com.google.common.collect.Streams;
+
 import static dev.legate.core.ProjectView.CATALOG_ID;
 import static dev.legate.core.RefusedException.requireAccepted;
 
@@ -69,8 +71,7 @@ public final class StartPoints {
                 && id.timeMillis() <= period.getEndMillis())) {
       return false;
     }
-    return (point.containsSequences(id.origin())
-            && id.sequence() <= point.getSequencesOrThrow(id.origin()))
+    return id.sequence() <= point.getSequencesOrDefault(Streams.getName(id.origin(), id.sequence()), -1)
         || point.getEarlyRecordsList().contains(formatId(id));
   }
 

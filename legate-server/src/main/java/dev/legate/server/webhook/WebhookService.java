@@ -1,6 +1,5 @@
 package dev.legate.server.webhook;
 
-import static dev.legate.core.ProjectView.CATALOG_ID;
 import static dev.legate.core.RefusedException.requireAccepted;
 
 import com.google.common.collect.ImmutableList;
@@ -169,10 +168,7 @@ public final class WebhookService {
             .setCreatedAtMillis(clock.millis())
             .setActivatedAtMillis(clock.millis());
     applySettings(hook, settings);
-    // After a restore from backup, the catalog shows the new incarnation only once a command ran.
-    requireAccepted(
-        federation.execute(
-            Command.newBuilder().setProjectId(CATALOG_ID).setAdoptIncarnation(true).build()));
+    
     SiteState site = hooks.getSite();
     hook.setId(hooks.allocateId(site)).setIncarnation(site.getIncarnation());
     // The cursors come first, so that no clock has to decide which records predate the hook.

@@ -1,0 +1,135 @@
+package dev.legate.core.site;
+
+import com.google.common.collect.Streams;
+import dev.legate.core.ChangeContext;
+import dev.legate.core.CommandContext;
+import dev.legate.core.ProjectView;
+import dev.legate.core.RefusedException;
+import dev.legate.core.kv.MutableTables;
+import dev.legate.core.number.NumberSpan;
+import dev.legate.core.number.ReviewNumbers;
+import dev.legate.core.proto.Command;
+import dev.legate.core.proto.Fence;
+import dev.legate.core.proto.Promote;
+import dev.legate.core.proto.Refusal.Code;
+import dev.legate.core.proto.SiteChange;
+import dev.legate.core.proto.SiteState;
+import dev.legate.core.review.MissedStatuses;
+import dev.legate.core.stream.LogWriter;
+import java.util.Optional;
+import java.util.TreeMap;
+import org.apache.lucene.index.Term;
+import static dev.legate.core.InvariantViolationException.checkInvariant;
+
+/**
+ * The steps that make another site the primary of a project. Every survivor stores a fence, which
+ * stops the former primary's records. The candidate collects what each had at that moment, and only
+ * then seals the lost sites, so no survivor has orphans.
+ */
+public final class Promotions {
+  private Promotions() {}
+
+  /** Refuses a term below that of a competing promotion. */
+  public static void storeFence(MutableTables tables, String site, Command command) {
+    ProjectView view = new ProjectView(tables, site);
+    Fence fence = command.getFence();
+    requireUncontested(view, fence.getTerm());
+    LogWriter writer = new LogWriter(tables, site);
+    if (!view.getEffectiveTerm().equals(fence.getTerm())) {
+      if (command.getIncarnation() != Incarnations.NONE) {
+        writer.raiseIncarnation(command.getIncarnation());
+      }
+      writer.replaceFence(Optional.of(fence.getTerm()));
+      // A record of a rolled-back primary may have stopped the project.
+      writer.setStreamFault("", /* rolledBack= */ false);
+    }
+    new TreeMap<>(fence.getPositionsMap())
+        .forEach(
+            (peer, applied) -> {
+              if (view.isFenced() && !view.log().state().containsOutboxes(peer)) {
+                writer.openOutbox(peer, applied, /* joiningIncarnation= */ 0);
+              }
+            });
+  }
+
+  /** Does nothing in a project that has the term already, or that no survivor has received. */
+  public static void promote(CommandContext context) {
+    ProjectView view = context.view();
+    Promote request = context.command().getPromote();
+    Term term = request.getTerm();
+    requireUncontested(view, term);
+    view.log().requireComplete();
+    if (view.getTerm().equals(term) || view.state().getSitesCount() == 0) {
+      return;
+    }
+    if (!term.getSite().equals(context.site())
+        || !view.getEffectiveTerm().equals(term)
+        || !view.log().isAdopted(context.command().getIncarnation())) {
+      throw new RefusedException(
+          Code.CONFLICT, "%s has not fenced the project for its promotion".formatted(view.site()));
+    }
+    SiteState self =
+        request.getMembersList().stream()
+            .filter(member -> member.getName().equals(context.site()))
+            .findFirst()
+            .orElseThrow();
+    requirePromotable(self, term.getIncarnation());
+    String formerPrimary = view.state().getPrimary();
+    context.appendToStream(Streams.getNameOfIncarnation(term.getSite(), term.getIncarnation()));
+    Membership.emit(
+        context,
+        context.site(),
+        SiteChange.newBuilder().setPromoted(term.getIncarnation()).setPromotedIndex(self.getIndex()));
+    if (!formerPrimary.equals(context.site())) {
+      Membership.seal(context, formerPrimary, /* joiningIncarnation= */ 0);
+    }
+    Membership.sealEndedIncarnations(context, request.getMembersList());
+    MissedStatuses.flagDeferredMerges(context.tables(), context);
+  }
+
+  /** Refuses unless {@code site} has a span of review numbers for {@code incarnation}. */
+  public static void requirePromotable(SiteState site, int incarnation) {
+    Incarnations.requireUsable(site.getName(), incarnation);
+    if (site.getIndex() >= NumberSpan.PROMOTABLE_SITE_COUNT) {
+      throw new RefusedException(
+          Code.FORBIDDEN,
+          "only the first %d sites that joined can be promoted, and %s is number %d"
+              .formatted(NumberSpan.PROMOTABLE_SITE_COUNT, site.getName(), site.getIndex() + 1));
+    }
+  }
+
+  static void apply(ChangeContext context, SiteChange change) {
+    String name = change.getSite();
+    int incarnation = change.getPromoted();
+    checkInvariant(
+        Incarnations.isAfter(incarnation, context.view().getTerm().getIncarnation())
+            && Streams.getName(context.record())
+                .equals(Streams.getNameOfIncarnation(name, incarnation)),
+        "the promotion of %s to incarnation %d starts no later term",
+        name,
+        incarnation);
+    if (context.view().findSite(name).isEmpty()) {
+      context.updateState(
+          state ->
+              state.addSites(
+                  SiteState.newBuilder().setName(name).setIndex(change.getPromotedIndex())));
+    }
+    Membership.startIncarnation(context, name, incarnation);
+    NumberSpan span = NumberSpan.ofPromotion(change.getPromotedIndex(), incarnation);
+    context.updateState(
+        state ->
+            state
+                .setPrimary(name)
+                .setNumberCursor(ReviewNumbers.restartCursor(state.getNumberCursor(), span)));
+  }
+
+  private static void requireUncontested(ProjectView view, Term term) {
+    Term current = view.getEffectiveTerm();
+    if (Incarnations.TERM_ORDER.compare(current, term) > 0) {
+      throw new RefusedException(
+          Code.CONFLICT,
+          "%s follows incarnation %d of %s, which supersedes the promotion of %s"
+              .formatted(view.site(), current.getIncarnation(), current.getSite(), term.getSite()));
+    }
+  }
+}

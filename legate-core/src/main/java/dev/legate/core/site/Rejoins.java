@@ -1,0 +1,130 @@
+package dev.legate.core.site;
+
+import com.google.common.collect.Streams;
+import dev.legate.core.CommandContext;
+import dev.legate.core.ProjectView;
+import dev.legate.core.RefusedException;
+import dev.legate.core.kv.MutableTables;
+import dev.legate.core.lease.LeaseRows;
+import dev.legate.core.lease.Placement;
+import dev.legate.core.lease.Scopes;
+import dev.legate.core.number.ReviewNumbers;
+import dev.legate.core.policy.NumberReservations;
+import dev.legate.core.proto.Acknowledge;
+import dev.legate.core.proto.AdmitSite;
+import dev.legate.core.proto.Command;
+import dev.legate.core.proto.OutboxState;
+import dev.legate.core.proto.Refusal.Code;
+import dev.legate.core.proto.SiteChange;
+import dev.legate.core.proto.SiteState;
+import dev.legate.core.proto.VersionVector;
+import dev.legate.core.ref.Protection;
+import dev.legate.core.stream.Divergence;
+import dev.legate.core.stream.LogRetention;
+import dev.legate.core.stream.LogView;
+import dev.legate.core.stream.LogWriter;
+import dev.legate.core.stream.VersionVectors;
+import java.util.Optional;
+
+/**
+ * The steps that return a sealed site to a project. The primary compares the site's copy with its
+ * own. The site adopts a copy without orphans, and discards any other after its rescue. The primary
+ * then sends what the copy lacks, and admits the site.
+ */
+public final class Rejoins {
+  /** Merges and the site's leases wait for the admitted site to receive this much. */
+  private static final long MAX_ADMISSION_LAG_BYTES = 1 << 20;
+
+  private Rejoins() {}
+
+  /** Returns whether a copy at {@code applied} has records that the primary's history lacks. */
+  public static boolean hasOrphans(ProjectView primary, VersionVector applied) {
+    LogView log = primary.log();
+    return !VersionVectors.covers(log.getApplied(), applied)
+        || Divergence.find(primary, Acknowledge.newBuilder().setApplied(applied).build())
+            .isPresent();
+  }
+
+  /** Returns whether {@link #hasOrphans} could compare the hash of each stream. */
+  public static boolean isVerifiable(ProjectView primary, VersionVector applied) {
+    LogView log = primary.log();
+    return applied.getHeadsMap().entrySet().stream()
+        .allMatch(
+            head ->
+                head.getValue().equals(VersionVectors.getHead(log.getApplied(), head.getKey()))
+                    || log.findIndexEntry(
+                            Streams.getSite(head.getKey()), head.getValue().getSequence())
+                        .isPresent());
+  }
+
+  /** Seals a site in the catalog, in favor of its {@code joining_incarnation}. */
+  public static void startRejoin(CommandContext context, SiteState request) {
+    Incarnations.requireUsable(request.getName(), request.getJoiningIncarnation());
+    Optional<SiteState> known = context.view().findSite(request.getName());
+    if (known.isEmpty()) {
+      throw new RefusedException(Code.NOT_FOUND, "site %s is unknown".formatted(request.getName()));
+    }
+    if (request.getJoiningIncarnation()
+        > Math.max(known.get().getIncarnation(), known.get().getJoiningIncarnation())) {
+      Membership.seal(context, request.getName(), request.getJoiningIncarnation());
+    }
+  }
+
+  public static void adoptHistory(MutableTables tables, String site, Command command) {
+    LogView log = new LogView(tables);
+    if (log.isAdopted(command.getIncarnation())) {
+      return;
+    }
+    if (command.getIncarnation() == Incarnations.NONE
+        || LogRetention.isDiscarding(log.state())
+        || !log.getApplied().equals(command.getAdoptHistory())) {
+      throw new RefusedException(
+          Code.CONFLICT, "%s does not have the compared history".formatted(site));
+    }
+    LogWriter writer = new LogWriter(tables, site);
+    writer.raiseIncarnation(command.getIncarnation());
+    writer.replaceFence(Optional.empty());
+    writer.setStreamFault("", /* rolledBack= */ false);
+  }
+
+  /** Does nothing unless the site's incarnation is waiting for its admission. */
+  public static void admit(CommandContext context, AdmitSite request) {
+    context.requirePrimary("the list of sites");
+    ProjectView view = context.view();
+    String name = request.getSite();
+    SiteState site = view.findSite(name).orElse(SiteState.getDefaultInstance());
+    if (!site.getRetired() || site.getJoiningIncarnation() != request.getIncarnation()) {
+      return;
+    }
+    LogWriter writer = new LogWriter(context.tables(), context.site());
+    if (!view.log().hasJoiningOutbox(site)) {
+      writer.openOutbox(name, request.getApplied(), request.getIncarnation());
+    }
+    if (!hasCaughtUp(view, name)) {
+      return;
+    }
+    // Rules that were added while the site was sealed did not have to recall its rows.
+    for (String scope : view.leases().listScopesNaming(name)) {
+      if (Protection.findPatternBlockingGrant(view, scope).isPresent()) {
+        LeaseRows.setRow(context, scope, context.site());
+      }
+    }
+    Membership.emit(context, name, SiteChange.newBuilder().setAdmitted(request.getIncarnation()));
+    if (view.projectId() != ProjectView.CATALOG_ID) {
+      ReviewNumbers.reserve(context, name, NumberReservations.planAdmission(view, name));
+      Placement.advanceMove(context, Scopes.ofSite(name));
+    }
+  }
+
+  /** Returns whether {@link #admit} would open the outbox for {@code site}, or admit it. */
+  public static boolean isAdmissionStepDue(ProjectView primary, SiteState site) {
+    return site.getRetired()
+        && (!primary.log().hasJoiningOutbox(site) || hasCaughtUp(primary, site.getName()));
+  }
+
+  private static boolean hasCaughtUp(ProjectView primary, String site) {
+    OutboxState outbox = primary.log().getOutbox(site);
+    return outbox.getPendingBytes() <= MAX_ADMISSION_LAG_BYTES
+        && !primary.log().needsSnapshot(outbox.getAcknowledged());
+  }
+}

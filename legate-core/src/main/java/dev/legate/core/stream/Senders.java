@@ -1,0 +1,52 @@
+package dev.legate.core.stream;
+
+import dev.legate.core.ProjectView;
+import dev.legate.core.kv.MutableTables;
+import dev.legate.core.proto.Command;
+import dev.legate.core.proto.ProjectRecord;
+import dev.legate.core.site.Incarnations;
+import org.apache.lucene.index.Term;
+
+/** Decides which site may deliver which records to a copy. */
+public final class Senders {
+  private Senders() {}
+
+  /** Refuses a peer's command for a copy that may have orphans, and adopts an empty copy. */
+  public static void requireAdopted(MutableTables tables, String site, Command command) {
+    new LogView(tables).requireAdopted(command.getIncarnation());
+    new LogWriter(tables, site).raiseIncarnation(command.getIncarnation());
+  }
+
+  /** Returns whether {@code sender} may deliver a snapshot, or the records of other sites. */
+  static boolean mayRelay(ProjectView view, Term sender) {
+    Term term = view.getEffectiveTerm();
+    if (view.isFenced() ? term.getSite().equals(view.site()) : !view.isAdmitted()) {
+      // A candidate collects from all survivors. A joining copy replays the terms of the past.
+      return true;
+    }
+    return sender.getSite().equals(term.getSite())
+        && !Incarnations.isAfter(term.getIncarnation(), sender.getIncarnation());
+  }
+
+  /** The primary takes a replica's records only from that replica. */
+  static boolean mayDeliver(ProjectView view, Term sender, ProjectRecord record) {
+    if (record.getOrigin().equals(view.site()) && view.isAdmitted()) {
+      return false;
+    }
+    return mayRelay(view, sender)
+        || (view.isPrimary() && !view.isFenced() && sender.getSite().equals(record.getOrigin()));
+  }
+
+  /** Returns whether the history has sealed the stream of {@code record}, or never admitted it. */
+  static boolean isOrphan(ProjectView view, ProjectRecord record) {
+    if (view.state().getSitesCount() == 0 || record.getChanges(0).getSite().hasPromoted()) {
+      return false;
+    }
+    return view.findSite(record.getOrigin()).isEmpty() || view.isSealed(record.getOrigin(), record.getSequence());
+  }
+
+  /** Returns {@code site} with the incarnation that {@code command} reports for its sender. */
+  static Term getSender(Command command, String site) {
+    return command.getSender().toBuilder().setSite(site).build();
+  }
+}

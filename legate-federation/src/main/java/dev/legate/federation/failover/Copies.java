@@ -1,0 +1,78 @@
+package dev.legate.federation.failover;
+
+import dev.legate.cluster.SiteCluster;
+import dev.legate.cluster.rpc.RpcMethod;
+import dev.legate.core.ProjectView;
+import dev.legate.core.proto.LogState;
+import dev.legate.federation.FederationConfig;
+import dev.legate.federation.admin.ShardQueries;
+import dev.legate.federation.proto.CopyList;
+import dev.legate.federation.site.LocalSite;
+import dev.legate.storage.proto.CopyState;
+import java.util.Collection;
+import java.util.List;
+import org.apache.lucene.index.Term;
+
+/** Reads the state of this site's copies of many projects, with one request for each node. */
+public final class Copies {
+  private final LocalSite site;
+  private final ShardQueries<CopyList, CopyList> queries;
+
+  public Copies(LocalSite site, SiteCluster cluster, FederationConfig config) {
+    this.site = site;
+    this.queries =
+        new ShardQueries<>(
+            site,
+            cluster,
+            RpcMethod.unary(
+                "Failover/ReadCopies", CopyList.getDefaultInstance(), CopyList.getDefaultInstance()),
+            config.progressTimeout(),
+            this::readHeldCopies);
+  }
+
+  /** {@code incarnation} is that of {@link LocalSite#getWritingIncarnation}. */
+  public static CopyState describeCopy(ProjectView view, int incarnation) {
+    LogState log = view.log().state();
+    return CopyState.newBuilder()
+        .setProjectId(view.projectId())
+        .setApplied(log.getApplied())
+        .setRefChecksum(view.state().getRefChecksum())
+        .setAdopted(view.log().isAdopted(incarnation))
+        .setAdmitted(view.isAdmitted(incarnation))
+        .setStopped(!log.getStreamFault().isEmpty())
+        .setRolledBack(log.getRolledBack())
+        .setSnapshotIncomplete(view.log().isInstallingSnapshot())
+        .setTerm(view.getTerm())
+        .setEffectiveTerm(view.getEffectiveTerm())
+        .setFencedVector(log.getFencedVector())
+        .build();
+  }
+
+  /** Returns the copies in any order, with every write acknowledged before the call. */
+  List<CopyState> readCopies(Collection<Long> projectIds) {
+    List<CopyState> requested =
+        projectIds.stream().map(id -> CopyState.newBuilder().setProjectId(id).build()).toList();
+    Term self = Term.newBuilder().setIncarnation(site.getWritingIncarnation()).build();
+    return queries
+        .queryProjects(
+            requested,
+            CopyState::getProjectId,
+            part -> CopyList.newBuilder().setRequester(self).addAllCopies(part).build())
+        .stream()
+        .flatMap(response -> response.getCopiesList().stream())
+        .toList();
+  }
+
+  static List<Long> listIds(Collection<CopyState> copies) {
+    return copies.stream().map(CopyState::getProjectId).toList();
+  }
+
+  private CopyList readHeldCopies(CopyList request) {
+    CopyList.Builder response = CopyList.newBuilder();
+    queries.readProjects(
+        request.getCopiesList(),
+        CopyState::getProjectId,
+        (_, view) -> response.addCopies(describeCopy(view, request.getRequester().getIncarnation())));
+    return response.build();
+  }
+}

@@ -1,0 +1,98 @@
+package dev.legate.federation.failover;
+
+import com.google.protobuf.Empty;
+import dev.legate.cluster.SiteLog;
+import dev.legate.core.proto.Command;
+import dev.legate.core.proto.CommandResult;
+import dev.legate.core.proto.LogState;
+import dev.legate.core.proto.Refusal.Code;
+import dev.legate.core.proto.VersionVector;
+import dev.legate.federation.SiteMethod;
+import dev.legate.federation.link.SiteTransport.Callers;
+import dev.legate.federation.link.SiteTransport;
+import dev.legate.federation.proto.SiteIdentity;
+import dev.legate.federation.site.Blocking;
+import dev.legate.federation.site.Identities;
+import dev.legate.federation.site.LocalSite;
+import dev.legate.storage.scheduler.Scheduler;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentMap;
+import java.util.concurrent.Semaphore;
+import static dev.legate.core.RefusedException.requireAccepted;
+
+/** Has the orphans of a rejoining site's copy rescued, and then discards the copy. */
+public final class OrphanedCopies {
+  private static final SiteMethod<Empty, Empty> REPLACE =
+      new SiteMethod<>("ReplaceOrphanedCopy", Empty.parser(), Empty.parser());
+
+  /** A rescue outlasts any call, so the caller polls. */
+  private static final Duration POLL_TIME = Duration.ofMillis(500);
+
+  private static final int MAX_CONCURRENT_RESCUES = 8;
+
+  private final LocalSite site;
+  private final SiteLog cluster;
+  private final Scheduler scheduler;
+  private final SiteTransport transport;
+  private final OrphanUploader uploader;
+  private final Semaphore slots = new Semaphore(MAX_CONCURRENT_RESCUES, /* fair= */ true);
+  private final ConcurrentMap<Long, CompletableFuture<Void>> jobs = new ConcurrentHashMap<>();
+
+  public OrphanedCopies(
+      LocalSite site,
+      SiteLog cluster,
+      Scheduler scheduler,
+      SiteTransport transport,
+      OrphanUploader uploader) {
+    this.site = site;
+    this.cluster = cluster;
+    this.scheduler = scheduler;
+    this.transport = transport;
+    this.uploader = uploader;
+    transport.register(REPLACE, Callers.LOCAL_NODES, (_, projectId, _) -> pollJob(projectId));
+  }
+
+  /** Starts the work on a node that holds the project, and throws if it has failed. */
+  void advanceReplacement(long projectId) {
+    var _ = transport.sendToLocalHolder(projectId, REPLACE, Empty.getDefaultInstance());
+  }
+
+  private Empty pollJob(long projectId) {
+    CompletableFuture<Void> job =
+        jobs.computeIfAbsent(projectId, _ -> scheduler.runAsync(() -> replaceCopy(projectId)));
+    var _ = job.thenRun(() -> jobs.remove(projectId, job));
+    if (Blocking.awaitDone(job, POLL_TIME)) {
+      jobs.remove(projectId, job);
+      Blocking.await(job);
+    }
+    return Empty.getDefaultInstance();
+  }
+
+  private void replaceCopy(long projectId) {
+    Blocking.acquirePermit(slots);
+    try {
+      SiteIdentity identity = Identities.read(cluster.syncCatalog());
+      int incarnation = identity.getIncarnation();
+      if (!identity.hasRejoin() || cluster.read(projectId, view -> view.log().isAdopted(incarnation))) {
+        return;
+      }
+      LogState log = cluster.read(projectId, view -> view.log().state());
+      VersionVector rescued =
+          log.getApplied().getHeadsCount() == 0
+              ? log.getApplied()
+              : uploader.rescueProject(projectId, identity.getRejoin().getSite());
+      // With the incarnation that the rescue was for, because a later one may have another primary.
+      Command step =
+          site.newCommand(projectId).setIncarnation(incarnation).setDiscardHistory(rescued).build();
+      for (CommandResult result = cluster.submit(step);
+          result.getRefusal().getCode() != Code.CONFLICT;
+          result = cluster.submit(step)) {
+        requireAccepted(result);
+      }
+    } finally {
+      slots.release();
+    }
+  }
+}

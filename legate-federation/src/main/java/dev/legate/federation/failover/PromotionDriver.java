@@ -1,0 +1,290 @@
+package dev.legate.federation.failover;
+
+import com.google.protobuf.Empty;
+import dev.legate.cluster.SiteCluster;
+import dev.legate.cluster.concurrent.Parallel;
+import dev.legate.core.ProjectView;
+import dev.legate.core.RefusedException;
+import dev.legate.core.proto.Command;
+import dev.legate.core.proto.Fence;
+import dev.legate.core.proto.Promote;
+import dev.legate.core.proto.Refusal.Code;
+import dev.legate.core.proto.SiteState;
+import dev.legate.core.proto.VersionVector;
+import dev.legate.core.stream.VersionVectors;
+import dev.legate.federation.FederationConfig;
+import dev.legate.federation.SiteMethod;
+import dev.legate.federation.link.Links;
+import dev.legate.federation.link.SiteTransport.Callers;
+import dev.legate.federation.link.SiteTransport;
+import dev.legate.federation.proto.CopyList;
+import dev.legate.federation.proto.Promotion;
+import dev.legate.federation.proto.SiteIdentity;
+import dev.legate.federation.proto.SiteReport;
+import dev.legate.federation.site.Blocking;
+import dev.legate.federation.site.Identities;
+import dev.legate.federation.site.LocalSite;
+import dev.legate.storage.proto.CopyState;
+import dev.legate.storage.scheduler.Scheduler;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import org.apache.lucene.index.Term;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import static dev.legate.core.ProjectView.CATALOG_ID;
+import static dev.legate.core.RefusedException.requireAccepted;
+import static java.util.Objects.requireNonNull;
+
+/** Takes the steps of a promotion at the candidate: fence, collect and promote. */
+public final class PromotionDriver implements ProjectSweep.Operation {
+  /** Tells the candidate that a user of a survivor waits for the project. */
+  private static final SiteMethod<Empty, Empty> EXPEDITE =
+      new SiteMethod<>("ExpeditePromotion", Empty.parser(), Empty.parser());
+
+  private static final Logger logger = LoggerFactory.getLogger(PromotionDriver.class);
+
+  private final LocalSite site;
+  private final SiteCluster cluster;
+  private final FederationConfig config;
+  private final Scheduler scheduler;
+  private final Links links;
+  private final SiteTransport transport;
+  private final Copies copies;
+  private final ProjectSweep sweep;
+
+  public PromotionDriver(
+      LocalSite site,
+      SiteCluster cluster,
+      FederationConfig config,
+      Scheduler scheduler,
+      Links links,
+      SiteTransport transport,
+      Copies copies) {
+    this.site = site;
+    this.cluster = cluster;
+    this.config = config;
+    this.scheduler = scheduler;
+    this.links = links;
+    this.transport = transport;
+    this.copies = copies;
+    this.sweep = new ProjectSweep("promotion", site, cluster, scheduler, this);
+    transport.register(
+        EXPEDITE,
+        Callers.PEERS,
+        (_, projectId, request) -> {
+          var _ = servesProject(projectId);
+          return request;
+        });
+  }
+
+  public void start() {
+    sweep.start();
+  }
+
+  /** See {@link dev.legate.federation.Federation#servesProject}. */
+  public boolean servesProject(long projectId) {
+    SiteIdentity identity = site.identity();
+    if (!identity.hasPromotion()) {
+      expediteAtPrimary(projectId);
+      return true;
+    }
+    Term term = getTerm(identity);
+    int incarnation = identity.getFirstIncarnation();
+    CopyState copy = cluster.readStale(projectId, view -> Copies.describeCopy(view, incarnation));
+    if (copy.getTerm().equals(term) || !cluster.catalog().getTerm().equals(term)) {
+      return copy.getAdmitted() || incarnation < identity.getIncarnation();
+    }
+    CompletableFuture<Void> job = sweep.expedite(projectId);
+    // A push to one of this site's own branches must not wait for another site.
+    if (!copy.getAdmitted() || listParticipants(identity).isEmpty()) {
+      var _ = Blocking.awaitDone(job, config.linkTimeout());
+    }
+    return copy.getAdmitted() || cluster.read(projectId, view -> view.isAdmitted(incarnation));
+  }
+
+  private void expediteAtPrimary(long projectId) {
+    Term term = site.topology().term();
+    if (site.findReport(term.getSite()).filter(report -> report.getState() == SiteReport.State.PROMOTING).isPresent()
+        && links.isReachable(term.getSite())
+        && !cluster.readStale(projectId, ProjectView::getTerm).equals(term)) {
+      var _ =
+          scheduler.runAsync(
+              () -> transport.openRoute(term.getSite(), projectId).send(EXPEDITE, Empty.getDefaultInstance()));
+    }
+  }
+
+  @Override
+  public boolean isInProgress(SiteIdentity identity) {
+    return identity.hasPromotion();
+  }
+
+  @Override
+  public void prepareProjects(SiteIdentity identity) {
+    cluster.witness().sealEarlierIncarnations();
+  }
+
+  @Override
+  public Set<Long> advanceProjects(SiteIdentity identity, List<Long> projectIds, boolean urgent) {
+    Term term = getTerm(identity);
+    Set<Long> doneIds = new HashSet<>(projectIds);
+    List<CopyState> waiting =
+        copies.readCopies(projectIds).stream().filter(copy -> !copy.getTerm().equals(term)).toList();
+    if (waiting.isEmpty()) {
+      return doneIds;
+    }
+    Copies.listIds(waiting).forEach(doneIds::remove);
+    if (projectIds.contains(CATALOG_ID)) {
+      advanceCatalog(identity, waiting.getFirst(), doneIds);
+      return doneIds;
+    }
+    Map<String, CopyList> answers = fenceProjects(identity, listParticipants(identity), waiting);
+    List<SiteState> members = site.loadTopology().toJoinSites().getMembersList();
+    List<Long> collectedIds = selectCollected(waiting, answers);
+    promoteProjects(identity, collectedIds, members);
+    doneIds.addAll(collectedIds);
+    return doneIds;
+  }
+
+  /** The catalog's collection can name further sites, and its promotion decides who survives. */
+  private void advanceCatalog(SiteIdentity identity, CopyState copy, Set<Long> doneIds) {
+    Set<String> participants = listCatalogParticipants(identity);
+    Map<String, CopyList> answers;
+    try {
+      answers = fenceProjects(identity, participants, List.of(copy));
+    } catch (RefusedException e) {
+      if (e.getCode() == Code.CONFLICT) {
+        cancelPromotion(identity, e.getRefusal().getMessage());
+      }
+      throw e;
+    }
+    if (selectCollected(List.of(copy), answers).isEmpty()
+        || !participants.containsAll(listCatalogParticipants(identity))) {
+      return;
+    }
+    String formerPrimary = cluster.catalog().state().getPrimary();
+    Promotion.Builder promotion = identity.getPromotion().toBuilder().clearSurvivors().clearSources();
+    answers.forEach(
+        (name, answer) -> {
+          SiteReport report = answer.getReport();
+          // A new site that has yet to receive the catalog continues too.
+          boolean continues =
+              report.getState() == SiteReport.State.SERVING
+                  || (report.getState() == SiteReport.State.PROMOTING && report.getAdmitted());
+          if (continues && !name.equals(formerPrimary)) {
+            promotion.addSurvivors(name);
+          } else if (answer.getCopiesCount() > 0) {
+            promotion.addSources(name);
+          }
+        });
+    SiteIdentity decided = identity.toBuilder().setPromotion(promotion).build();
+    site.writeLocal(CATALOG_ID, Identities.replace(identity, decided.toBuilder()));
+    List<SiteState> members =
+        site.topology().members().stream()
+            .map(
+                member ->
+                    promotion.getSurvivorsList().contains(member.getName())
+                        ? member
+                        : member.toBuilder()
+                            .setRetired(true)
+                            .setIncarnation(site.topology().getIncarnation(member.getName()))
+                            .build())
+            .toList();
+    promoteProjects(decided, List.of(CATALOG_ID), members);
+    cluster.syncCatalog();
+    links.followTopology();
+    doneIds.add(CATALOG_ID);
+  }
+
+  private Set<String> listCatalogParticipants(SiteIdentity identity) {
+    cluster.syncCatalog();
+    Set<String> names = new TreeSet<>(site.loadTopology().listActiveSites());
+    names.addAll(links.listUnknownReplicas());
+    names.remove(site.name());
+    identity.getPromotion().getLostSitesList().forEach(names::remove);
+    return names;
+  }
+
+  /** An operator can give up a site during the promotion, by retiring it or naming it as lost. */
+  private Set<String> listParticipants(SiteIdentity identity) {
+    Promotion promotion = identity.getPromotion();
+    Set<String> names = new TreeSet<>(promotion.getSurvivorsList());
+    names.retainAll(site.loadTopology().listActiveSites());
+    names.addAll(promotion.getSourcesList());
+    promotion.getLostSitesList().forEach(names::remove);
+    return names;
+  }
+
+  private void cancelPromotion(SiteIdentity identity, String reason) {
+    logger.warn("The promotion of site {} is canceled: {}", site.name(), reason);
+    if (identity.getFirstIncarnation() == identity.getIncarnation()) {
+      cluster.witness().markOutdated("its promotion was canceled: " + reason);
+    } else {
+      site.writeLocal(CATALOG_ID, Identities.replace(identity, identity.toBuilder().clearOperation()));
+    }
+  }
+
+  /** Fences the projects at the {@code participants} and then here. Returns their answers. */
+  private Map<String, CopyList> fenceProjects(
+      SiteIdentity identity, Set<String> participants, List<CopyState> waiting) {
+    Term term = getTerm(identity);
+    CopyList request = CopyList.newBuilder().setRequester(term).addAllCopies(waiting).build();
+    Map<String, CopyList> answers =
+        Parallel.computeAll(
+            participants, name -> transport.openDirectRoute(name).send(PromotionService.FENCE, request));
+    Map<Long, Fence.Builder> fences = new HashMap<>();
+    waiting.stream()
+        .filter(copy -> copy.getProjectId() == CATALOG_ID || !copy.getEffectiveTerm().equals(term))
+        .forEach(copy -> fences.put(copy.getProjectId(), Fence.newBuilder().setTerm(term)));
+    answers.forEach(
+        (name, answer) ->
+            answer.getCopiesList().stream()
+                .filter(copy -> fences.containsKey(copy.getProjectId()))
+                .forEach(copy -> requireNonNull(fences.get(copy.getProjectId())).putPositions(name, copy.getApplied())));
+    submitAll(
+        fences.entrySet().stream()
+            .map(fence -> newCommand(identity, fence.getKey()).setFence(fence.getValue()).build())
+            .toList());
+    return answers;
+  }
+
+  /** Returns the IDs of the projects in which this site has all that any participant had. */
+  private List<Long> selectCollected(List<CopyState> waiting, Map<String, CopyList> answers) {
+    Map<Long, VersionVector> targets = new HashMap<>();
+    answers.values().stream()
+        .flatMap(answer -> answer.getCopiesList().stream())
+        .forEach(copy -> targets.merge(copy.getProjectId(), copy.getFencedVector(), VersionVectors::merge));
+    return copies.readCopies(Copies.listIds(waiting)).stream()
+        .filter(copy -> !copy.getSnapshotIncomplete())
+        .filter(
+            copy ->
+                VersionVectors.covers(
+                    copy.getApplied(),
+                    targets.getOrDefault(copy.getProjectId(), VersionVector.getDefaultInstance())))
+        .map(CopyState::getProjectId)
+        .toList();
+  }
+
+  private void promoteProjects(SiteIdentity identity, List<Long> projectIds, List<SiteState> members) {
+    Promote promote = Promote.newBuilder().setTerm(getTerm(identity)).addAllMembers(members).build();
+    submitAll(projectIds.stream().map(id -> newCommand(identity, id).setPromote(promote).build()).toList());
+  }
+
+  private Command.Builder newCommand(SiteIdentity identity, long projectId) {
+    return site.newCommand(projectId).setIncarnation(identity.getFirstIncarnation());
+  }
+
+  private void submitAll(List<Command> commands) {
+    if (!commands.isEmpty()) {
+      cluster.submitAll(commands).forEach(RefusedException::requireAccepted);
+    }
+  }
+
+  private Term getTerm(SiteIdentity identity) {
+    return Term.newBuilder().setSite(site.name()).setIncarnation(identity.getIncarnation()).build();
+  }
+}

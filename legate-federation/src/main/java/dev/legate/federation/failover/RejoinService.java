@@ -1,0 +1,271 @@
+package dev.legate.federation.failover;
+
+import com.google.common.primitives.Ints;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import com.google.protobuf.Int32Value;
+import dev.legate.cluster.SiteCluster;
+import dev.legate.cluster.proto.Topology;
+import dev.legate.cluster.rpc.RpcMethod;
+import dev.legate.core.ProjectView;
+import dev.legate.core.RefusedException;
+import dev.legate.core.proto.Actor;
+import dev.legate.core.proto.AdmitSite;
+import dev.legate.core.proto.Command;
+import dev.legate.core.proto.JoinSites;
+import dev.legate.core.proto.LocalMutation;
+import dev.legate.core.proto.Refusal.Code;
+import dev.legate.core.proto.SiteState;
+import dev.legate.core.site.Incarnations;
+import dev.legate.federation.FederationConfig;
+import dev.legate.federation.SiteMethod;
+import dev.legate.federation.admin.ShardQueries;
+import dev.legate.federation.link.Links;
+import dev.legate.federation.link.SiteTransport.Callers;
+import dev.legate.federation.link.SiteTransport;
+import dev.legate.federation.proto.CopyList;
+import dev.legate.federation.proto.RejoinRequest;
+import dev.legate.federation.proto.RejoinStep;
+import dev.legate.federation.proto.SiteIdentity;
+import dev.legate.federation.proto.SiteReport;
+import dev.legate.federation.site.Identities;
+import dev.legate.federation.site.LocalSite;
+import dev.legate.federation.site.SealReports;
+import dev.legate.federation.stream.StreamScheduler;
+import dev.legate.storage.proto.CopyState;
+import java.util.ArrayList;
+import java.util.List;
+import org.apache.lucene.index.Term;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import static dev.legate.core.ProjectView.CATALOG_ID;
+import static dev.legate.core.RefusedException.requireAccepted;
+
+/** Starts a rejoin, and takes the primary's steps of it when the rejoining site asks. */
+public final class RejoinService {
+  /** Answers with the site's new incarnation. */
+  private static final SiteMethod<RejoinRequest, Int32Value> PREPARE =
+      new SiteMethod<>("PrepareRejoin", RejoinRequest.parser(), Int32Value.parser());
+
+  /** Answers with the site's next step in each project. */
+  static final SiteMethod<CopyList, CopyList> ADVANCE =
+      new SiteMethod<>("AdvanceRejoin", CopyList.parser(), CopyList.parser());
+
+  private static final Logger logger = LoggerFactory.getLogger(RejoinService.class);
+
+  private final LocalSite site;
+  private final SiteCluster cluster;
+  private final Links links;
+  private final SiteTransport transport;
+  private final StreamScheduler streams;
+  private final ShardQueries<CopyList, CopyList> queries;
+
+  public RejoinService(
+      LocalSite site,
+      SiteCluster cluster,
+      FederationConfig config,
+      Links links,
+      SiteTransport transport,
+      StreamScheduler streams) {
+    this.site = site;
+    this.cluster = cluster;
+    this.links = links;
+    this.transport = transport;
+    this.streams = streams;
+    this.queries =
+        new ShardQueries<>(
+            site,
+            cluster,
+            RpcMethod.unary(
+                "Failover/AdvanceRejoin", CopyList.getDefaultInstance(), CopyList.getDefaultInstance()),
+            config.progressTimeout(),
+            this::advanceHeldProjects);
+    transport.register(PREPARE, Callers.ANY_SITE, (primary, _, request) -> prepareRejoin(primary, request));
+    transport.register(ADVANCE, Callers.PEERS, (sender, _, request) -> advanceProjects(sender, request));
+  }
+
+  /**
+   * Gives {@code name} a new incarnation, and seals its former one. The site then continues by
+   * itself. A repeat changes nothing while it does.
+   *
+   * @param replace also stops a site that is serving
+   */
+  public void rejoinSite(Actor actor, String name, boolean replace) {
+    site.requireWritable();
+    ProjectView catalog = cluster.syncCatalog();
+    Topology topology = site.loadTopology();
+    if (!catalog.isPrimary() || catalog.isFenced()) {
+      throw new RefusedException(
+          Code.INVALID, "sites are rejoined at the primary, " + topology.getPrimary());
+    }
+    SiteState member =
+        topology
+            .findMember(name)
+            .filter(_ -> !name.equals(site.name()))
+            .orElseThrow(
+                () ->
+                    new RefusedException(
+                        Code.NOT_FOUND,
+                        "%s is not a replica; add a new site with `legate site add`".formatted(name)));
+    RejoinRequest request =
+        RejoinRequest.newBuilder().setTerm(topology.term()).setMember(member).setReplace(replace).build();
+    int incarnation = transport.openDirectRoute(name).send(PREPARE, request).getValue();
+    requireAccepted(cluster.submit(planCatalogSeal(name, incarnation).setActor(actor).build()));
+    links.followTopology();
+  }
+
+  private Command.Builder planCatalogSeal(String name, int incarnation) {
+    return site.newCommand(CATALOG_ID)
+        .setSealSite(SiteState.newBuilder().setName(name).setJoiningIncarnation(incarnation));
+  }
+
+  /** Runs at the rejoining site. */
+  private Int32Value prepareRejoin(String primary, RejoinRequest request) {
+    SiteReport self = site.syncReport(primary);
+    SiteState member = request.getMember();
+    Term term = request.getTerm().toBuilder().setSite(primary).build();
+    boolean sealed = SealReports.isEnded(member, self);
+    if (self.getState() == SiteReport.State.REJOINING && self.getTerm().equals(term) && !sealed) {
+      return Int32Value.of(self.getIncarnation());
+    }
+    if (self.getAdmitted() && self.getState() != SiteReport.State.REJOINING) {
+      requireReplaceable(self, term, sealed, request.getReplace());
+    }
+    int above =
+        Ints.max(
+            Incarnations.FIRST - 1,
+            self.getIncarnation(),
+            member.getIncarnation(),
+            member.getJoiningIncarnation());
+    Incarnations.requireUsable(site.name(), above + 1);
+    LocalMutation addresses = links.planAddressCopy(primary).build();
+    int incarnation =
+        cluster
+            .witness()
+            .beginIncarnation(
+                above,
+                taken ->
+                    List.of(
+                        addresses,
+                        Identities.put(
+                                SiteIdentity.newBuilder()
+                                    .setIncarnation(taken)
+                                    .setFirstIncarnation(taken)
+                                    .setRejoin(term)
+                                    .build())
+                            .build()));
+    logger.info("Site {} is rejoining {} as incarnation {}", site.name(), primary, incarnation);
+    cluster.syncCatalog();
+    links.followTopology();
+    return Int32Value.of(incarnation);
+  }
+
+  private void requireReplaceable(SiteReport self, Term term, boolean sealed, boolean replace) {
+    boolean callerSealed =
+        self.getReceiver().getRetired()
+            && (!sealed || !Incarnations.isAfter(term.getIncarnation(), 0));
+    if (callerSealed || (!sealed && !self.getTerm().equals(term))) {
+      throw new RefusedException(
+          Code.FORBIDDEN,
+          "%s follows the primary %s, and not %s"
+              .formatted(site.name(), self.getTerm().getSite(), term.getSite()));
+    }
+    if (!replace && (!sealed || self.getReceiver().getRetired())) {
+      throw new RefusedException(
+          Code.CONFLICT,
+          "%s is serving as its incarnation %d; pass --replace to stop it and make it rejoin"
+              .formatted(site.name(), self.getIncarnation()));
+    }
+  }
+
+  private CopyList advanceProjects(String sender, CopyList request) {
+    site.requireWritable();
+    Term requester = request.getRequester().toBuilder().setSite(sender).build();
+    CopyList.Builder response = CopyList.newBuilder();
+    queries
+        .queryProjects(
+            request.getCopiesList(),
+            CopyState::getProjectId,
+            part -> request.toBuilder().setRequester(requester).clearCopies().addAllCopies(part).build())
+        .forEach(response::mergeFrom);
+    return response.build();
+  }
+
+  /** Takes the primary's steps until each project waits for the rejoining site. */
+  private CopyList advanceHeldProjects(CopyList request) {
+    // The projects must not learn of an incarnation before the catalog has admitted it.
+    cluster.syncCatalog();
+    Term requester = request.getRequester();
+    List<CopyState> copies = selectSteps(requester, request.getCopiesList());
+    if (commitSteps(requester, copies, RejoinStep.SEAL)) {
+      copies = selectSteps(requester, copies);
+    }
+    commitSteps(requester, copies, RejoinStep.ADMIT);
+    CopyList.Builder response = CopyList.newBuilder();
+    for (CopyState copy : copies) {
+      long projectId = copy.getProjectId();
+      response.addCopiesBuilder().setProjectId(projectId).setNextStep(copy.getNextStep());
+      if (request.getUrgent()) {
+        streams.expedite(
+            projectId, requester.getSite(), cluster.read(projectId, view -> view.log().state()));
+      }
+    }
+    return response.build();
+  }
+
+  private List<CopyState> selectSteps(Term requester, List<CopyState> copies) {
+    List<CopyState> selected = new ArrayList<>();
+    queries.readProjects(
+        copies,
+        CopyState::getProjectId,
+        (copy, view) ->
+            selected.add(
+                copy.toBuilder()
+                    .setNextStep(
+                        isUnneeded(view, copy)
+                            ? RejoinStep.SKIP
+                            : RejoinSteps.selectStep(view, requester, copy))
+                    .build()));
+    return selected;
+  }
+
+  private boolean isUnneeded(ProjectView view, CopyState copy) {
+    return site.isPurged(view.projectId())
+        || (site.isDeleted(view.projectId())
+            && !view.exists()
+            && copy.getApplied().getHeadsCount() == 0);
+  }
+
+  /** Returns whether any of {@code copies} has {@code step}. A refused step is selected again. */
+  @CanIgnoreReturnValue
+  private boolean commitSteps(Term requester, List<CopyState> copies, RejoinStep step) {
+    JoinSites sites = site.getJoinSites();
+    List<Command> commands =
+        copies.stream()
+            .filter(copy -> copy.getNextStep() == step)
+            .map(copy -> step == RejoinStep.SEAL ? planSeal(requester, copy, sites) : planAdmission(requester, copy))
+            .map(Command.Builder::build)
+            .toList();
+    if (!commands.isEmpty()) {
+      cluster.submitAll(commands);
+    }
+    return !commands.isEmpty();
+  }
+
+  private Command.Builder planSeal(Term requester, CopyState copy, JoinSites sites) {
+    if (copy.getProjectId() == CATALOG_ID) {
+      return planCatalogSeal(requester.getSite(), requester.getIncarnation());
+    }
+    String defaultBranch = site.catalog().requireProject(copy.getProjectId()).getDefaultBranch();
+    return site.newCommand(copy.getProjectId())
+        .setJoinSites(sites.toBuilder().setDefaultBranch(defaultBranch));
+  }
+
+  private Command.Builder planAdmission(Term requester, CopyState copy) {
+    return site.newCommand(copy.getProjectId())
+        .setAdmitSite(
+            AdmitSite.newBuilder()
+                .setSite(requester.getSite())
+                .setIncarnation(requester.getIncarnation())
+                .setApplied(copy.getApplied()));
+  }
+}

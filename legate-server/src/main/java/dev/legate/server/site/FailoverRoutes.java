@@ -1,0 +1,67 @@
+package dev.legate.server.site;
+
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.legate.federation.FederationNode;
+import dev.legate.server.http.AccessRule;
+import dev.legate.server.http.HttpError;
+import dev.legate.server.http.Json;
+import dev.legate.server.http.RequestContext;
+import dev.legate.server.http.Routes;
+import java.time.Instant;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+import static java.util.Objects.requireNonNullElse;
+
+import static dev.legate.server.site.SiteModule.API_PATH;
+
+/** Makes a sealed site rejoin, or this site the primary. */
+final class FailoverRoutes {
+  private record RejoinBody(@Nullable Boolean replace) {}
+
+  private record PromoteBody(@Nullable List<String> lost) {}
+
+  private final FederationNode federation;
+  private final SiteRoutes sites;
+
+  FailoverRoutes(FederationNode federation, SiteRoutes sites) {
+    this.federation = federation;
+    this.sites = sites;
+  }
+
+  void register(Routes routes) {
+    routes.post(API_PATH + "/sites/{site}/rejoin", AccessRule.SITE_ADMIN, this::rejoinSite);
+    routes.post(API_PATH + "/sites/{site}/promote", AccessRule.SITE_ADMIN, this::promoteSite);
+  }
+
+  private void rejoinSite(RequestContext request) {
+    boolean replace = Boolean.TRUE.equals(request.readBody(RejoinBody.class).replace());
+    federation.rejoins().rejoinSite(request.principal().toActor(), request.pathParam("site"), replace);
+    request.respond(202, sites.describeSites());
+  }
+
+  private void promoteSite(RequestContext request) {
+    if (!request.pathParam("site").equals(federation.site())) {
+      throw HttpError.invalid(
+          "this is site %s; send the promotion of %s to that site".formatted(federation.site(), request.pathParam("site")));
+    }
+    List<String> lost = requireNonNullElse(request.readBody(PromoteBody.class).lost(), List.of());
+    if (lost.stream().anyMatch(Objects::isNull)) {
+      throw HttpError.invalid("each element of lost must be the name of a site");
+    }
+    Set<String> lostSites = new TreeSet<>(lost);
+    ObjectNode json = Json.object();
+    ArrayNode contacts = json.putArray("lostSites");
+    for (String site : lostSites) {
+      contacts
+          .addObject()
+          .put("site", site)
+          .put("lastContact", federation.promotions().findLastContact(site).map(Instant::toString).orElse(null));
+    }
+    int incarnation = federation.promotions().promote(request.principal().toActor(), lostSites);
+    request.respond(202, json.put("incarnation", incarnation));
+  }
+}
