@@ -29,9 +29,7 @@ final class CommandHandlers {
     if (command.hasJoinSites()) {
       Membership.createIfMissing(context, command.getJoinSites());
     }
-    requireWritable(context.view(), command.getIncarnation());
-    Delegations.requireCurrentVersion(context);
-    
+    checkCommand(context);
     switch (command.getKindCase()) {
       case PUSH -> PushHandler.handle(requireOpen(context), command.getPush());
       case REVIEW ->
@@ -93,6 +91,13 @@ final class CommandHandlers {
           throw new RefusedException(
               Code.INVALID, "unsupported command kind " + command.getKindCase());
     }
+  }
+
+  /** Refuses a command unless this site may append a record to the project now. */
+  static void checkCommand(CommandContext context) {
+    requireWritable(context.view(), context.command().getIncarnation());
+    Delegations.requireCurrentVersion(context);
+    
   }
 
   private static void requireWritable(ProjectView view, int incarnation) {

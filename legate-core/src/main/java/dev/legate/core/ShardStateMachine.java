@@ -20,16 +20,17 @@ import dev.legate.core.proto.Change;
 import dev.legate.core.proto.Command;
 import dev.legate.core.proto.CommandResult;
 import dev.legate.core.proto.ObjectPayload;
+import dev.legate.core.proto.Orphan;
 import dev.legate.core.proto.ProjectRecord;
 import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.proto.Review;
 import dev.legate.core.proto.StoredFile;
 import dev.legate.core.request.RequestTable;
+import dev.legate.core.rescue.Rescue;
+import dev.legate.core.rescue.RescueContext;
 import dev.legate.core.review.LentReviews;
 import dev.legate.core.review.ReviewLoans;
-import dev.legate.core.site.HistoryRescue;
 import dev.legate.core.site.Membership;
-import dev.legate.core.site.Retirement;
 import dev.legate.core.stream.Divergence;
 import dev.legate.core.stream.LogRetention;
 import dev.legate.core.stream.LogView;
@@ -141,7 +142,7 @@ public final class ShardStateMachine {
         return installSnapshot(buffer, command);
       }
       case DEQUEUE_RESCUE_NOTICE ->
-          Retirement.dequeueNotice(tables, command.getDequeueRescueNotice());
+          RescueContext.dequeueNotice(tables, command.getDequeueRescueNotice());
       case FENCE_DELEGATIONS -> Delegations.raiseFence(tables, command);
       case CLEAR_STREAM_FAULT -> log.setStreamFault("", false);
       case PURGE_PROJECT -> LogRetention.purge(buffer, site, command);
@@ -151,12 +152,8 @@ public final class ShardStateMachine {
         return runHandler(tables, command, Promotions::promote);
       }
       case DISCARD_HISTORY -> LogRetention.discardHistory(buffer, site, command);
-      case RESCUE_HISTORY -> {
-        requireCurrentPruneEpoch(new LogView(tables), command.getObjects());
-        return runHandler(
-            tables,
-            command,
-            context -> HistoryRescue.handle(tables, context, command.getRescueHistory()));
+      case RESCUE_ORPHANS -> {
+        return rescueOrphans(tables, command);
       }
       default -> {
         return writeRecord(tables, command);
@@ -164,7 +161,7 @@ public final class ShardStateMachine {
     }
     return accept(
         List.of(),
-        command.hasPruneObjects() || command.hasPurgeProject() || command.hasDiscardHistory());
+        command.hasPruneObjects() || command.hasPurgeProject() );
   }
 
   private Outcome writeRecord(MutableTables tables, Command command) {
@@ -205,6 +202,30 @@ public final class ShardStateMachine {
       records.addAll(runHandler(tables, response.build(), receiver::respond).records());
     }
     return accept(records, command.hasObjects());
+  }
+
+  /** Writes one record for each orphan. The first carries the objects of all. */
+  private Outcome rescueOrphans(MutableTables tables, Command batch) {
+    requireCurrentPruneEpoch(new LogView(tables), batch.getObjects());
+    List<LoggedRecord> records = new ArrayList<>();
+    for (Orphan orphan : batch.getRescueOrphans().getOrphansList()) {
+      if (Rescue.isMissing(new ProjectView(tables, site), orphan.getId())) {
+        Command.Builder command = Rescue.createCommand(batch, orphan);
+        if (!records.isEmpty()) {
+          command.clearObjects();
+        }
+        records.addAll(
+            runHandler(
+                    tables,
+                    command.build(),
+                    context -> {
+                      CommandHandlers.checkCommand(context);
+                      Rescue.rescueOrphan(tables, context, orphan);
+                    })
+                .records());
+      }
+    }
+    return accept(records, batch.hasObjects() && !records.isEmpty());
   }
 
   /** A snapshot can contain a close request, whose record this site will never receive. */

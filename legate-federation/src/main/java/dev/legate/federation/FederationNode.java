@@ -22,7 +22,6 @@ import dev.legate.core.proto.Refusal;
 import dev.legate.federation.admin.ContentVerifier;
 import dev.legate.federation.admin.DigestExchange;
 import dev.legate.federation.admin.PrimaryAuthorizer;
-import dev.legate.federation.admin.RescueNotifier;
 import dev.legate.federation.admin.SiteMembership;
 import dev.legate.federation.admin.SiteMonitor;
 import dev.legate.federation.admin.SiteVerifier;
@@ -35,6 +34,10 @@ import dev.legate.federation.placement.Delegator;
 import dev.legate.federation.placement.LeaseDefaults;
 import dev.legate.federation.placement.LeaseReconciler;
 import dev.legate.federation.placement.PersonalScopes;
+import dev.legate.federation.repair.ContentRepairer;
+import dev.legate.federation.rescue.OrphanReceiver;
+import dev.legate.federation.rescue.OrphanUploader;
+import dev.legate.federation.rescue.RescueNotifier;
 import dev.legate.federation.site.LocalSite;
 import dev.legate.federation.site.ProjectWatcher;
 import dev.legate.federation.stream.EarlyDelivery;
@@ -81,6 +84,7 @@ public final class FederationNode implements Federation, AutoCloseable {
   private final PromotionDriver promotionDriver;
   private final PromotionService promotions;
   private final SiteMembership membership;
+  private final ContentRepairer repairer;
 
   public FederationNode(
       FederationConfig config,
@@ -133,6 +137,9 @@ public final class FederationNode implements Federation, AutoCloseable {
             meters);
     new ForwardReceiver(site, cluster, config, scheduler, router, handoffs).registerMethods(calls);
 
+    repairer = new ContentRepairer(site, cluster, scheduler, transport, router);
+    cluster.addRecordListener(repairer);
+    new OrphanReceiver(cluster, router).registerMethods(transport);
     delegator = new Delegator(site, cluster, config, scheduler, clock, links, calls, initializer);
     personalScopes = new PersonalScopes(site, cluster, scheduler, clock, links, router, delegator);
     activity = new ActivityObserver(site, cluster, config, scheduler, delegator, meters);
@@ -157,7 +164,7 @@ public final class FederationNode implements Federation, AutoCloseable {
             transport,
             calls,
             copies,
-            new OrphanedCopies(site, cluster, scheduler, transport, uploader));
+            new OrphanedCopies(site, cluster, scheduler, transport, new OrphanUploader(cluster, scheduler, transport)));
     promotionDriver = new PromotionDriver(site, cluster, config, scheduler, links, transport, copies);
     promotions = new PromotionService(site, cluster, config, links, transport, streams, copies);
 
@@ -183,6 +190,7 @@ public final class FederationNode implements Federation, AutoCloseable {
     membership.start();
     rejoinDriver.start();
     promotionDriver.start();
+    repairer.start(scheduler);
     new RescueNotifier(site, cluster, scheduler).start();
     new StreamResumer(site, cluster).start(scheduler);
   }

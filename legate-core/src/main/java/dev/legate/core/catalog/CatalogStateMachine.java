@@ -6,6 +6,7 @@ import dev.legate.core.ProjectView;
 import dev.legate.core.RefusedException;
 import dev.legate.core.proto.CatalogChange;
 import dev.legate.core.proto.CatalogCommand;
+import dev.legate.core.proto.Project;
 import dev.legate.core.proto.Refusal.Code;
 
 /** Evaluates catalog commands at the primary and applies catalog changes at every site. */
@@ -44,6 +45,11 @@ public final class CatalogStateMachine {
       case PUT_GRANT -> projects.putGrant(command.getPutGrant());
       case KIND_NOT_SET -> throw new RefusedException(Code.INVALID, "unknown catalog command");
     }
+  }
+
+  /** Adds a project that keeps its ID and its creation time. */
+  public static void recreateProject(CommandContext context, Project.Builder project) {
+    new ProjectHandler(new CatalogTransaction(context)).putProject(project);
   }
 
   public static void apply(ChangeContext context, CatalogChange change) {

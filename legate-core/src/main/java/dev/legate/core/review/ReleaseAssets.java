@@ -17,6 +17,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /**
@@ -47,6 +48,10 @@ public final class ReleaseAssets {
     return tables
         .findFirst(IDS_BY_NAME, Key.of(releaseId).add(name), ScanOrder.ASCENDING)
         .flatMap(this::findAsset);
+  }
+
+  public void forEachAsset(Consumer<ReleaseAsset> visitor) {
+    tables.forEach(ASSETS, visitor);
   }
 
   /** Streams the assets of a release by name. */

@@ -7,7 +7,6 @@ import dev.legate.core.RefusedException;
 import dev.legate.core.kv.MutableTables;
 import dev.legate.core.proto.AdvanceHead;
 import dev.legate.core.proto.Attention;
-import dev.legate.core.proto.ProjectRecord;
 import dev.legate.core.proto.RefUpdate;
 import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.proto.Review;
@@ -88,11 +87,6 @@ public final class ReviewStateMachine {
     } else {
       BranchReviews.advance(context, branch, update.getNewId(), update.getReviewUpload());
     }
-  }
-
-  /** Keeps a change from a retired site's late {@code record} by emitting the primary's own. */
-  public static void rescue(CommandContext context, ProjectRecord record, ReviewChange change) {
-    new ReviewRescue(context, record).rescueChange(change);
   }
 
   /** Indexes the row of a snapshot with {@code key}, if it can lead to a merge. */

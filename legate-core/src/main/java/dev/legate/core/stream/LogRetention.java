@@ -96,7 +96,7 @@ public final class LogRetention {
   }
 
   /**
-   * Erases a bounded part of a replica's copy, which then arrives again as at a new site. Refuses
+   * Erases a bounded part of a rejoining site's rows, which then arrive again. Its objects stay. Refuses
    * once that is done, or if the copy has changed since it was rescued.
    */
   public static void discardHistory(WriteBuffer buffer, String site, Command command) {

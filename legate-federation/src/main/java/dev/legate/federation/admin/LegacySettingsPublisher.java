@@ -17,7 +17,7 @@ import java.util.List;
 /**
  * Replicates the settings that earlier formats stored locally, so that a restore can recover them.
  */
-public final class LegacySettingsPublisher {
+final class LegacySettingsPublisher {
   private static final Duration POLL_INTERVAL = Duration.ofSeconds(5);
   private static final String HOOK_PREFIX = "webhook/";
 
@@ -41,7 +41,7 @@ public final class LegacySettingsPublisher {
    * Deletes the local hooks that a restore brought back, if the recovered settings are complete
    * without them. Format 3 kept no record of a deletion.
    */
-  public static void deleteObsoleteHooks(LocalSite site, SiteLog log) {
+  private void deleteObsoleteHooks() {
     ProjectView catalog = log.syncCatalog();
     if (new SiteSettings(catalog).find(HOOKS_PUBLISHED_KEY).isPresent()) {
       for (String key : catalog.local().list(HOOK_PREFIX).keySet()) {
@@ -54,6 +54,7 @@ public final class LegacySettingsPublisher {
     if (finished || !site.isCoordinator() || !site.isSettled()) {
       return;
     }
+    deleteObsoleteHooks();
     SiteSettings settings = new SiteSettings(log.syncCatalog());
     for (String prefix : List.of(HOOK_PREFIX, "suspension/")) {
       log.catalog()

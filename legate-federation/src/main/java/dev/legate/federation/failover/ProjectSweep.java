@@ -138,7 +138,7 @@ final class ProjectSweep {
       return false;
     }
     operation.prepareProjects(identity);
-    LegacySettingsPublisher.deleteObsoleteHooks(site, cluster);
+    
     new CatalogView(cluster.syncCatalog())
         .streamProjectsById(CATALOG_ID)
         .filter(project -> !project.getPurged())

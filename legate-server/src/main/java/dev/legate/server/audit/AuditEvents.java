@@ -72,6 +72,8 @@ final class AuditEvents {
               createEvent(change.getLfsLock().getReleased() ? "lfs.unlock" : "lfs.lock")
                   .put("path", change.getLfsLock().getPath())
                   .put("owner", change.getLfsLock().getOwner().getLogin()));
+      case RESCUE_MARKER ->
+          Stream.of(createEvent("site.rescue").put("orphan", change.getRescueMarker().getId()));
       case REVIEW -> describeReview(change.getReview());
       // An early record has an entry of its own.
       case NUMBERS, DRAFT, LFS_OBJECT, EARLY_RECORD, KIND_NOT_SET -> Stream.empty();
@@ -100,7 +102,9 @@ final class AuditEvents {
           case JOINED_WITH_INDEX -> "join";
           case INCARNATION -> "restore";
           case CLOSED -> change.getClosed() ? "close" : "reopen";
-          case RETIRED -> "retire";
+          case RETIRED, SEALED -> change.getSealed().getJoiningIncarnation() > 0 ? "rejoin" : "retire";
+          case ADMITTED -> "admit";
+          case PROMOTED -> "promote";
           case RESCUED_SEQUENCE -> "rescue";
           case KIND_NOT_SET -> "change";
         };
