@@ -1,9 +1,9 @@
 package dev.legate.core;
 
-import com.google.common.collect.Streams;
+import dev.legate.core.stream.Streams;
 import dev.legate.core.proto.LogState;
 import dev.legate.core.site.Incarnations;
-import org.apache.lucene.index.Term;
+import dev.legate.core.proto.Term;
 
 import dev.legate.core.kv.Key;
 import dev.legate.core.kv.KeyValueReader;

@@ -1,7 +1,7 @@
 package dev.legate.core.catalog;
 
-import com.google.common.collect.Streams;
-import org.apache.lucene.index.Term;
+import dev.legate.core.stream.Streams;
+import dev.legate.core.proto.Term;
 
 import static dev.legate.core.catalog.CatalogTables.createNameKey;
 import static dev.legate.core.catalog.CatalogTables.createProjectKey;

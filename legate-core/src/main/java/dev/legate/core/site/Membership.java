@@ -1,6 +1,6 @@
 package dev.legate.core.site;
 
-import com.google.common.collect.Streams;
+import dev.legate.core.stream.Streams;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.legate.core.number.NumberSpan;
 import dev.legate.core.proto.Seal;

@@ -1,6 +1,6 @@
 package dev.legate.core.site;
 
-import com.google.common.collect.Streams;
+import dev.legate.core.stream.Streams;
 import dev.legate.core.ChangeContext;
 import dev.legate.core.CommandContext;
 import dev.legate.core.ProjectView;
@@ -18,7 +18,7 @@ import dev.legate.core.review.MissedStatuses;
 import dev.legate.core.stream.LogWriter;
 import java.util.Optional;
 import java.util.TreeMap;
-import org.apache.lucene.index.Term;
+import dev.legate.core.proto.Term;
 import static dev.legate.core.InvariantViolationException.checkInvariant;
 
 /**

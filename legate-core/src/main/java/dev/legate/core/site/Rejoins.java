@@ -1,6 +1,6 @@
 package dev.legate.core.site;
 
-import com.google.common.collect.Streams;
+import dev.legate.core.stream.Streams;
 import dev.legate.core.CommandContext;
 import dev.legate.core.ProjectView;
 import dev.legate.core.RefusedException;

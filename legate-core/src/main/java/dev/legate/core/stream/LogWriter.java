@@ -2,7 +2,7 @@ package dev.legate.core.stream;
 
 import dev.legate.core.site.Incarnations;
 import java.util.Optional;
-import org.apache.lucene.index.Term;
+import dev.legate.core.proto.Term;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.ByteString;

@@ -5,7 +5,7 @@ import dev.legate.core.kv.MutableTables;
 import dev.legate.core.proto.Command;
 import dev.legate.core.proto.ProjectRecord;
 import dev.legate.core.site.Incarnations;
-import org.apache.lucene.index.Term;
+import dev.legate.core.proto.Term;
 
 /** Decides which site may deliver which records to a copy. */
 public final class Senders {

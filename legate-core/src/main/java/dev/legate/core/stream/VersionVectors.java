@@ -74,9 +74,6 @@ public final class VersionVectors {
     return count;
   }
 
-  public static boolean covers(VersionVector vector, String site, long sequence) {
-    return getSequence(vector, site) >= sequence;
-  }
 
   /** Returns the later head of each stream. */
   public static VersionVector merge(VersionVector vector, VersionVector other) {

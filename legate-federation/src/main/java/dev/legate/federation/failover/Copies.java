@@ -1,5 +1,7 @@
 package dev.legate.federation.failover;
 
+import dev.legate.federation.proto.ProjectCopy;
+
 import dev.legate.cluster.SiteCluster;
 import dev.legate.cluster.rpc.RpcMethod;
 import dev.legate.core.ProjectView;
@@ -8,10 +10,9 @@ import dev.legate.federation.FederationConfig;
 import dev.legate.federation.admin.ShardQueries;
 import dev.legate.federation.proto.CopyList;
 import dev.legate.federation.site.LocalSite;
-import dev.legate.storage.proto.CopyState;
 import java.util.Collection;
 import java.util.List;
-import org.apache.lucene.index.Term;
+import dev.legate.core.proto.Term;
 
 /** Reads the state of this site's copies of many projects, with one request for each node. */
 public final class Copies {
@@ -31,9 +32,9 @@ public final class Copies {
   }
 
   /** {@code incarnation} is that of {@link LocalSite#getWritingIncarnation}. */
-  public static CopyState describeCopy(ProjectView view, int incarnation) {
+  public static ProjectCopy describeCopy(ProjectView view, int incarnation) {
     LogState log = view.log().state();
-    return CopyState.newBuilder()
+    return ProjectCopy.newBuilder()
         .setProjectId(view.projectId())
         .setApplied(log.getApplied())
         .setRefChecksum(view.state().getRefChecksum())
@@ -49,29 +50,29 @@ public final class Copies {
   }
 
   /** Returns the copies in any order, with every write acknowledged before the call. */
-  List<CopyState> readCopies(Collection<Long> projectIds) {
-    List<CopyState> requested =
-        projectIds.stream().map(id -> CopyState.newBuilder().setProjectId(id).build()).toList();
+  List<ProjectCopy> readCopies(Collection<Long> projectIds) {
+    List<ProjectCopy> requested =
+        projectIds.stream().map(id -> ProjectCopy.newBuilder().setProjectId(id).build()).toList();
     Term self = Term.newBuilder().setIncarnation(site.getWritingIncarnation()).build();
     return queries
         .queryProjects(
             requested,
-            CopyState::getProjectId,
+            ProjectCopy::getProjectId,
             part -> CopyList.newBuilder().setRequester(self).addAllCopies(part).build())
         .stream()
         .flatMap(response -> response.getCopiesList().stream())
         .toList();
   }
 
-  static List<Long> listIds(Collection<CopyState> copies) {
-    return copies.stream().map(CopyState::getProjectId).toList();
+  static List<Long> listIds(Collection<ProjectCopy> copies) {
+    return copies.stream().map(ProjectCopy::getProjectId).toList();
   }
 
   private CopyList readHeldCopies(CopyList request) {
     CopyList.Builder response = CopyList.newBuilder();
     queries.readProjects(
         request.getCopiesList(),
-        CopyState::getProjectId,
+        ProjectCopy::getProjectId,
         (_, view) -> response.addCopies(describeCopy(view, request.getRequester().getIncarnation())));
     return response.build();
   }

@@ -1,5 +1,7 @@
 package dev.legate.federation.failover;
 
+import dev.legate.federation.rescue.OrphanUploader;
+
 import com.google.protobuf.Empty;
 import dev.legate.cluster.SiteLog;
 import dev.legate.core.proto.Command;

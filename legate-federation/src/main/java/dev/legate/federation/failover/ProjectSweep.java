@@ -5,7 +5,6 @@ import dev.legate.cluster.SiteLog;
 import dev.legate.cluster.concurrent.Deadline;
 import dev.legate.cluster.concurrent.Parallel;
 import dev.legate.core.catalog.CatalogView;
-import dev.legate.federation.admin.LegacySettingsPublisher;
 import dev.legate.federation.proto.OperationProgress;
 import dev.legate.federation.proto.SiteIdentity;
 import dev.legate.federation.site.Blocking;

@@ -1,5 +1,7 @@
 package dev.legate.federation.failover;
 
+import dev.legate.federation.proto.ProjectCopy;
+
 import com.google.protobuf.Empty;
 import dev.legate.cluster.SiteCluster;
 import dev.legate.cluster.concurrent.Parallel;
@@ -24,7 +26,6 @@ import dev.legate.federation.proto.SiteReport;
 import dev.legate.federation.site.Blocking;
 import dev.legate.federation.site.Identities;
 import dev.legate.federation.site.LocalSite;
-import dev.legate.storage.proto.CopyState;
 import dev.legate.storage.scheduler.Scheduler;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -33,7 +34,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
-import org.apache.lucene.index.Term;
+import dev.legate.core.proto.Term;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import static dev.legate.core.ProjectView.CATALOG_ID;
@@ -95,7 +96,7 @@ public final class PromotionDriver implements ProjectSweep.Operation {
     }
     Term term = getTerm(identity);
     int incarnation = identity.getFirstIncarnation();
-    CopyState copy = cluster.readStale(projectId, view -> Copies.describeCopy(view, incarnation));
+    ProjectCopy copy = cluster.readStale(projectId, view -> Copies.describeCopy(view, incarnation));
     if (copy.getTerm().equals(term) || !cluster.catalog().getTerm().equals(term)) {
       return copy.getAdmitted() || incarnation < identity.getIncarnation();
     }
@@ -132,7 +133,7 @@ public final class PromotionDriver implements ProjectSweep.Operation {
   public Set<Long> advanceProjects(SiteIdentity identity, List<Long> projectIds, boolean urgent) {
     Term term = getTerm(identity);
     Set<Long> doneIds = new HashSet<>(projectIds);
-    List<CopyState> waiting =
+    List<ProjectCopy> waiting =
         copies.readCopies(projectIds).stream().filter(copy -> !copy.getTerm().equals(term)).toList();
     if (waiting.isEmpty()) {
       return doneIds;
@@ -151,7 +152,7 @@ public final class PromotionDriver implements ProjectSweep.Operation {
   }
 
   /** The catalog's collection can name further sites, and its promotion decides who survives. */
-  private void advanceCatalog(SiteIdentity identity, CopyState copy, Set<Long> doneIds) {
+  private void advanceCatalog(SiteIdentity identity, ProjectCopy copy, Set<Long> doneIds) {
     Set<String> participants = listCatalogParticipants(identity);
     Map<String, CopyList> answers;
     try {
@@ -230,7 +231,7 @@ public final class PromotionDriver implements ProjectSweep.Operation {
 
   /** Fences the projects at the {@code participants} and then here. Returns their answers. */
   private Map<String, CopyList> fenceProjects(
-      SiteIdentity identity, Set<String> participants, List<CopyState> waiting) {
+      SiteIdentity identity, Set<String> participants, List<ProjectCopy> waiting) {
     Term term = getTerm(identity);
     CopyList request = CopyList.newBuilder().setRequester(term).addAllCopies(waiting).build();
     Map<String, CopyList> answers =
@@ -253,7 +254,7 @@ public final class PromotionDriver implements ProjectSweep.Operation {
   }
 
   /** Returns the IDs of the projects in which this site has all that any participant had. */
-  private List<Long> selectCollected(List<CopyState> waiting, Map<String, CopyList> answers) {
+  private List<Long> selectCollected(List<ProjectCopy> waiting, Map<String, CopyList> answers) {
     Map<Long, VersionVector> targets = new HashMap<>();
     answers.values().stream()
         .flatMap(answer -> answer.getCopiesList().stream())
@@ -265,7 +266,7 @@ public final class PromotionDriver implements ProjectSweep.Operation {
                 VersionVectors.covers(
                     copy.getApplied(),
                     targets.getOrDefault(copy.getProjectId(), VersionVector.getDefaultInstance())))
-        .map(CopyState::getProjectId)
+        .map(ProjectCopy::getProjectId)
         .toList();
   }
 

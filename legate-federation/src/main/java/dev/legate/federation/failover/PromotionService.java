@@ -1,5 +1,7 @@
 package dev.legate.federation.failover;
 
+import dev.legate.federation.proto.ProjectCopy;
+
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import com.google.common.primitives.Ints;
@@ -7,7 +9,7 @@ import com.google.protobuf.Empty;
 import dev.legate.cluster.SiteCluster;
 import dev.legate.cluster.concurrent.Deadline;
 import dev.legate.cluster.concurrent.Parallel;
-import dev.legate.cluster.proto.Topology;
+import dev.legate.federation.site.Topology;
 import dev.legate.cluster.rpc.RpcException;
 import dev.legate.core.ProjectView;
 import dev.legate.core.RefusedException;
@@ -32,7 +34,6 @@ import dev.legate.federation.site.Blocking;
 import dev.legate.federation.site.Identities;
 import dev.legate.federation.site.LocalSite;
 import dev.legate.federation.stream.StreamScheduler;
-import dev.legate.storage.proto.CopyState;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Collection;
@@ -42,7 +43,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Stream;
-import org.apache.lucene.index.Term;
+import dev.legate.core.proto.Term;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import static dev.legate.core.ProjectView.CATALOG_ID;
@@ -227,7 +228,7 @@ public final class PromotionService {
     if (self.getAdmitted() && self.getReceiver().getRetired() && !self.getTerm().equals(term)) {
       throw new RefusedException(Code.FORBIDDEN, "%s has sealed %s".formatted(site.name(), candidate));
     }
-    Map<Long, CopyState> own = Maps.uniqueIndex(copies.readCopies(projectIds), CopyState::getProjectId);
+    Map<Long, ProjectCopy> own = Maps.uniqueIndex(copies.readCopies(projectIds), ProjectCopy::getProjectId);
     List<Command> commands =
         request.getCopiesList().stream()
             .filter(copy -> !requireNonNull(own.get(copy.getProjectId())).getEffectiveTerm().equals(term))

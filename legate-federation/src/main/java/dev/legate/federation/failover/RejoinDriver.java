@@ -1,5 +1,7 @@
 package dev.legate.federation.failover;
 
+import dev.legate.federation.proto.ProjectCopy;
+
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import dev.legate.cluster.SiteCluster;
@@ -11,7 +13,6 @@ import dev.legate.federation.proto.RejoinStep;
 import dev.legate.federation.proto.SiteIdentity;
 import dev.legate.federation.site.LocalSite;
 import dev.legate.federation.write.SiteCalls;
-import dev.legate.storage.proto.CopyState;
 import dev.legate.storage.scheduler.Scheduler;
 import java.util.Collection;
 import java.util.HashMap;
@@ -20,7 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
-import org.apache.lucene.index.Term;
+import dev.legate.core.proto.Term;
 import static dev.legate.core.ProjectView.CATALOG_ID;
 import static java.util.Objects.requireNonNull;
 
@@ -85,8 +86,8 @@ public final class RejoinDriver implements ProjectSweep.Operation {
   @Override
   public Set<Long> advanceProjects(SiteIdentity identity, List<Long> projectIds, boolean urgent) {
     Set<Long> doneIds = new HashSet<>();
-    Map<Long, CopyState> waiting = new HashMap<>();
-    for (CopyState copy : copies.readCopies(projectIds)) {
+    Map<Long, ProjectCopy> waiting = new HashMap<>();
+    for (ProjectCopy copy : copies.readCopies(projectIds)) {
       if (copy.getAdmitted()) {
         doneIds.add(copy.getProjectId());
       } else {
@@ -113,7 +114,7 @@ public final class RejoinDriver implements ProjectSweep.Operation {
   }
 
   private ListMultimap<RejoinStep, Long> requestSteps(
-      SiteIdentity identity, Collection<CopyState> waiting, boolean urgent) {
+      SiteIdentity identity, Collection<ProjectCopy> waiting, boolean urgent) {
     ListMultimap<RejoinStep, Long> idsByStep = ArrayListMultimap.create();
     if (!waiting.isEmpty()) {
       CopyList request =

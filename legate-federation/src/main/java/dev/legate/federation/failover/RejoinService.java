@@ -1,10 +1,12 @@
 package dev.legate.federation.failover;
 
+import dev.legate.federation.proto.ProjectCopy;
+
 import com.google.common.primitives.Ints;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.Int32Value;
 import dev.legate.cluster.SiteCluster;
-import dev.legate.cluster.proto.Topology;
+import dev.legate.federation.site.Topology;
 import dev.legate.cluster.rpc.RpcMethod;
 import dev.legate.core.ProjectView;
 import dev.legate.core.RefusedException;
@@ -31,10 +33,9 @@ import dev.legate.federation.site.Identities;
 import dev.legate.federation.site.LocalSite;
 import dev.legate.federation.site.SealReports;
 import dev.legate.federation.stream.StreamScheduler;
-import dev.legate.storage.proto.CopyState;
 import java.util.ArrayList;
 import java.util.List;
-import org.apache.lucene.index.Term;
+import dev.legate.core.proto.Term;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import static dev.legate.core.ProjectView.CATALOG_ID;
@@ -184,7 +185,7 @@ public final class RejoinService {
     queries
         .queryProjects(
             request.getCopiesList(),
-            CopyState::getProjectId,
+            ProjectCopy::getProjectId,
             part -> request.toBuilder().setRequester(requester).clearCopies().addAllCopies(part).build())
         .forEach(response::mergeFrom);
     return response.build();
@@ -195,13 +196,13 @@ public final class RejoinService {
     // The projects must not learn of an incarnation before the catalog has admitted it.
     cluster.syncCatalog();
     Term requester = request.getRequester();
-    List<CopyState> copies = selectSteps(requester, request.getCopiesList());
+    List<ProjectCopy> copies = selectSteps(requester, request.getCopiesList());
     if (commitSteps(requester, copies, RejoinStep.SEAL)) {
       copies = selectSteps(requester, copies);
     }
     commitSteps(requester, copies, RejoinStep.ADMIT);
     CopyList.Builder response = CopyList.newBuilder();
-    for (CopyState copy : copies) {
+    for (ProjectCopy copy : copies) {
       long projectId = copy.getProjectId();
       response.addCopiesBuilder().setProjectId(projectId).setNextStep(copy.getNextStep());
       if (request.getUrgent()) {
@@ -212,11 +213,11 @@ public final class RejoinService {
     return response.build();
   }
 
-  private List<CopyState> selectSteps(Term requester, List<CopyState> copies) {
-    List<CopyState> selected = new ArrayList<>();
+  private List<ProjectCopy> selectSteps(Term requester, List<ProjectCopy> copies) {
+    List<ProjectCopy> selected = new ArrayList<>();
     queries.readProjects(
         copies,
-        CopyState::getProjectId,
+        ProjectCopy::getProjectId,
         (copy, view) ->
             selected.add(
                 copy.toBuilder()
@@ -228,7 +229,7 @@ public final class RejoinService {
     return selected;
   }
 
-  private boolean isUnneeded(ProjectView view, CopyState copy) {
+  private boolean isUnneeded(ProjectView view, ProjectCopy copy) {
     return site.isPurged(view.projectId())
         || (site.isDeleted(view.projectId())
             && !view.exists()
@@ -237,7 +238,7 @@ public final class RejoinService {
 
   /** Returns whether any of {@code copies} has {@code step}. A refused step is selected again. */
   @CanIgnoreReturnValue
-  private boolean commitSteps(Term requester, List<CopyState> copies, RejoinStep step) {
+  private boolean commitSteps(Term requester, List<ProjectCopy> copies, RejoinStep step) {
     JoinSites sites = site.getJoinSites();
     List<Command> commands =
         copies.stream()
@@ -251,7 +252,7 @@ public final class RejoinService {
     return !commands.isEmpty();
   }
 
-  private Command.Builder planSeal(Term requester, CopyState copy, JoinSites sites) {
+  private Command.Builder planSeal(Term requester, ProjectCopy copy, JoinSites sites) {
     if (copy.getProjectId() == CATALOG_ID) {
       return planCatalogSeal(requester.getSite(), requester.getIncarnation());
     }
@@ -260,7 +261,7 @@ public final class RejoinService {
         .setJoinSites(sites.toBuilder().setDefaultBranch(defaultBranch));
   }
 
-  private Command.Builder planAdmission(Term requester, CopyState copy) {
+  private Command.Builder planAdmission(Term requester, ProjectCopy copy) {
     return site.newCommand(copy.getProjectId())
         .setAdmitSite(
             AdmitSite.newBuilder()

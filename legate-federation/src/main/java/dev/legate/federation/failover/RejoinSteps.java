@@ -1,19 +1,20 @@
 package dev.legate.federation.failover;
 
+import dev.legate.federation.proto.ProjectCopy;
+
 import dev.legate.core.ProjectView;
 import dev.legate.core.proto.SiteState;
 import dev.legate.core.proto.VersionVector;
 import dev.legate.core.site.Rejoins;
 import dev.legate.federation.proto.RejoinStep;
-import dev.legate.storage.proto.CopyState;
-import org.apache.lucene.index.Term;
+import dev.legate.core.proto.Term;
 
 /** Decides the next step of a rejoin in one project. It does no I/O. */
 public final class RejoinSteps {
   private RejoinSteps() {}
 
   /** Runs at the primary, for the {@code copy} of the site and incarnation in {@code requester}. */
-  public static RejoinStep selectStep(ProjectView primary, Term requester, CopyState copy) {
+  public static RejoinStep selectStep(ProjectView primary, Term requester, ProjectCopy copy) {
     if (primary.exists() && (!primary.isPrimary() || primary.isFenced())) {
       return RejoinStep.WAIT;
     }
@@ -28,7 +29,7 @@ public final class RejoinSteps {
     return Rejoins.isAdmissionStepDue(primary, member) ? RejoinStep.ADMIT : RejoinStep.WAIT;
   }
 
-  private static boolean mayHaveOrphans(ProjectView primary, CopyState copy) {
+  private static boolean mayHaveOrphans(ProjectView primary, ProjectCopy copy) {
     VersionVector applied = copy.getApplied();
     boolean differentRefs =
         applied.equals(primary.log().getApplied())

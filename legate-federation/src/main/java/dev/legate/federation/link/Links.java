@@ -1,10 +1,11 @@
 package dev.legate.federation.link;
 
+import com.github.benmanes.caffeine.cache.Caffeine;
+
 import com.github.benmanes.caffeine.cache.Cache;
-import com.google.common.cache.CacheBuilder;
 import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Sets;
-import dev.legate.cluster.proto.Topology;
+import dev.legate.federation.site.Topology;
 import dev.legate.core.proto.LocalMutation;
 import java.util.LinkedHashSet;
 import java.util.stream.Stream;
@@ -64,7 +65,7 @@ public final class Links {
   private final Map<String, PeerLink> linksByPeer = new ConcurrentHashMap<>();
   private final Map<String, SiteAddresses> addressesByUnknownReplica = new ConcurrentHashMap<>();
   private final Cache<String, Boolean> requestedSites =
-      CacheBuilder.newBuilder().expireAfterWrite(Duration.ofMinutes(1)).build();
+      Caffeine.newBuilder().expireAfterWrite(Duration.ofMinutes(1)).build();
   private final Set<String> meteredPeers = ConcurrentHashMap.newKeySet();
 
   public Links(

@@ -1,5 +1,8 @@
 package dev.legate.federation.site;
 
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
 import dev.legate.cluster.witness.DiskStatus;
 import dev.legate.core.proto.JoinSites;
 import dev.legate.federation.SiteRole;
@@ -8,7 +11,7 @@ import dev.legate.federation.proto.SiteIdentity;
 import dev.legate.federation.proto.SiteReport;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
-import org.apache.lucene.index.Term;
+import dev.legate.core.proto.Term;
 
 import static dev.legate.core.ProjectView.CATALOG_ID;
 import static dev.legate.core.RefusedException.requireAccepted;
@@ -26,7 +29,7 @@ import dev.legate.core.proto.LocalWrite;
 import dev.legate.core.proto.Project;
 import dev.legate.core.proto.Refusal.Code;
 import dev.legate.federation.FederationConfig;
-import dev.legate.federation.proto.Incarnations;
+import dev.legate.core.site.Incarnations;
 import java.time.Clock;
 import java.time.Duration;
 import java.util.Arrays;
@@ -40,6 +43,8 @@ import java.util.TreeSet;
  * This site's identity, peers and write status, and the commands that it issues in its own name.
  */
 public final class LocalSite {
+  private static final Logger logger = LoggerFactory.getLogger(LocalSite.class);
+
   private final SiteCluster cluster;
   private final Clock clock;
   private final Duration startupTimeout;

@@ -6,7 +6,7 @@ import dev.legate.core.proto.SiteState;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
-import org.apache.lucene.index.Term;
+import dev.legate.core.proto.Term;
 import static com.google.common.base.Preconditions.checkArgument;
 
 /**

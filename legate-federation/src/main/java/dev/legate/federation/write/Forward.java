@@ -1,6 +1,6 @@
 package dev.legate.federation.write;
 
-import com.google.common.collect.Streams;
+import dev.legate.core.stream.Streams;
 
 import com.google.common.base.Stopwatch;
 import dev.legate.cluster.SiteLog;

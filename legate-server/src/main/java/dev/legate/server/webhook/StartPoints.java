@@ -1,6 +1,6 @@
 package dev.legate.server.webhook;
 
-import com.google.common.collect.Streams;
+import dev.legate.core.stream.Streams;
 
 import static dev.legate.core.ProjectView.CATALOG_ID;
 import static dev.legate.core.RefusedException.requireAccepted;
