@@ -9,11 +9,8 @@
 @param SiteStatus status
 @param List<SitePages.LinkView> links
 @param CatalogView catalog
-@if(status.replacementReason().isPresent())
-  <p class="notice warning">Site ${status.replacementReason().get()}.</p>
-@endif
-@if(status.recovering())
-  <p class="notice warning">This site was restored from a backup. It refuses writes until it has recovered its later records from its peers.</p>
+@if(!status.role().reason().isEmpty())
+  <p class="notice warning">This site is ${status.role().state().name().toLowerCase(java.util.Locale.ROOT)}: ${status.role().reason()}.</p>
 @endif
 @for(SitePages.LinkView link : links)
   @template.admin.link(page, link)

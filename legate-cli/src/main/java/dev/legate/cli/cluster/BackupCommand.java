@@ -4,16 +4,12 @@ import static java.util.Objects.requireNonNull;
 
 import dev.legate.cli.CommandException;
 import dev.legate.cli.client.ClientOptions;
-import dev.legate.cluster.SiteCluster;
 import dev.legate.cluster.admin.BackupRestorer;
 import dev.legate.cluster.backup.Backup;
 import dev.legate.cluster.backup.BackupDirectory;
 import dev.legate.cluster.backup.BackupSource;
 import dev.legate.cluster.backup.BackupWriter;
 import dev.legate.cluster.proto.BackupManifest;
-import dev.legate.core.ProjectView;
-import dev.legate.core.site.Membership;
-import dev.legate.federation.site.LocalSite;
 import dev.legate.server.config.NodeConfig;
 import dev.legate.server.http.Json;
 import dev.legate.storage.NodeStore;
@@ -134,21 +130,14 @@ public final class BackupCommand {
       }
       try (NodeStore store = ConfigOption.openStore(config)) {
         List<Integer> shardIds =
-            BackupRestorer.restore(backup, config.toNodeSettings(), store, LocalSite.RESTORED_KEY);
+            BackupRestorer.restore(backup, config.toNodeSettings(), store, "federation/restored");
         requireNonNull(spec)
             .commandLine()
             .getOut()
             .printf(
                 "Restored shards %s on %s as of %s.%n",
                 shardIds, config.node(), Instant.ofEpochMilli(manifest.getStartedAtMillis()));
-        ProjectView catalog =
-            new ProjectView(
-                store.openShard(SiteCluster.METADATA_SHARD_ID).reader(),
-                config.site(),
-                ProjectView.CATALOG_ID);
-        // Checked last, because the restored data can still be read and exported.
-        Membership.requireUsableIncarnation(
-            config.site(), LocalSite.readIncarnation(catalog, config.site()) + 1);
+        
       } catch (IOException e) {
         // Leaves the directory as it was, so that the command can be repeated.
         for (Path path : Disk.listUserFiles(config.dataDirectory())) {

@@ -1,5 +1,7 @@
 package dev.legate.cli.site;
 
+import dev.legate.core.site.Incarnations;
+
 import static dev.legate.cli.client.RestClient.encode;
 import static java.util.Objects.requireNonNullElse;
 
@@ -17,7 +19,6 @@ import dev.legate.cli.client.ClientOptions;
 import dev.legate.cli.client.Column;
 import dev.legate.cli.client.RestClient;
 import dev.legate.cluster.concurrent.Deadline;
-import dev.legate.core.number.ReviewNumbers;
 import java.io.Console;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -164,7 +165,7 @@ public final class SiteCommand {
     // A recovering primary retires the site as the last step of its recovery.
     awaitRecovery(options);
     JsonNode sites = options.createClient().get(SITES_PATH).path("sites");
-    if (sites.path(0).path("incarnation").asInt() >= ReviewNumbers.MAX_INCARNATION
+    if (sites.path(0).path("incarnation").asInt() >= Incarnations.LAST
         && sites
             .valueStream()
             .noneMatch(entry ->

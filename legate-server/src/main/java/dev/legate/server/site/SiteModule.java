@@ -28,7 +28,7 @@ public final class SiteModule {
 
   public void registerRoutes(Routes routes) {
     new SiteRoutes(federation, catalog).register(routes);
-    new ReplicationRoutes(cluster, federation, federation.getHistoryReplacer()).register(routes);
+    new ReplicationRoutes(cluster, federation).register(routes);
     new RescueNoticeRoutes(rescueNotices).register(routes);
     new UnappliedEditRoutes(catalog).register(routes);
     new LeaseRoutes(cluster, federation).register(routes);

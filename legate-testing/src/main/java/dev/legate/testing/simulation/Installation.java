@@ -186,7 +186,7 @@ final class Installation {
                 .setApplyRecord(
                     RecordParts.describeDelivery(logged, PART_BYTES)
                         .setSender(sender.name())
-                        .setRecovering(receiver.isRecovering())))
+                        ))
         .records()
         .isEmpty();
   }
@@ -249,7 +249,7 @@ final class Installation {
                   receiver,
                   Command.newBuilder()
                       .setInstallSnapshot(
-                          chunk.toBuilder().setMayRespond(!receiver.isRecovering())))
+                          chunk.toBuilder()))
               .result());
     }
   }
@@ -269,7 +269,7 @@ final class Installation {
         site,
         Command.newBuilder()
             .setAcknowledge(
-                position.toBuilder().setPeer(peer.name()).setRecovering(site.isRecovering())));
+                position.toBuilder().setPeer(peer.name())));
   }
 
   /** Stores at {@code site} all that {@code peer} has received. */
@@ -303,7 +303,7 @@ final class Installation {
     while (progressed) {
       progressed = false;
       for (SimulatedSite site : sites) {
-        progressed |= SimulatedRecovery.runUntilBlocked(this, site);
+        
         for (SimulatedSite peer : listPeers(site)) {
           while (deliverNextRecord(site, peer)) {
             progressed = true;

@@ -206,12 +206,7 @@ public final class ModelSearch {
               installation.restoreBackup(installation.getSite(site));
               return true;
             }));
-    steps.add(
-        new Step(
-            site + " advances its recovery",
-            0,
-            (installation, _) ->
-                SimulatedRecovery.runUntilBlocked(installation, installation.getSite(site))));
+    
   }
 
   private void addLinkSteps(String sender, String receiver) {

@@ -9,7 +9,6 @@ import dev.legate.core.proto.RefChange;
 import dev.legate.core.proto.RefState;
 import dev.legate.core.ref.RefNames;
 import dev.legate.core.ref.RefView;
-import dev.legate.core.site.Retirement;
 import dev.legate.core.stream.VersionVectors;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -104,7 +103,7 @@ final class Promises {
               && !VersionVectors.covers(primary.log().getApplied(), record)
               && !installation.ledger().wasAppliedEarly(record);
       Violation.check(
-          VersionVectors.covers(Retirement.getReceived(primary), record),
+          VersionVectors.covers(primary.log().getApplied(), record),
           "P1: request %s never reached the primary",
           record.getRequestId());
       for (Change change : record.getChangesList()) {

@@ -1,5 +1,7 @@
 package dev.legate.testing.simulation;
 
+import dev.legate.core.proto.ScopeList;
+
 import static dev.legate.core.RefusedException.requireAccepted;
 import static dev.legate.testing.simulation.SimulatedSite.PROJECT_ID;
 
@@ -106,7 +108,7 @@ record SimulatedMove(Shard source, Shard target, long epoch) {
   }
 
   private static void checkRefusesWrites(Shard shard) {
-    CommandResult result = shard.applyCommand(Command.newBuilder().setAdoptIncarnation(true));
+    CommandResult result = shard.applyCommand(Command.newBuilder().setPlaceScopes(ScopeList.getDefaultInstance()));
     Violation.check(
         result.getRefusal().getCode() == Code.PROJECT_MOVED, "P2: two shards take writes");
   }

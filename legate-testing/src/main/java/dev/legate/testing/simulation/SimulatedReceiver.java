@@ -84,15 +84,9 @@ final class SimulatedReceiver implements ReceiverEnvironment {
     return site.getIncarnation(installation.getSite(peer));
   }
 
-  @Override
-  public boolean isRecovering() {
-    return site.isRecovering();
-  }
 
-  @Override
-  public boolean isRetired(String peer) {
-    return installation.isRetired(installation.getSite(peer));
-  }
+
+
 
   @Override
   public boolean isPurged(long projectId) {

@@ -14,7 +14,6 @@ import dev.legate.core.kv.WriteBuffer;
 import dev.legate.core.proto.Command;
 import dev.legate.core.proto.SiteState;
 import dev.legate.core.proto.VersionVector;
-import dev.legate.core.site.Retirement;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Random;
@@ -91,7 +90,7 @@ final class SimulatedSite {
   }
 
   VersionVector getReceived() {
-    return Retirement.getReceived(view());
+    return view().log().getApplied();
   }
 
   VersionVector getApplied() {

@@ -61,7 +61,7 @@ public final class Simulation {
   private final Map<SimulatedNetwork.Route, SimulatedStream> streams = new HashMap<>();
 
   private final Map<SimulatedSite, List<SimulatedReceiver>> receivers = new LinkedHashMap<>();
-  private final Map<SimulatedSite, SimulatedRecovery> recoveries = new HashMap<>();
+  
 
   private long timeMillis;
   private int restoreCount;
@@ -143,7 +143,7 @@ public final class Simulation {
       long recordCount = installation.recordCount();
       runStep();
       receivers.values().forEach(nodes -> nodes.forEach(node -> node.runStep(timeMillis, random)));
-      installation.sites().forEach(this::advanceRecovery);
+      
       advanceDelegation();
       installation.sites().forEach(this::moveProjectIfDue);
       if (installation.recordCount() != recordCount) {
@@ -208,13 +208,7 @@ public final class Simulation {
     }
   }
 
-  private void advanceRecovery(SimulatedSite site) {
-    if (site.isRecovering() && random.nextBoolean()) {
-      recoveries
-          .computeIfAbsent(site, _ -> new SimulatedRecovery(installation, site))
-          .runEffect(route -> !network.isCut(route) && random.nextInt(32) > 0);
-    }
-  }
+
 
   private void startCommand(SimulatedSite site, boolean fromUser) {
     if (site.isRecovering() || !site.view().exists()) {
@@ -274,7 +268,7 @@ public final class Simulation {
       long recordCount = installation.recordCount();
       active = false;
       for (SimulatedSite site : installation.sites()) {
-        active |= SimulatedRecovery.runUntilBlocked(installation, site);
+        
         for (SimulatedSite peer : installation.listPeers(site)) {
           active |= getStream(new SimulatedNetwork.Route(site, peer)).runHealthyStep(step);
         }
@@ -312,7 +306,7 @@ public final class Simulation {
     requests.removeIf(request -> request.entrySite().equals(site));
     streams.keySet().removeIf(route -> route.sender().equals(site));
     receivers.remove(site);
-    recoveries.remove(site);
+    
   }
 
   private void advanceDisaster(SimulatedSite site) {
