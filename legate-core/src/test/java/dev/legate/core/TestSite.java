@@ -126,8 +126,7 @@ public final class TestSite {
             receiver.view().log().getApplied(),
             logged ->
                 deliveries.add(
-                    Command.newBuilder()
-                        .setApplyRecord(
+                    Command.newBuilder().setSender(view().getEffectiveTerm().toBuilder().setSite(name)).setApplyRecord(
                             ApplyRecord.newBuilder()
                                 .setSender(name)
                                 .setEncodedRecord(logged.encoded()))));

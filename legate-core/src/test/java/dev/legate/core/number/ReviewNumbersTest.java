@@ -1,13 +1,23 @@
 package dev.legate.core.number;
 
+import com.google.common.collect.RangeSet;
+import com.google.common.collect.TreeRangeSet;
+import com.google.common.collect.Range;
+import com.google.common.collect.Range;
+import com.google.common.primitives.Ints;
+import dev.legate.core.TestFailovers;
+import dev.legate.core.proto.SiteState;
+import dev.legate.core.site.Incarnations;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.Set;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.legate.core.TwoSiteFixture;
 import dev.legate.core.proto.Command;
-import dev.legate.core.proto.JoinSites;
 import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.proto.ReserveNumbers;
-import dev.legate.testsupport.ExpectedFailure;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -15,17 +25,17 @@ import org.junit.jupiter.api.Test;
 
 class ReviewNumbersTest extends TwoSiteFixture {
   @Test
-  @ExpectedFailure(journal = "bugs/rollback-reuses-numbers.md", message = "after the rollback")
   void siteThatIsRolledBackDuringACutIssuesANewNumber() {
     var oldDisk = bangalore.store.copy();
     int issuedNumber = bangalore.openReview();
-    bangalore.deliverTo(frankfurt);
 
     bangalore.store = oldDisk;
+    bangalore.incarnation = Incarnations.NONE;
+    bangalore.expectRefusal(bangalore.buildUpload(), Code.UNAVAILABLE);
+    bangalore.incarnation = 0;
+    TestFailovers.rejoinSite(bangalore, frankfurt);
 
-    assertThat(bangalore.openReview())
-        .as("the number after the rollback")
-        .isNotEqualTo(issuedNumber);
+    assertThat(bangalore.openReview()).isGreaterThan(issuedNumber);
   }
 
   @Test
@@ -41,63 +51,86 @@ class ReviewNumbersTest extends TwoSiteFixture {
   }
 
   @Test
-  void discardsBlocksOfRestoredReplicaEvenIfGrantedConcurrently() {
+  void discardsBlocksOfSealedReplicaEvenIfUndelivered() {
     frankfurt.accept(buildReserve(30));
-    bangalore.incarnation = 1;
-    bangalore.accept(Command.newBuilder().setAdoptIncarnation(true));
-    bangalore.expectRefusal(bangalore.buildUpload(), Code.NUMBERS_EXHAUSTED);
-    frankfurt.deliverTo(bangalore);
-    bangalore.deliverTo(frankfurt);
-    frankfurt.accept(buildReserve(5));
-    frankfurt.deliverTo(bangalore);
+
+    TestFailovers.rejoinSite(bangalore, frankfurt);
 
     assertThat(bangalore.openReview()).isEqualTo(31);
   }
 
   @Test
-  void activatesBlocksGrantedBeforeTheBacklogOfEarlierIncarnationsArrives() {
+  void givesEachIncarnationItsOwnBlocks() {
     List<Integer> numbers = new ArrayList<>(List.of(bangalore.openReview()));
-    for (int incarnation = 1; incarnation <= 2; incarnation++) {
-      Command.Builder reserve = buildReserve(5);
-      reserve.getReserveNumbersBuilder().setIncarnation(incarnation);
-      frankfurt.accept(reserve);
-      frankfurt.deliverTo(bangalore);
-      bangalore.incarnation = incarnation;
+    for (int count = 0; count < 2; count++) {
+      TestFailovers.rejoinSite(bangalore, frankfurt);
       numbers.add(bangalore.openReview());
     }
     bangalore.deliverTo(frankfurt);
 
-    assertThat(numbers).containsExactly(1, 21, 26);
+    assertThat(numbers).containsExactly(1, 21, 46);
     assertThat(frankfurt.view().findSite("bangalore"))
         .isEqualTo(bangalore.view().findSite("bangalore"));
   }
 
   @Test
   void skipsImportedNumbersInBlocksOfFutureIncarnation() {
-    frankfurt.accept(
-        Command.newBuilder()
-            .setJoinSites(
-                JoinSites.newBuilder()
-                    .addSites("frankfurt")
-                    .addSites("bangalore")
-                    .putIncarnations("bangalore", 1)));
+    TestFailovers.sealSite(bangalore, frankfurt);
     frankfurt.accept(Command.newBuilder().setSkipNumbersThrough(500));
-    frankfurt.deliverTo(bangalore);
-    bangalore.incarnation = 1;
+    TestFailovers.admitSite(bangalore, frankfurt);
 
     assertThat(bangalore.openReview()).isEqualTo(501);
   }
 
   @Test
   void movesRestoredPrimaryToUnusedSpan() {
-    frankfurt.incarnation = 1;
+    TestFailovers.promoteSite(frankfurt, Incarnations.FIRST, bangalore);
 
-    assertThat(frankfurt.openReview()).isEqualTo(100_000_001);
+    assertThat(frankfurt.openReview()).isEqualTo(55_000_001);
+  }
+
+  @Test
+  void spansOfAllSitesAndIncarnationsAreDisjoint() {
+    RangeSet<Integer> used = TreeRangeSet.create();
+    List<NumberSpan> spans = new ArrayList<>();
+    IntStream.rangeClosed(0, 20).mapToObj(NumberSpan::ofFounder).forEach(spans::add);
+    for (int incarnation = Incarnations.FIRST; incarnation <= Incarnations.LAST; incarnation++) {
+      for (int index = 0; index < NumberSpan.PROMOTABLE_SITE_COUNT; index++) {
+        spans.add(NumberSpan.ofPromotion(index, incarnation));
+      }
+    }
+
+    for (NumberSpan span : spans) {
+      Range<Integer> numbers = Range.closedOpen(span.start(), span.end());
+      assertThat(span.start()).isPositive();
+      assertThat(used.intersects(numbers)).as("overlap of %s", span).isFalse();
+      assertThat(NumberSpan.containing(span.start())).isEqualTo(span);
+      assertThat(NumberSpan.containing(span.end() - 1)).isEqualTo(span);
+      used.add(numbers);
+    }
+  }
+
+  @Test
+  void idPrefixesOfAllSitesAndIncarnationsAreDisjoint() {
+    Set<Integer> prefixes = new HashSet<>();
+    for (int index = 0; index < UniqueIds.MAX_SITE_COUNT; index++) {
+      for (int incarnation :
+          Ints.concat(
+              IntStream.rangeClosed(0, 20).toArray(),
+              IntStream.rangeClosed(Incarnations.FIRST, Incarnations.LAST).toArray())) {
+        SiteState site = SiteState.newBuilder().setIndex(index).setIncarnation(incarnation).build();
+        for (int low = 0; low < 1 << UniqueIds.countExtraCounterBits(site); low++) {
+          assertThat(prefixes.add(UniqueIds.computePrefix(site) + low)).isTrue();
+        }
+      }
+    }
+
+    assertThat(Collections.max(prefixes)).isLessThan(1 << 15);
   }
 
   @Test
   void skipsImportedNumbersOfOverflowBlocksAndLaterIncarnations() {
-    for (int number : List.of(11_000_005, 100_000_007)) {
+    for (int number : List.of(11_000_005, 55_000_007)) {
       frankfurt.accept(Command.newBuilder().setSkipNumbersThrough(number));
     }
     frankfurt.deliverTo(bangalore);
@@ -106,8 +139,8 @@ class ReviewNumbersTest extends TwoSiteFixture {
         .startsWith(1)
         .endsWith(20, 12_000_000);
     assertThat(frankfurt.openReview()).isEqualTo(21);
-    frankfurt.incarnation = 1;
-    assertThat(frankfurt.openReview()).isEqualTo(100_000_008);
+    TestFailovers.promoteSite(frankfurt, Incarnations.FIRST, bangalore);
+    assertThat(frankfurt.openReview()).isEqualTo(55_000_008);
   }
 
   @Test

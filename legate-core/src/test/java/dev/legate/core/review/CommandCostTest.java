@@ -274,11 +274,11 @@ class CommandCostTest extends TwoSiteFixture {
       measure(command -> command.setSkipNumbersThrough(5000));
       measure(command -> command.getWriteSettingBuilder().setKey("webhook/1"));
       measure(command -> command.getWriteDraftBuilder().getDraftBuilder().setBody("Draft"));
-      measure(command -> command.setAdoptIncarnation(true));
+      
       measure(command ->
           command.setAttemptId("attempt").getRequestStepBuilder().setCloseWithReason("canceled"));
       measure(command -> command.setExpireRequests(true));
-      costs.measure(frankfurt, Command.newBuilder().setFreezeHistory(true));
+      
       measure(command -> command.setClearStreamFault(true));
       measure(command -> {
         Orphan.Builder orphan =

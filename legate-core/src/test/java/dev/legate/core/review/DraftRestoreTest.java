@@ -1,5 +1,7 @@
 package dev.legate.core.review;
 
+import dev.legate.core.TestFailovers;
+
 import static dev.legate.core.review.ReviewCommands.BEN;
 import static dev.legate.core.review.ReviewCommands.buildQueuedVote;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -103,10 +105,7 @@ class DraftRestoreTest extends TwoSiteFixture {
 
   private void restoreReplica(MemoryStore backup) {
     bangalore.store = backup.copy();
-    for (Command.Builder delivery : frankfurt.buildDeliveries(bangalore)) {
-      delivery.getApplyRecordBuilder().setRecovering(true);
-      bangalore.accept(delivery);
-    }
+    TestFailovers.rejoinSite(bangalore, frankfurt);
   }
 
   private Command.Builder buildWrite(ReviewDraft draft) {

@@ -1,5 +1,7 @@
 package dev.legate.core.review;
 
+import dev.legate.core.TestFailovers;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Splitter;
@@ -78,15 +80,13 @@ class MissedStatusesTest extends TwoSiteFixture {
   }
 
   @Test
-  void flagsMergeThatArrivesDuringRecovery() {
+  void flagsMergeThatArrivesDuringRejoin() {
     int number = mergeWithoutFailure();
 
-    for (Command.Builder delivery : frankfurt.buildDeliveries(bangalore)) {
-      delivery.getApplyRecordBuilder().setRecovering(true);
-      bangalore.accept(delivery);
-    }
-    bangalore.accept(Command.newBuilder().setAdoptIncarnation(true));
-    bangalore.accept(Command.newBuilder().setAdoptIncarnation(true));
+    bangalore.deliverTo(frankfurt);
+    TestFailovers.rejoinSite(bangalore, frankfurt);
+    bangalore.deliverTo(frankfurt);
+    TestFailovers.rejoinSite(bangalore, frankfurt);
 
     assertThat(listFlags(bangalore, number)).containsExactly("ci");
   }

@@ -1,5 +1,7 @@
 package dev.legate.core.review;
 
+import dev.legate.core.TestFailovers;
+
 import static dev.legate.core.TestSite.formatId;
 import static dev.legate.core.review.ReviewCommands.ASHA;
 import static dev.legate.core.review.ReviewCommands.BEN;
@@ -49,19 +51,12 @@ class ReviewLoansTest extends TwoSiteFixture {
   }
 
   @Test
-  void loanThatReturnsAfterTheAdoptionEndsWithTheRecovery() {
-    Command.Builder adoption = Command.newBuilder().setIncarnation(1).setAdoptIncarnation(true);
-    bangalore.accept(adoption);
+  void loanThatReturnsBeforeARejoinEnds() {
     frankfurt.accept(
         Command.newBuilder()
             .setPlaceScopes(ScopeList.newBuilder().addScopes(Scopes.ofReview(number))));
-    for (Command.Builder delivery : frankfurt.buildDeliveries(bangalore)) {
-      delivery.getApplyRecordBuilder().setRecovering(true);
-      bangalore.accept(delivery);
-    }
-    assertThat(getReview(bangalore).hasLoan()).isTrue();
 
-    bangalore.accept(adoption);
+    TestFailovers.rejoinSite(bangalore, frankfurt);
 
     assertThat(getReview(bangalore).hasLoan()).isFalse();
   }

@@ -1,5 +1,7 @@
 package dev.legate.core.stream;
 
+import dev.legate.core.TestFailovers;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.legate.core.ShardView;
@@ -132,8 +134,7 @@ class RecordStreamTest extends TwoSiteFixture {
             .setInstallSnapshot(
                 ProjectSnapshots.readChunk(
                         frankfurt.view(), frankfurt.view().log().getApplied(), null, 1 << 20)
-                    .toBuilder()
-                    .setMayRespond(true)));
+                    ));
     bangalore.deliverTo(frankfurt);
 
     assertThat(frankfurt.view().isClosedEverywhere()).isTrue();
@@ -289,16 +290,16 @@ class RecordStreamTest extends TwoSiteFixture {
     Command.Builder outdated =
         Command.newBuilder().setDiscardHistory(bangalore.view().log().getApplied());
     bangalore.accept(bangalore.buildPush("bangalore/topic", 2));
-    bangalore.accept(Command.newBuilder().setFreezeHistory(true));
-    bangalore.expectRefusal(bangalore.buildPush("bangalore/topic", 3), Code.STREAM_FAULT);
+    TestFailovers.sealSite(bangalore, frankfurt);
+    bangalore.expectRefusal(bangalore.buildPush("bangalore/topic", 3), Code.UNAVAILABLE);
     bangalore.expectRefusal(outdated, Code.CONFLICT);
+
     Command.Builder discard =
         Command.newBuilder().setDiscardHistory(bangalore.view().log().getApplied());
-
     bangalore.accept(discard);
-
     assertThat(bangalore.view().exists()).isFalse();
     assertThat(new ShardView(bangalore.store).listStoppedProjects()).isEmpty();
+
     frankfurt.buildDeliveries(bangalore).forEach(bangalore::accept);
     bangalore.expectRefusal(discard, Code.CONFLICT);
     assertThat(bangalore.view().refs().list("")).isEqualTo(frankfurt.view().refs().list(""));

@@ -1,0 +1,227 @@
+package dev.legate.core.site;
+
+import dev.legate.core.ShardView;
+import dev.legate.core.TwoSiteFixture;
+import dev.legate.core.kv.MemoryStore;
+import dev.legate.core.proto.Command;
+import dev.legate.core.proto.JoinSites;
+import dev.legate.core.proto.ProtectionRule;
+import dev.legate.core.proto.RefHistoryEntry;
+import dev.legate.core.proto.RefState;
+import dev.legate.core.proto.Refusal.Code;
+import dev.legate.core.proto.ScopeList;
+import dev.legate.core.proto.Term;
+import dev.legate.core.ref.RefNames;
+import dev.legate.core.review.ReviewView;
+import dev.legate.core.TestSite;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import static dev.legate.core.TestFailovers.admitSite;
+import static dev.legate.core.TestFailovers.buildAdmission;
+import static dev.legate.core.TestFailovers.buildFence;
+import static dev.legate.core.TestFailovers.buildPromotion;
+import static dev.legate.core.TestFailovers.createTerm;
+import static dev.legate.core.TestFailovers.promoteSite;
+import static dev.legate.core.TestFailovers.rejoinSite;
+import static dev.legate.core.TestFailovers.sealSite;
+import static dev.legate.core.TestSite.formatId;
+import static dev.legate.core.site.Incarnations.FIRST;
+
+
+
+class FailoverTest extends TwoSiteFixture {
+  private final TestSite austin = new TestSite("austin");
+
+  @BeforeEach
+  void addThirdSite() {
+    frankfurt.accept(
+        Command.newBuilder()
+            .setJoinSites(JoinSites.newBuilder().addAllSites(List.of("frankfurt", "bangalore", "austin"))));
+    frankfurt.deliverTo(bangalore);
+    frankfurt.deliverTo(austin);
+  }
+
+  @Test
+  void promotedSiteCollectsWhatOnlyASurvivorHas() {
+    frankfurt.accept(frankfurt.buildPush("main", 2));
+    frankfurt.deliverTo(austin);
+    austin.accept(austin.buildPush("austin/topic", 3));
+
+    promoteSite(bangalore, FIRST, austin);
+    bangalore.accept(bangalore.buildPush("main", 4));
+    bangalore.deliverTo(austin);
+
+    assertThat(austin.view().refs().listHistory("refs/heads/main", 1, 10))
+        .extracting(RefHistoryEntry::getNewId)
+        .containsExactly(formatId(1), formatId(2), formatId(4));
+    assertThat(getTip(bangalore, "austin/topic")).isEqualTo(formatId(3));
+    assertThat(austin.view().state()).isEqualTo(bangalore.view().state());
+    assertThat(new ShardView(austin.store).listPendingProjects()).isEmpty();
+  }
+
+  @Test
+  void fencedSurvivorRefusesTheFormerPrimaryAndKeepsWriting() {
+    Term term = createTerm(bangalore, FIRST);
+    austin.accept(buildFence(term, bangalore));
+    frankfurt.accept(frankfurt.buildPush("main", 2));
+
+    austin.expectRefusal(frankfurt.buildDeliveries(austin).getFirst(), Code.STREAM_GAP);
+    bangalore.accept(buildFence(term, austin));
+    bangalore.accept(buildPromotion(bangalore, term, austin));
+    austin.accept(austin.buildPush("austin/topic", 3));
+    austin.deliverTo(bangalore);
+
+    assertThat(getTip(bangalore, "austin/topic")).isEqualTo(formatId(3));
+  }
+
+  @Test
+  void survivorRefusesTheReplacedNodesOfARestoredPrimary() {
+    austin.accept(buildFence(createTerm(frankfurt, FIRST), frankfurt));
+    frankfurt.accept(frankfurt.buildPush("main", 2));
+
+    austin.expectRefusal(frankfurt.buildDeliveries(austin).getFirst(), Code.STREAM_GAP);
+  }
+
+  @Test
+  void higherFenceCancelsACompetingPromotion() {
+    Term term = createTerm(bangalore, FIRST);
+    bangalore.accept(buildFence(term, austin));
+
+    promoteSite(austin, FIRST + 1, bangalore);
+
+    bangalore.expectRefusal(buildPromotion(bangalore, term, austin), Code.CONFLICT);
+    austin.expectRefusal(buildFence(term, bangalore), Code.CONFLICT);
+  }
+
+  @Test
+  void sitesThatSealedEachOtherIssueDifferentNumbersAndExchangeNothing() {
+    promoteSite(bangalore, FIRST);
+    promoteSite(austin, FIRST);
+
+    assertThat(bangalore.openReview()).isNotEqualTo(austin.openReview());
+    austin.expectRefusal(bangalore.buildDeliveries(austin).getFirst(), Code.STREAM_GAP);
+    bangalore.expectRefusal(austin.buildDeliveries(bangalore).getFirst(), Code.STREAM_GAP);
+  }
+
+  @Test
+  void releaseThatCrossesAPromotionEndsAtTheNewPrimary() {
+    austin.accept(austin.buildPush("austin/topic", 2));
+    promoteSite(bangalore, FIRST, austin);
+    austin.accept(Command.newBuilder().setReleaseScope("refs/heads/austin/topic"));
+    austin.deliverTo(bangalore);
+
+    rejoinSite(frankfurt, bangalore);
+
+    assertThat(frankfurt.getOwner("austin/topic")).isEqualTo("bangalore");
+  }
+
+  @Test
+  void formerPrimaryRejoinsAsAReplicaWithItsWritesRescued() {
+    frankfurt.accept(frankfurt.buildPush("main", 2));
+    int lostNumber = frankfurt.openReview();
+    promoteSite(bangalore, FIRST, austin);
+    assertThat(bangalore.openReview()).isNotEqualTo(lostNumber);
+
+    rejoinSite(frankfurt, bangalore);
+
+    assertThat(getTip(frankfurt, "main")).isEqualTo(formatId(1));
+    assertThat(frankfurt.view().refs().list(RefNames.RESCUE_PREFIX))
+        .extracting(RefState::getObjectId)
+        .contains(formatId(2));
+    assertThat(new ReviewView(frankfurt.view()).findReview(lostNumber)).isPresent();
+    frankfurt.expectRefusal(frankfurt.buildPush("main", 3), Code.NOT_OWNER);
+    frankfurt.accept(frankfurt.buildPush("frankfurt/topic", 3));
+    assertThat(frankfurt.view().log().getOutbox("bangalore").getPendingRecords()).isOne();
+    frankfurt.deliverTo(bangalore);
+    bangalore.deliverTo(austin);
+    assertThat(austin.view().state()).isEqualTo(frankfurt.view().state());
+  }
+
+  @Test
+  void restoredPrimaryCollectsItsOwnRecordsBeforeItWrites() {
+    MemoryStore backup = frankfurt.store.copy();
+    frankfurt.accept(frankfurt.buildPush("main", 2));
+    frankfurt.deliverTo(austin);
+    frankfurt.store = backup;
+    frankfurt.incarnation = FIRST;
+    frankfurt.expectRefusal(frankfurt.buildPush("main", 3), Code.UNAVAILABLE);
+
+    promoteSite(frankfurt, FIRST, bangalore, austin);
+    frankfurt.deliverTo(bangalore);
+
+    assertThat(getTip(bangalore, "main")).isEqualTo(formatId(2));
+    frankfurt.accept(frankfurt.buildPush("main", 3));
+  }
+
+  @Test
+  void primaryRefusesRecordsBeyondTheSeal() {
+    austin.accept(austin.buildPush("austin/topic", 2));
+    Command.Builder orphan = austin.buildDeliveries(frankfurt).getFirst();
+
+    sealSite(austin, frankfurt);
+    frankfurt.expectRefusal(orphan, Code.STREAM_GAP);
+    admitSite(austin, frankfurt);
+    frankfurt.expectRefusal(orphan, Code.STREAM_GAP);
+  }
+
+  @Test
+  void copyReceivesNothingBeforeItsComparisonAndWritesNothingBeforeItsAdmission() {
+    austin.accept(austin.buildPush("austin/topic", 2));
+    austin.deliverTo(frankfurt);
+    frankfurt.accept(
+        Command.newBuilder().setRecallScopes(ScopeList.newBuilder().addScopes("refs/heads/austin/topic")));
+    sealSite(austin, frankfurt);
+
+    austin.expectRefusal(frankfurt.buildDeliveries(austin).getFirst(), Code.UNAVAILABLE);
+    austin.accept(Command.newBuilder().setAdoptHistory(austin.view().log().getApplied()));
+    frankfurt.deliverTo(austin);
+
+    assertThat(austin.view().log().getApplied()).isEqualTo(frankfurt.view().log().getApplied());
+    austin.expectRefusal(austin.buildPush("austin/topic", 3), Code.UNAVAILABLE);
+    frankfurt.accept(buildAdmission(austin));
+    frankfurt.deliverTo(austin);
+    austin.accept(austin.buildPush("austin/topic", 3));
+  }
+
+  @Test
+  void branchThatWasProtectedDuringTheSealStaysAtThePrimary() {
+    frankfurt.grant("refs/heads/release", austin);
+    sealSite(austin, frankfurt);
+    frankfurt.accept(Command.newBuilder().setProtect(ProtectionRule.newBuilder().setPattern("release")));
+
+    admitSite(austin, frankfurt);
+
+    assertThat(austin.getOwner("release")).isEqualTo("frankfurt");
+    assertThat(austin.getOwner("austin/topic")).isEqualTo("austin");
+  }
+
+  @Test
+  void outdatedListOfSitesSealsNoLaterIncarnation() {
+    frankfurt.accept(Command.newBuilder().setRetireSite("austin"));
+    JoinSites outdated =
+        JoinSites.newBuilder().setPrimary("frankfurt").addAllMembers(frankfurt.view().state().getSitesList()).build();
+    rejoinSite(austin, frankfurt);
+
+    frankfurt.accept(Command.newBuilder().setJoinSites(outdated));
+
+    assertThat(frankfurt.view().isCurrent("austin")).isTrue();
+  }
+
+  @Test
+  void closedProjectStaysClosedThroughAPromotionAndARejoin() {
+    frankfurt.accept(Command.newBuilder().setSetClosed(true));
+    frankfurt.deliverTo(austin);
+
+    promoteSite(bangalore, FIRST, austin);
+    rejoinSite(frankfurt, bangalore);
+
+    assertThat(frankfurt.view().isClosedEverywhere()).isTrue();
+  }
+
+  private static String getTip(TestSite site, String branch) {
+    return site.view().refs().getObjectId(RefNames.BRANCH_PREFIX + branch);
+  }
+}
