@@ -3,6 +3,7 @@ package dev.legate.core;
 import dev.legate.core.site.Rejoins;
 
 import dev.legate.core.catalog.CatalogStateMachine;
+import dev.legate.core.catalog.ProjectSpecs;
 import dev.legate.core.lease.Delegations;
 import dev.legate.core.lease.Leases;
 import dev.legate.core.lease.Placement;
@@ -18,6 +19,7 @@ import dev.legate.core.ref.PushHandler;
 import dev.legate.core.review.Drafts;
 import dev.legate.core.review.ReviewStateMachine;
 import dev.legate.core.site.Membership;
+
 import dev.legate.core.stream.EarlyRecords;
 
 /** Dispatches the commands that write a record in the local site's stream. */
@@ -28,6 +30,8 @@ final class CommandHandlers {
     Command command = context.command();
     if (command.hasJoinSites()) {
       Membership.createIfMissing(context, command.getJoinSites());
+    } else if (command.hasApplySpec()) {
+      ProjectSpecs.createIfMissing(context, command.getApplySpec());
     }
     checkCommand(context);
     switch (command.getKindCase()) {
@@ -51,7 +55,7 @@ final class CommandHandlers {
       case APPLY_EARLY -> EarlyRecords.handle(requireOpen(context), command.getApplyEarly());
       case WRITE_DRAFT -> Drafts.writeDraft(requireOpen(context), command.getWriteDraft());
       case WRITE_SETTING -> SiteSettings.write(context, command.getWriteSetting());
-      case SET_CLOSED -> Membership.setClosed(context, command.getSetClosed());
+      case APPLY_SPEC -> ProjectSpecs.applySpec(context, command.getApplySpec());
       case JOIN_SITES -> Membership.joinSites(context, command.getJoinSites());
       case GRANT_LEASE ->
           Leases.grant(

@@ -11,6 +11,7 @@ import dev.legate.federation.proto.SiteReport;
 import java.util.Optional;
 
 import com.google.common.base.Stopwatch;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.Message;
 import dev.legate.cluster.SiteCluster;
 import dev.legate.core.RefusedException;
@@ -34,6 +35,7 @@ import dev.legate.federation.placement.Delegator;
 import dev.legate.federation.placement.LeaseDefaults;
 import dev.legate.federation.placement.LeaseReconciler;
 import dev.legate.federation.placement.PersonalScopes;
+import dev.legate.federation.project.ProjectReconciler;
 import dev.legate.federation.repair.ContentRepairer;
 import dev.legate.federation.rescue.OrphanReceiver;
 import dev.legate.federation.rescue.OrphanUploader;
@@ -48,7 +50,6 @@ import dev.legate.federation.write.CommandRouter;
 import dev.legate.federation.write.ForwardReceiver;
 import dev.legate.federation.write.HandoffLimiter;
 import dev.legate.federation.write.LeaseSteps;
-import dev.legate.federation.write.ProjectInitializer;
 import dev.legate.federation.write.SiteCalls;
 import dev.legate.storage.admission.Admission;
 import dev.legate.storage.scheduler.Scheduler;
@@ -69,7 +70,7 @@ public final class FederationNode implements Federation, AutoCloseable {
   private final SiteCalls calls;
   private final PrimaryAuthorizer authorizer;
   private final HandoffLimiter handoffs;
-  private final ProjectInitializer initializer;
+  private final ProjectReconciler reconciler;
   private final CommandRouter router;
   private final Delegator delegator;
   private final PersonalScopes personalScopes;
@@ -120,7 +121,6 @@ public final class FederationNode implements Federation, AutoCloseable {
                 admission), watcher, this::servesProject);
     authorizer = new PrimaryAuthorizer(site, cluster, transport, calls);
     handoffs = new HandoffLimiter(site, cluster, config, scheduler, links, meters);
-    initializer = new ProjectInitializer(site, cluster, scheduler, calls);
     LeaseSteps leaseSteps = new LeaseSteps(site, cluster, config, links, handoffs, streams, calls);
     router =
         new CommandRouter(
@@ -133,14 +133,15 @@ public final class FederationNode implements Federation, AutoCloseable {
             transport,
             calls,
             leaseSteps,
-            initializer,
+            this::reconcileForRouter,
             meters);
+    reconciler = new ProjectReconciler(site, cluster, scheduler, links, calls, router);
     new ForwardReceiver(site, cluster, config, scheduler, router, handoffs).registerMethods(calls);
 
     repairer = new ContentRepairer(site, cluster, scheduler, transport, router);
     cluster.addRecordListener(repairer);
     new OrphanReceiver(cluster, router).registerMethods(transport);
-    delegator = new Delegator(site, cluster, config, scheduler, clock, links, calls, initializer);
+    delegator = new Delegator(site, cluster, config, scheduler, clock, links, calls, reconciler);
     personalScopes = new PersonalScopes(site, cluster, scheduler, clock, links, router, delegator);
     activity = new ActivityObserver(site, cluster, config, scheduler, delegator, meters);
     leaseDefaults = new LeaseDefaults(site, cluster, scheduler, links, calls, router);
@@ -153,7 +154,7 @@ public final class FederationNode implements Federation, AutoCloseable {
     DigestExchange digests = new DigestExchange(site, cluster, config, transport, monitor);
     contentVerifier = new ContentVerifier(site, cluster, scheduler, transport, digests);
     verifier = new SiteVerifier(site, cluster, scheduler, links, digests, monitor, meters);
-    membership = new SiteMembership(site, cluster, config, scheduler, links, initializer, delegator);
+    membership = new SiteMembership(site, cluster, config, scheduler, links, reconciler, delegator);
     Copies copies = new Copies(site, cluster, config);
     rejoins = new RejoinService(site, cluster, config, links, transport, streams);
     rejoinDriver =
@@ -180,7 +181,7 @@ public final class FederationNode implements Federation, AutoCloseable {
     
     streams.start();
     handoffs.start();
-    initializer.start();
+    reconciler.start();
     activity.start();
     delegator.start();
     leaseDefaults.start();
@@ -285,10 +286,11 @@ public final class FederationNode implements Federation, AutoCloseable {
     router.borrowLease(projectId, scope);
   }
 
+  @CanIgnoreReturnValue
   @Override
-  public void initializeProject(long projectId) {
+  public boolean reconcileProject(long projectId) {
     admission.getCurrentTask().beginCommand();
-    initializer.initializeProject(projectId);
+    return reconciler.reconcileProject(projectId);
   }
 
   @Override
@@ -395,5 +397,10 @@ public final class FederationNode implements Federation, AutoCloseable {
 
   private static boolean isSiteLocal(Command command) {
     return command.hasLocalWrite() || command.hasPurgeProject() || command.hasClearStreamFault();
+  }
+
+  /** The router and the reconciler call each other, so the router is constructed with this. */
+  private void reconcileForRouter(long projectId) {
+    reconciler.reconcileProject(projectId);
   }
 }

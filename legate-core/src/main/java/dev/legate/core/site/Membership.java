@@ -16,9 +16,6 @@ import dev.legate.core.CommandContext;
 import dev.legate.core.InvariantViolationException;
 import dev.legate.core.ProjectView;
 import dev.legate.core.RefusedException;
-import dev.legate.core.kv.Key;
-import dev.legate.core.kv.MutableTables;
-import dev.legate.core.kv.Table;
 import dev.legate.core.lease.Leases;
 import dev.legate.core.lease.Placement;
 import dev.legate.core.lease.ScopeQueries;
@@ -26,7 +23,6 @@ import dev.legate.core.lease.Scopes;
 import dev.legate.core.number.ReviewNumbers;
 import dev.legate.core.number.UniqueIds;
 import dev.legate.core.proto.Change;
-import dev.legate.core.proto.Command;
 import dev.legate.core.proto.JoinSites;
 import dev.legate.core.proto.LeasePin;
 import dev.legate.core.proto.Refusal.Code;
@@ -37,25 +33,11 @@ import java.util.Optional;
 
 /** The sites of a project: joining, sealing and closing. */
 public final class Membership {
-  /** Site-local: the highest {@code lifecycle_version} that has closed or reopened the project. */
-  private static final Table<Long> LIFECYCLE_VERSIONS = Table.ofLongs(0xc8);
-
   private Membership() {}
-
-  /** Returns false if a later change of the lifecycle has overtaken {@code command}. */
-  public static boolean admitLifecycleVersion(MutableTables tables, Command command) {
-    // A restore can take the catalog back to an earlier version.
-    Key key = Key.of(command.getIncarnation());
-    if (command.getLifecycleVersion() < tables.find(LIFECYCLE_VERSIONS, key).orElse(0L)) {
-      return false;
-    }
-    tables.put(LIFECYCLE_VERSIONS, key, command.getLifecycleVersion());
-    return true;
-  }
 
   /** Writes the project's first change, if this site is the primary and the project is new. */
   public static void createIfMissing(CommandContext context, JoinSites join) {
-    if (context.view().state().getSitesCount() > 0 || join.getExistingOnly()) {
+    if (context.view().state().getSitesCount() > 0) {
       return;
     }
     if (context.view().log().isInstallingSnapshot()) {
@@ -92,9 +74,6 @@ public final class Membership {
     equipSite(context, primary);
     if (context.view().projectId() != ProjectView.CATALOG_ID) {
       Protection.protect(context, Protection.DEFAULT_RULE);
-      if (!join.getDefaultBranch().isEmpty()) {
-        Protection.protectDefaultBranch(context, join.getDefaultBranch());
-      }
     }
   }
 
@@ -124,7 +103,7 @@ public final class Membership {
   }
 
   /** {@code members} can come from an outdated catalog, so it never seals a later incarnation. */
-  static void sealEndedIncarnations(CommandContext context, List<SiteState> members) {
+  public static void sealEndedIncarnations(CommandContext context, List<SiteState> members) {
     for (SiteState member : members) {
       SiteState known = context.view().findSite(member.getName()).orElse(null);
       if (known == null || member.getName().equals(context.site())) {

@@ -14,7 +14,7 @@ import dev.legate.core.proto.Promote;
 import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.proto.SiteChange;
 import dev.legate.core.proto.SiteState;
-import dev.legate.core.review.MissedStatuses;
+import dev.legate.core.status.MissedStatuses;
 import dev.legate.core.stream.LogWriter;
 import java.util.Optional;
 import java.util.TreeMap;

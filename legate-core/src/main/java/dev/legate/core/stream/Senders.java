@@ -39,8 +39,12 @@ public final class Senders {
 
   /** Returns whether the history has sealed the stream of {@code record}, or never admitted it. */
   static boolean isOrphan(ProjectView view, ProjectRecord record) {
-    if (view.state().getSitesCount() == 0 || record.getChanges(0).getSite().hasPromoted()) {
+    if (view.state().getSitesCount() == 0) {
       return false;
+    }
+    if (record.getChanges(0).getSite().hasPromoted()) {
+      // A promotion continues only with the sites that it has fenced.
+      return view.isAdmitted() && !view.isFenced();
     }
     return view.findSite(record.getOrigin()).isEmpty() || view.isSealed(record.getOrigin(), record.getSequence());
   }

@@ -19,6 +19,7 @@ import dev.legate.core.CommandCosts;
 import dev.legate.core.LfsLocks;
 import dev.legate.core.TestSite;
 import dev.legate.core.TwoSiteFixture;
+import dev.legate.core.mergequeue.MergeQueueView;
 import dev.legate.core.proto.Command;
 import dev.legate.core.proto.Command.KindCase;
 import dev.legate.core.proto.CommitStatus.State;
@@ -27,6 +28,7 @@ import dev.legate.core.proto.MergeQueueEntry;
 import dev.legate.core.proto.Orphan;
 import dev.legate.core.proto.OrphanReviewChange;
 import dev.legate.core.proto.ProjectSnapshotChunk;
+import dev.legate.core.proto.ProjectSpec;
 import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.proto.Review;
 import dev.legate.core.proto.ReviewCommand;
@@ -64,7 +66,7 @@ class CommandCostTest extends TwoSiteFixture {
             KindCase.STORE_RECORD_PART,
             KindCase.TRIM_LOG,
             KindCase.PURGE_PROJECT,
-            KindCase.DISCARD_HISTORY,
+            KindCase.ADMIT_SITE, KindCase.DISCARD_HISTORY,
             KindCase.INSTALL_SNAPSHOT,
             KindCase.PLACEMENT_STEP));
   }
@@ -93,7 +95,7 @@ class CommandCostTest extends TwoSiteFixture {
     for (int index = 0; index < 11_000; index++) {
       frankfurt.accept(frankfurt.buildUpload());
     }
-    frankfurt.accept(Command.newBuilder().setSetClosed(true));
+    frankfurt.accept(Command.newBuilder().setApplySpec(ProjectSpec.newBuilder().setClosed(true)));
     frankfurt.deliverTo(bangalore);
     bangalore.deliverTo(frankfurt);
     // A site refuses a snapshot whose records it already has.
@@ -140,8 +142,8 @@ class CommandCostTest extends TwoSiteFixture {
     for (int index = 0; index < 11_000; index++) {
       bangalore.accept(bangalore.buildUpload());
     }
-    Command.Builder step =
-        Command.newBuilder().setDiscardHistory(bangalore.view().log().getApplied());
+    TestFailovers.sealSite(bangalore, frankfurt);
+    Command.Builder step = Command.newBuilder().setDiscardHistory(bangalore.view().log().getApplied());
 
     int stepCount = 0;
     while (stepCount < 100 && !bangalore.apply(step).hasRefusal()) {
@@ -311,8 +313,14 @@ class CommandCostTest extends TwoSiteFixture {
           .addEncodedRecords(
               frankfurt.buildDeliveries(bangalore).getFirst().getApplyRecord().getEncodedRecord());
       costs.measure(bangalore, early);
-      measure(command -> command.setSetClosed(true));
+      measure(command -> command.setApplySpec(ProjectSpec.newBuilder().setClosed(true)));
       costs.measure(frankfurt, Command.newBuilder().setRetireSite(bangalore.name));
+      bangalore.incarnation = Incarnations.FIRST;
+      costs.measure(frankfurt, Command.newBuilder().setSealSite(SiteState.newBuilder().setName(bangalore.name).setJoiningIncarnation(bangalore.incarnation)));
+      costs.measure(bangalore, Command.newBuilder().setAdoptHistory(bangalore.view().log().getApplied()));
+      Term term = TestFailovers.createTerm(frankfurt, Incarnations.FIRST);
+      costs.measure(frankfurt, TestFailovers.buildFence(term));
+      costs.measure(frankfurt, TestFailovers.buildPromotion(frankfurt, term));
     }
 
     private void measureOnReview(Consumer<ReviewCommand.Builder> setKind) {

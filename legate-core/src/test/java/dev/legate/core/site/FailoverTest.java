@@ -212,7 +212,7 @@ class FailoverTest extends TwoSiteFixture {
 
   @Test
   void closedProjectStaysClosedThroughAPromotionAndARejoin() {
-    frankfurt.accept(Command.newBuilder().setSetClosed(true));
+    frankfurt.accept(Command.newBuilder().setApplySpec(ProjectSpec.newBuilder().setClosed(true)));
     frankfurt.deliverTo(austin);
 
     promoteSite(bangalore, FIRST, austin);

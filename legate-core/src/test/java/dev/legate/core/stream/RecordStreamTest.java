@@ -12,6 +12,7 @@ import dev.legate.core.proto.Command;
 import dev.legate.core.proto.LogState;
 import dev.legate.core.proto.ProjectRecord;
 import dev.legate.core.proto.ProjectSnapshotChunk;
+import dev.legate.core.proto.ProjectSpec;
 import dev.legate.core.proto.RefHistoryEntry;
 import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.proto.TrimLog;
@@ -100,12 +101,13 @@ class RecordStreamTest extends TwoSiteFixture {
     frankfurt.accept(Command.newBuilder().setRetireSite("bangalore"));
     frankfurt.accept(frankfurt.buildPush("bangalore/a", 3));
 
-    bangalore.deliverTo(frankfurt);
+    TestFailovers.rejoinSite(bangalore, frankfurt);
 
     assertThat(frankfurt.view().refs().getObjectId("refs/heads/bangalore/a"))
         .isEqualTo(TestSite.formatId(3));
-    assertThat(frankfurt.view().refs().getObjectId("refs/rescue/bangalore/heads/bangalore/a"))
-        .isEqualTo(TestSite.formatId(2));
+    assertThat(frankfurt.view().refs().list("refs/rescue/bangalore/"))
+        .extracting(RefState::getObjectId)
+        .containsExactly(TestSite.formatId(2));
   }
 
   @Test
@@ -127,7 +129,7 @@ class RecordStreamTest extends TwoSiteFixture {
 
   @Test
   void confirmsCloseRequestThatArrivesInASnapshot() {
-    frankfurt.accept(Command.newBuilder().setSetClosed(true));
+    frankfurt.accept(Command.newBuilder().setApplySpec(ProjectSpec.newBuilder().setClosed(true)));
 
     bangalore.accept(
         Command.newBuilder()
@@ -228,7 +230,7 @@ class RecordStreamTest extends TwoSiteFixture {
 
   @Test
   void purgesProjectOnlyAfterEveryReplicaHasClosedIt() {
-    frankfurt.accept(Command.newBuilder().setSetClosed(true));
+    frankfurt.accept(Command.newBuilder().setApplySpec(ProjectSpec.newBuilder().setClosed(true)));
     bangalore.accept(bangalore.buildPush("bangalore/a", 2));
     frankfurt.expectRefusal(Command.newBuilder().setPurgeProject(true), Code.CONFLICT);
 
@@ -266,7 +268,7 @@ class RecordStreamTest extends TwoSiteFixture {
     frankfurt.accept(early);
 
     bangalore.store = backup;
-    frankfurt.deliverTo(bangalore);
+    TestFailovers.rejoinSite(bangalore, frankfurt);
 
     assertThat(bangalore.view().isFinal("bangalore", sequence))
         .as("final after the restore")
@@ -275,14 +277,13 @@ class RecordStreamTest extends TwoSiteFixture {
       LogView log = site.view().log();
       assertThat(
               EarlyRecords.listWithUndelivered(
-                  site.view(), log.find(log.state().getPosition()).orElseThrow().record()))
+                  site.view(), log.find(log.state().getPosition() - 2).orElseThrow().record()))
           .extracting(ProjectRecord::getOrigin)
           .containsExactly("frankfurt", "bangalore");
     }
-    bangalore.accept(bangalore.buildPush("bangalore/later", 4));
-    assertThat(bangalore.accept(bangalore.buildPush("bangalore/later", 5)).getSequence())
-        .isEqualTo(sequence);
-    assertThat(bangalore.view().isFinal("bangalore", sequence)).isFalse();
+    long laterSequence = bangalore.accept(bangalore.buildPush("bangalore/later", 4)).getSequence();
+    assertThat(laterSequence).isGreaterThan(sequence);
+    assertThat(bangalore.view().isFinal("bangalore", laterSequence)).isFalse();
   }
 
   @Test

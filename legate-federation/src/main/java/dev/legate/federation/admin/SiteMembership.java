@@ -17,16 +17,16 @@ import dev.legate.core.proto.SiteState;
 import dev.legate.federation.FederationConfig;
 import dev.legate.federation.link.Links;
 import dev.legate.federation.placement.Delegator;
+import dev.legate.federation.project.ProjectReconciler;
 import dev.legate.federation.proto.SiteAddresses;
 import dev.legate.federation.site.LocalSite;
 import dev.legate.federation.site.Topology;
-import dev.legate.federation.write.ProjectInitializer;
 import dev.legate.storage.scheduler.Scheduler;
 import java.util.List;
 import java.util.Map;
 
 /**
- * Adds and retires replicas. Both commit to the catalog only; {@link ProjectInitializer} then
+ * Adds and retires replicas. Both commit to the catalog only; {@link ProjectReconciler} then
  * carries the change to every project.
  */
 public final class SiteMembership {
@@ -35,8 +35,7 @@ public final class SiteMembership {
   private final FederationConfig config;
   private final Scheduler scheduler;
   private final Links links;
-  
-  private final ProjectInitializer initializer;
+  private final ProjectReconciler reconciler;
   private final Delegator delegator;
 
   public SiteMembership(
@@ -45,16 +44,14 @@ public final class SiteMembership {
       FederationConfig config,
       Scheduler scheduler,
       Links links,
-      
-      ProjectInitializer initializer,
+ProjectReconciler reconciler,
       Delegator delegator) {
     this.site = site;
     this.cluster = cluster;
     this.config = config;
     this.scheduler = scheduler;
     this.links = links;
-    
-    this.initializer = initializer;
+this.reconciler = reconciler;
     this.delegator = delegator;
   }
 
@@ -66,7 +63,7 @@ public final class SiteMembership {
 
   /** Returns how many projects have yet to learn of the last change of sites. */
   public long countOutdatedProjects() {
-    return initializer.countOutdatedProjects();
+    return reconciler.countOutdatedProjects();
   }
 
   /** Adds a replica, or replaces the addresses of a site that was added before. */

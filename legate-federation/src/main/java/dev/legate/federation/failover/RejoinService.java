@@ -256,9 +256,13 @@ public final class RejoinService {
     if (copy.getProjectId() == CATALOG_ID) {
       return planCatalogSeal(requester.getSite(), requester.getIncarnation());
     }
-    String defaultBranch = site.catalog().requireProject(copy.getProjectId()).getDefaultBranch();
-    return site.newCommand(copy.getProjectId())
-        .setJoinSites(sites.toBuilder().setDefaultBranch(defaultBranch));
+    ProjectSpec.Builder spec =
+        ProjectSpecs.createSpec(
+                ProjectSpec.newBuilder().setSites(sites).build(),
+                site.catalog().requireProject(copy.getProjectId()))
+            .clearExistingOnly();
+    // A reopening can be refused, which must not delay the seal.
+    return site.newCommand(copy.getProjectId()).setApplySpec(spec.getClosed() ? spec : spec.clearClosed());
   }
 
   private Command.Builder planAdmission(Term requester, ProjectCopy copy) {

@@ -2,6 +2,7 @@ package dev.legate.testing.simulation;
 
 import dev.legate.core.ProjectView;
 import dev.legate.core.lease.Scopes;
+import dev.legate.core.mergequeue.MergeQueueView;
 import dev.legate.core.proto.Change;
 import dev.legate.core.proto.Command;
 import dev.legate.core.proto.Comment;
@@ -12,6 +13,7 @@ import dev.legate.core.proto.LeasePin;
 import dev.legate.core.proto.MergeOptions;
 import dev.legate.core.proto.MergeQueueEntry;
 import dev.legate.core.proto.NewComment;
+import dev.legate.core.proto.ProjectSpec;
 import dev.legate.core.proto.PublishComments;
 import dev.legate.core.proto.RefUpdate;
 import dev.legate.core.proto.ReplaceQueueEntry;
@@ -23,7 +25,6 @@ import dev.legate.core.proto.ThreadResolution;
 import dev.legate.core.proto.Verdict;
 import dev.legate.core.proto.WriteStamp;
 import dev.legate.core.ref.RefNames;
-import dev.legate.core.review.MergeQueueView;
 import dev.legate.core.review.ReviewView;
 import java.util.ArrayList;
 import java.util.List;
@@ -122,7 +123,9 @@ final class Workload {
               .setPinLease(
                   LeasePin.newBuilder().setScope(scope).setSite(random.nextBoolean() ? site : ""));
       case 7 -> Command.newBuilder().setSkipNumbersThrough(random.nextInt(80));
-      case 8, 9 -> Command.newBuilder().setSetClosed(random.nextInt(30) == 0);
+      case 8, 9 ->
+          Command.newBuilder()
+              .setApplySpec(ProjectSpec.newBuilder().setClosed(random.nextInt(30) == 0));
       case 10 -> Commands.createPlacement(view);
       case 11 -> Commands.createLoan(scope, site);
       default -> Commands.createGrant(scope, site).setActor(Commands.createActor(1));
