@@ -18,10 +18,8 @@ import dev.legate.core.proto.LogState;
 import dev.legate.core.proto.ObjectPayload;
 import dev.legate.core.proto.ProjectRecord;
 import dev.legate.core.proto.Refusal.Code;
-import dev.legate.core.proto.SiteState;
 import dev.legate.core.review.ReceivedVotes;
 import dev.legate.core.site.Membership;
-import dev.legate.core.site.Retirement;
 import dev.legate.core.status.MissedStatuses;
 import java.util.List;
 

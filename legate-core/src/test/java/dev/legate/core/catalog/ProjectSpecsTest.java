@@ -1,5 +1,8 @@
 package dev.legate.core.catalog;
 
+import dev.legate.core.TestFailovers;
+import dev.legate.core.site.Incarnations;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.legate.core.TestSite;
@@ -62,7 +65,8 @@ class ProjectSpecsTest {
   @Test
   void restoredPrimaryAppliesALowerVersion() {
     frankfurt.accept(buildCommand(3, Lifecycle.ARCHIVED));
-    frankfurt.incarnation = 1;
+    frankfurt.incarnation = Incarnations.FIRST;
+    TestFailovers.promoteSite(frankfurt, Incarnations.FIRST);
 
     frankfurt.accept(buildCommand(2, Lifecycle.ACTIVE));
 
@@ -74,7 +78,9 @@ class ProjectSpecsTest {
     frankfurt.accept(buildCommand(1, Lifecycle.ACTIVE));
     frankfurt.accept(buildCommand(2, Lifecycle.ARCHIVING));
     frankfurt.expectRefusal(buildCommand(3, Lifecycle.ACTIVE), Code.CONFLICT);
-    sharedSpec.addRetiredSites("bangalore").getSitesBuilder().setSites(1, "");
+    JoinSites.Builder sites = sharedSpec.getSitesBuilder().setPrimary("frankfurt");
+    sites.addMembersBuilder().setName("frankfurt");
+    sites.addMembersBuilder().setName("bangalore").setIndex(1).setRetired(true);
 
     frankfurt.accept(buildCommand(3, Lifecycle.ACTIVE));
 

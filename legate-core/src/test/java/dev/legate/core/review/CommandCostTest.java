@@ -1,5 +1,10 @@
 package dev.legate.core.review;
 
+import dev.legate.core.TestFailovers;
+import dev.legate.core.proto.SiteState;
+import dev.legate.core.proto.Term;
+import dev.legate.core.site.Incarnations;
+
 import static dev.legate.core.TestSite.formatId;
 import static dev.legate.core.review.ReviewCommands.ASHA;
 import static dev.legate.core.review.ReviewCommands.BEN;

@@ -1,5 +1,7 @@
 package dev.legate.core.site;
 
+import dev.legate.core.proto.ProjectSpec;
+
 import dev.legate.core.ShardView;
 import dev.legate.core.TwoSiteFixture;
 import dev.legate.core.kv.MemoryStore;

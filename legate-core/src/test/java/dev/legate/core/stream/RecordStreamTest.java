@@ -1,5 +1,7 @@
 package dev.legate.core.stream;
 
+import dev.legate.core.proto.RefState;
+
 import dev.legate.core.TestFailovers;
 
 import static org.assertj.core.api.Assertions.assertThat;

@@ -1,5 +1,8 @@
 package dev.legate.federation.failover;
 
+import dev.legate.core.catalog.ProjectSpecs;
+import dev.legate.core.proto.ProjectSpec;
+
 import dev.legate.federation.proto.ProjectCopy;
 
 import com.google.common.primitives.Ints;

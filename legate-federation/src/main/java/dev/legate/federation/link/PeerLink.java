@@ -1,5 +1,7 @@
 package dev.legate.federation.link;
 
+import dev.legate.federation.proto.SiteReport;
+
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.collect.Comparators;
@@ -49,6 +51,7 @@ public final class PeerLink {
 
   private static final Logger logger = LoggerFactory.getLogger(PeerLink.class);
   private static final int MAX_CACHED_ROUTE_COUNT = 50_000;
+  private static final Set<SiteReport.State> RESTORED_STATES = Set.of(SiteReport.State.DETACHED, SiteReport.State.REJOINING, SiteReport.State.PROMOTING);
 
   /** Every node calls every node of the peer, so a large peer's nodes are called less often. */
   private static final int NODES_PER_HEARTBEAT_INTERVAL = 6;
@@ -300,6 +303,13 @@ public final class PeerLink {
 
   private synchronized void recordContact() {
     lastContactTime = clock.instant();
+    // A restore can give the name of a removed node to a new one.
+    if (streamContacts()
+        .map(Contact::reply)
+        .anyMatch(reply -> reply.getReady() && RESTORED_STATES.contains(reply.getReport().getState()))) {
+      removedNodes.removeIf(
+          name -> streamContacts().noneMatch(last -> last.reply().getRemovedNodesList().contains(name)));
+    }
     streamContacts().forEach(last -> removedNodes.addAll(last.reply().getRemovedNodesList()));
     Set<String> reportedMembers =
         streamContacts()

@@ -193,7 +193,7 @@ public final class LocalSite {
   }
 
   public Optional<SiteReport> findReport(String peer) {
-    return Optional.ofNullable(reportsByPeer.get(peer));
+    return Optional.ofNullable(reportsByPeer.get(peer)).filter(report -> report.getIncarnation() >= topology.getIncarnation(peer));
   }
 
   /** Stops this site once another reports its seal, unless this site has sealed that one too. */
