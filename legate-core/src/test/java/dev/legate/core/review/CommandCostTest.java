@@ -1,5 +1,10 @@
 package dev.legate.core.review;
 
+import dev.legate.core.TestFailovers;
+import dev.legate.core.proto.SiteState;
+import dev.legate.core.proto.Term;
+import dev.legate.core.site.Incarnations;
+
 import static dev.legate.core.TestSite.formatId;
 import static dev.legate.core.review.ReviewCommands.ASHA;
 import static dev.legate.core.review.ReviewCommands.BEN;
@@ -66,7 +71,7 @@ class CommandCostTest extends TwoSiteFixture {
             KindCase.STORE_RECORD_PART,
             KindCase.TRIM_LOG,
             KindCase.PURGE_PROJECT,
-            KindCase.DISCARD_HISTORY,
+            KindCase.ADMIT_SITE, KindCase.DISCARD_HISTORY,
             KindCase.INSTALL_SNAPSHOT,
             KindCase.PLACEMENT_STEP));
   }
@@ -142,8 +147,8 @@ class CommandCostTest extends TwoSiteFixture {
     for (int index = 0; index < 11_000; index++) {
       bangalore.accept(bangalore.buildUpload());
     }
-    Command.Builder step =
-        Command.newBuilder().setDiscardHistory(bangalore.view().log().getApplied());
+    TestFailovers.sealSite(bangalore, frankfurt);
+    Command.Builder step = Command.newBuilder().setDiscardHistory(bangalore.view().log().getApplied());
 
     int stepCount = 0;
     while (stepCount < 100 && !bangalore.apply(step).hasRefusal()) {
@@ -276,11 +281,11 @@ class CommandCostTest extends TwoSiteFixture {
       measure(command -> command.setSkipNumbersThrough(5000));
       measure(command -> command.getWriteSettingBuilder().setKey("webhook/1"));
       measure(command -> command.getWriteDraftBuilder().getDraftBuilder().setBody("Draft"));
-      measure(command -> command.setAdoptIncarnation(true));
+      
       measure(command ->
           command.setAttemptId("attempt").getRequestStepBuilder().setCloseWithReason("canceled"));
       measure(command -> command.setExpireRequests(true));
-      costs.measure(frankfurt, Command.newBuilder().setFreezeHistory(true));
+      
       measure(command -> command.setClearStreamFault(true));
       measure(command -> {
         Orphan.Builder orphan =
@@ -315,6 +320,12 @@ class CommandCostTest extends TwoSiteFixture {
       costs.measure(bangalore, early);
       measure(command -> command.setApplySpec(ProjectSpec.newBuilder().setClosed(true)));
       costs.measure(frankfurt, Command.newBuilder().setRetireSite(bangalore.name));
+      bangalore.incarnation = Incarnations.FIRST;
+      costs.measure(frankfurt, Command.newBuilder().setSealSite(SiteState.newBuilder().setName(bangalore.name).setJoiningIncarnation(bangalore.incarnation)));
+      costs.measure(bangalore, Command.newBuilder().setAdoptHistory(bangalore.view().log().getApplied()));
+      Term term = TestFailovers.createTerm(frankfurt, Incarnations.FIRST);
+      costs.measure(frankfurt, TestFailovers.buildFence(term));
+      costs.measure(frankfurt, TestFailovers.buildPromotion(frankfurt, term));
     }
 
     private void measureOnReview(Consumer<ReviewCommand.Builder> setKind) {

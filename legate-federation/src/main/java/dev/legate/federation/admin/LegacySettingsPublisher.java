@@ -51,7 +51,7 @@ final class LegacySettingsPublisher {
   }
 
   private void publishSettings() {
-    if (finished || !site.isCoordinator() || site.isRecovering() || site.isRetired()) {
+    if (finished || !site.isCoordinator() || !site.isSettled()) {
       return;
     }
     deleteObsoleteHooks();

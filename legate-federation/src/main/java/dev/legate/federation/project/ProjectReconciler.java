@@ -42,8 +42,7 @@ import org.slf4j.event.Level;
 public final class ProjectReconciler {
   private static final SiteMethod<Empty, BoolValue> RECONCILE =
       new SiteMethod<>("ReconcileProject", Empty.parser(), BoolValue.parser());
-  private static final SiteMethod<Empty, Empty> CONFIRM_CLOSING =
-      new SiteMethod<>("ConfirmClosing", Empty.parser(), Empty.parser());
+  
 
   private static final Logger logger = LoggerFactory.getLogger(ProjectReconciler.class);
   private static final Duration INTERVAL = Duration.ofMillis(250);
@@ -75,7 +74,7 @@ public final class ProjectReconciler {
             scheduler.createWorker("apply-project-specs", INTERVAL, this::applySpecs),
             scheduler.createWorker("resume-closings", INTERVAL, this::resumeClosings));
     calls.register(RECONCILE, (_, projectId, _) -> BoolValue.of(reconcileAtPrimary(projectId)));
-    calls.register(CONFIRM_CLOSING, (_, projectId, _) -> confirmClosing(projectId));
+    
   }
 
   public void start() {
@@ -93,16 +92,7 @@ public final class ProjectReconciler {
         .getValue();
   }
 
-  /**
-   * Applies all outstanding specifications before a recovering primary accepts writes. A backup
-   * copies the catalog last, so a project's shard can lack any change.
-   */
-  public void reconcileAllProjects() {
-    boolean unfinished = site.loadTopology().isPrimary();
-    while (unfinished) {
-      unfinished = scanner.applyNextBatch();
-    }
-  }
+
 
   /** Returns how many projects may lack their current specification. Zero at a replica. */
   public long countOutdatedProjects() {
@@ -111,7 +101,7 @@ public final class ProjectReconciler {
 
   /** Returns whether projects may remain. */
   private boolean applySpecs() {
-    if (!site.isCoordinator() || !site.loadTopology().isPrimary() || site.isRecovering()) {
+    if (!site.isCoordinator() || !site.loadTopology().isPrimary() || !site.isSettled()) {
       return false;
     }
     if (!cluster.catalog().exists()) {
@@ -122,7 +112,7 @@ public final class ProjectReconciler {
 
   /** Returns whether a project is being archived or deleted. */
   private boolean resumeClosings() {
-    if (!site.isCoordinator()) {
+    if (!site.isCoordinator() || !site.topology().isPrimary()) {
       return false;
     }
     List<Project> projects = site.catalog().listClosingProjects();
@@ -134,11 +124,7 @@ public final class ProjectReconciler {
 
   private void resumeClosing(long projectId) {
     try {
-      if (site.topology().isPrimary()) {
-        reconcileProject(projectId);
-      } else {
-        calls.call(site.name(), projectId, CONFIRM_CLOSING, Empty.getDefaultInstance());
-      }
+      reconcileProject(projectId);
       delayedProjectIds.remove(projectId);
     } catch (RefusedException | OutcomeUnknownException e) {
       logger
@@ -209,20 +195,5 @@ public final class ProjectReconciler {
                 .build()));
   }
 
-  /**
-   * A replica confirms in the commit that applies the closing, unless it is recovering and may not
-   * write. Any adoption of its incarnation makes up for that.
-   */
-  private Empty confirmClosing(long projectId) {
-    if (cluster.readStale(
-        projectId,
-        view ->
-            view.isClosed()
-                && view.findSite(view.site()).filter(member -> !member.getClosed()).isPresent())) {
-      requireAccepted(
-          router.execute(
-              Command.newBuilder().setProjectId(projectId).setAdoptIncarnation(true).build()));
-    }
-    return Empty.getDefaultInstance();
-  }
+
 }

@@ -3,19 +3,15 @@ package dev.legate.federation.project;
 import static dev.legate.core.ProjectView.CATALOG_ID;
 
 import com.google.common.util.concurrent.RateLimiter;
-import com.google.protobuf.BoolValue;
 import dev.legate.cluster.SiteLog;
 import dev.legate.core.LocalEntries;
 import dev.legate.core.Messages;
 import dev.legate.core.catalog.ProjectSpecs;
 import dev.legate.core.proto.Command;
-import dev.legate.core.proto.JoinSites;
-import dev.legate.core.proto.LocalMutation;
 import dev.legate.core.proto.Project;
 import dev.legate.core.proto.ProjectSpec;
 import dev.legate.federation.proto.SpecCursor;
 import dev.legate.federation.site.LocalSite;
-import dev.legate.federation.site.Topology;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -29,7 +25,7 @@ import java.util.stream.Stream;
  */
 public final class SpecScanner {
   private static final String CURSOR_KEY = "federation/spec-cursor";
-  private static final String AUTHORITATIVE_PREFIX = "federation/authoritative-catalog/";
+  
   private static final int BATCH_SIZE = 250;
   private static final double RETRIES_PER_SECOND = 0.1;
 
@@ -42,29 +38,11 @@ public final class SpecScanner {
     this.cluster = cluster;
   }
 
-  /**
-   * Returns the mutation that makes all projects follow the lifecycles in the primary's catalog
-   * again, even while a replica with another history keeps that catalog stopped.
-   */
-  public static LocalMutation.Builder planReconciliation(int incarnation) {
-    return LocalEntries.putMessage(AUTHORITATIVE_PREFIX + incarnation, BoolValue.of(true));
-  }
+
 
   /** Returns the part of the specification that all projects have in common. */
   ProjectSpec readSharedSpec() {
-    // LocalSite's topology can include peers that the catalog lacks during a recovery.
-    Topology topology = new Topology(site.name(), cluster.catalog().state().getSitesList());
-    JoinSites.Builder sites = topology.toJoinSites().toBuilder();
-    for (String replica : topology.listPeers()) {
-      int incarnation = site.getIncarnation(replica);
-      if (incarnation > 0) {
-        sites.putIncarnations(replica, incarnation);
-      }
-    }
-    return ProjectSpec.newBuilder()
-        .setSites(sites)
-        .addAllRetiredSites(topology.listRetiredSites())
-        .build();
+    return ProjectSpec.newBuilder().setSites(site.getJoinSites()).build();
   }
 
   long countOutdatedProjects() {
@@ -125,11 +103,7 @@ public final class SpecScanner {
   }
 
   private Command createCommand(Project project, SpecCursor.Generation generation) {
-    ProjectSpec.Builder spec = ProjectSpecs.createSpec(generation.getSharedSpec(), project);
-    if (generation.getCatalogStopped()) {
-      spec.clearClosed();
-    }
-    return site.newCommand(project.getId()).setApplySpec(spec).build();
+    return site.newCommand(project.getId()).setApplySpec(ProjectSpecs.createSpec(generation.getSharedSpec(), project)).build();
   }
 
   private Stream<Project> streamChangedProjects(SpecCursor cursor) {
@@ -146,17 +120,11 @@ public final class SpecScanner {
   /** Returns the stored cursor, or the start of a full scan if its generation is outdated. */
   private SpecCursor readCursor() {
     int incarnation = site.getIncarnation(site.name());
-    boolean authoritative =
-        cluster.catalog().local().find(AUTHORITATIVE_PREFIX + incarnation).isPresent();
+    
     SpecCursor.Generation generation =
         SpecCursor.Generation.newBuilder()
             .setSharedSpec(readSharedSpec())
             .setIncarnation(incarnation)
-            .setAuthoritative(authoritative)
-            .setCatalogStopped(
-                incarnation > 0
-                    && !authoritative
-                    && !cluster.catalog().log().state().getStreamFault().isEmpty())
             .build();
     SpecCursor cursor = Messages.readLocal(cluster.catalog(), CURSOR_KEY, SpecCursor.parser());
     return cursor.getGeneration().equals(generation)
