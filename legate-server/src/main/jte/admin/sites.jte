@@ -5,6 +5,7 @@
 @import dev.legate.core.policy.NumberReserve
 @import dev.legate.core.proto.Project
 @import dev.legate.federation.SiteStatus
+@import dev.legate.federation.SiteSummary
 @import dev.legate.server.web.admin.SitePages
 @import dev.legate.server.web.page.Page
 @import dev.legate.server.web.page.Urls
@@ -13,6 +14,9 @@
 @param List<NodeDescription> nodes
 @param List<ShardLocation> shards
 @param List<NumberReserve> reserves
+@param List<SiteSummary> sites
+@param String lastBackup
+@param String witnessFailure
 @param CatalogView catalog
 @param List<Project> projects
 @param SiteStatus status = null
@@ -24,6 +28,11 @@
     <p class="muted">As seen from ${page.site()}, ${page.site().equals(page.primary()) ? "the primary" : "a replica of " + page.primary()}.</p>
   </div>
   <div id="site-state" class="stack" data-live="/-/sites">
+    @if(!witnessFailure.isEmpty())
+      <p class="notice warning">A rollback could remain undetected, because ${witnessFailure}.</p>
+    @endif
+    @template.admin.members(sites)
+    <p class="muted">Last backup of this site: ${lastBackup}.</p>
     @if(status == null)
       <p class="notice danger">The backlog is unknown: ${statusError}</p>
     @else

@@ -12,6 +12,12 @@
 @if(!status.role().reason().isEmpty())
   <p class="notice warning">This site is ${status.role().state().name().toLowerCase(java.util.Locale.ROOT)}: ${status.role().reason()}.</p>
 @endif
+@for(String other : status.role().conflictingSites())
+  <p class="notice danger">${other} was promoted too, so the two sites exchange nothing until one of them rejoins the other.</p>
+@endfor
+@if(status.getUnreplicatedAge().toMinutes() > 0)
+  <p class="notice warning">The oldest write that only this site has is ${status.getUnreplicatedAge().toMinutes()} min old.</p>
+@endif
 @for(SitePages.LinkView link : links)
   @template.admin.link(page, link)
 @endfor

@@ -2,7 +2,6 @@ package dev.legate.cluster;
 
 import com.google.common.base.Ticker;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
-import dev.legate.cluster.admin.DataLossMarker;
 import dev.legate.cluster.admin.NodeAdministration;
 import dev.legate.cluster.backup.BackupSource;
 import dev.legate.cluster.backup.SiteBackupSource;
@@ -64,7 +63,6 @@ public final class ClusterNode implements SiteCluster, AutoCloseable {
   private final RunningRequests runningRequests;
   private final PlacementReconciler placementReconciler;
   private final NodeAdministration administration;
-  private final DataLossMarker dataLossMarker;
   private final PurgedObjectEraser eraser;
   private final SiteWitness witness;
   private final ClusterTasks tasks;
@@ -84,7 +82,6 @@ public final class ClusterNode implements SiteCluster, AutoCloseable {
             settings.tls());
     rpcServer.refuseNonMembers(caller ->
         caller.site().equals(settings.site()) && !context.topology().isMember(caller.node()));
-    dataLossMarker = new DataLossMarker(settings.dataDirectory());
     shards = new ShardRegistry(context);
     catalog = new CatalogCopy(context, shards.get(METADATA_SHARD_ID), localCatalog);
     readiness = new NodeReadiness(context, shards, catalog);
@@ -370,11 +367,6 @@ public final class ClusterNode implements SiteCluster, AutoCloseable {
   @Override
   public List<String> listRemovedNodes() {
     return context.topology().get().getRemovedNodesList();
-  }
-
-  @Override
-  public DataLossMarker dataLossMarker() {
-    return dataLossMarker;
   }
 
   @Override

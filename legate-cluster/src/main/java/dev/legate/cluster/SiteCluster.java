@@ -1,6 +1,5 @@
 package dev.legate.cluster;
 
-import dev.legate.cluster.admin.DataLossMarker;
 import dev.legate.cluster.witness.SiteWitness;
 import dev.legate.core.stream.RecordParts;
 import java.time.Duration;
@@ -29,8 +28,6 @@ public interface SiteCluster extends SiteLog, SitePlacement, SiteRpc {
 
   /** See {@link dev.legate.storage.NodeStore#isDiskBehind}. */
   boolean isDiskBehind();
-
-  DataLossMarker dataLossMarker();
 
   SiteWitness witness();
 

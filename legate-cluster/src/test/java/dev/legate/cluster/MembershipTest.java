@@ -235,7 +235,7 @@ class MembershipTest {
         Backup backup = Backup.open(file)) {
       for (String node : nodes) {
         try (NodeStore store = site.openStore(node)) {
-          assertThat(BackupRestorer.restore(backup, site.getSettings(node), store, "marker"))
+          assertThat(BackupRestorer.restore(backup, site.getSettings(node), store))
               .isNotEmpty();
         }
       }
@@ -243,7 +243,7 @@ class MembershipTest {
       site.awaitReady(nodes);
 
       assertProjectsReadable(site, "z");
-      assertThat(site.getNode("z").catalog().local().find("marker")).isPresent();
+      assertThat(site.getNode("z").witness().getDiskStatus().reason()).contains("restored");
     }
 
     byte[] content = Files.readAllBytes(manifestFile);
@@ -277,7 +277,7 @@ class MembershipTest {
     try (TestSite site = new TestSite(directory, ClusterConfig.defaults(), "a");
         Backup backup = Backup.open(Path.of("src/test/resources/backup-format-3.zip"))) {
       try (NodeStore store = site.openStore("a")) {
-        var _ = BackupRestorer.restore(backup, site.getSettings("a"), store, "marker");
+        var _ = BackupRestorer.restore(backup, site.getSettings("a"), store);
       }
       site.start("a");
       site.awaitReady("a");

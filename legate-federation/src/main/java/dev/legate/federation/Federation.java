@@ -1,5 +1,7 @@
 package dev.legate.federation;
 
+import dev.legate.federation.failover.PrimaryRelay;
+import java.util.Set;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.Message;
 import dev.legate.core.OutcomeUnknownException;
@@ -58,6 +60,14 @@ public interface Federation {
    * lags or is stopped. Throws if the primary does not answer.
    */
   boolean isRevokedAtPrimary(Actor actor);
+
+  PrimaryRelay primaryRelay();
+
+  /** Starts making this site the primary. {@link #getRole} shows the progress. */
+  void promoteSite(Actor actor, Set<String> lostSites);
+
+  /** Returns all sites, also this one and the retired ones. Never crosses the link. */
+  List<SiteSummary> summarizeSites();
 
   /** Collects the outboxes of all shards of this site. Never crosses the link. */
   SiteStatus getStatus();

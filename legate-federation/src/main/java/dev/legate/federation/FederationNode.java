@@ -1,14 +1,13 @@
 package dev.legate.federation;
 
+import dev.legate.federation.failover.PrimaryRelay;
+import java.util.Set;
 import dev.legate.federation.failover.Copies;
 import dev.legate.federation.failover.OrphanedCopies;
 import dev.legate.federation.failover.PromotionDriver;
 import dev.legate.federation.failover.PromotionService;
 import dev.legate.federation.failover.RejoinDriver;
 import dev.legate.federation.failover.RejoinService;
-import dev.legate.federation.link.PeerLink;
-import dev.legate.federation.proto.SiteReport;
-import java.util.Optional;
 
 import com.google.common.base.Stopwatch;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
@@ -78,6 +77,7 @@ public final class FederationNode implements Federation, AutoCloseable {
   private final LeaseDefaults leaseDefaults;
   private final LeaseReconciler leaseReconciler;
   private final SiteMonitor monitor;
+  private final PrimaryRelay primaryRelay;
   private final SiteVerifier verifier;
   private final ContentVerifier contentVerifier;
   private final RejoinDriver rejoinDriver;
@@ -155,6 +155,7 @@ public final class FederationNode implements Federation, AutoCloseable {
     contentVerifier = new ContentVerifier(site, cluster, scheduler, transport, digests);
     verifier = new SiteVerifier(site, cluster, scheduler, links, digests, monitor, meters);
     membership = new SiteMembership(site, cluster, config, scheduler, links, reconciler, delegator);
+    primaryRelay = new PrimaryRelay(site, cluster, links, transport, calls, meters);
     Copies copies = new Copies(site, cluster, config);
     rejoins = new RejoinService(site, cluster, config, links, transport, streams);
     rejoinDriver =
@@ -234,6 +235,21 @@ public final class FederationNode implements Federation, AutoCloseable {
   @Override
   public boolean servesProject(long projectId) {
     return promotionDriver.servesProject(projectId) && rejoinDriver.servesProject(projectId);
+  }
+
+  @Override
+  public void promoteSite(Actor actor, Set<String> lostSites) {
+    var _ = promotions.promote(actor, lostSites);
+  }
+
+  @Override
+  public PrimaryRelay primaryRelay() {
+    return primaryRelay;
+  }
+
+  @Override
+  public List<SiteSummary> summarizeSites() {
+    return membership.listSites().stream().map(monitor::summarizeSite).toList();
   }
 
   @Override
@@ -371,11 +387,6 @@ public final class FederationNode implements Federation, AutoCloseable {
 
   public PromotionService promotions() {
     return promotions;
-  }
-
-  /** Returns what {@code otherSite} has said of itself, if it is connected. */
-  public Optional<SiteReport> findReport(String otherSite) {
-    return links.findDirect(otherSite).filter(PeerLink::isConnected).flatMap(_ -> site.findReport(otherSite));
   }
 
   public SiteMembership membership() {

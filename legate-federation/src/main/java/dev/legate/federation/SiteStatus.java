@@ -1,5 +1,6 @@
 package dev.legate.federation;
 
+import java.util.Comparator;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -16,6 +17,11 @@ public record SiteStatus(
     SiteRole role,
     List<Peer> peers,
     List<StoppedStream> stoppedStreams) {
+
+  /** Returns an upper bound of the age of the oldest record that no other site has. */
+  public Duration getUnreplicatedAge() {
+    return peers.stream().map(Peer::lag).min(Comparator.naturalOrder()).orElse(Duration.ZERO);
+  }
 
   /**
    * What this site has yet to deliver to one peer, and how fast it does.

@@ -11,7 +11,6 @@ import dev.legate.cluster.backup.BackupSource;
 import dev.legate.cluster.backup.BackupWriter;
 import dev.legate.cluster.proto.BackupManifest;
 import dev.legate.cluster.witness.WitnessDirectory;
-import dev.legate.federation.site.LocalSite;
 import dev.legate.server.config.NodeConfig;
 import dev.legate.server.http.Json;
 import dev.legate.storage.NodeStore;
@@ -73,6 +72,11 @@ public final class BackupCommand {
                   connectionCount,
                   failure -> errors.println(failure + "; retrying"))
               .writeBackup();
+      try {
+        options.createClient().post("/api/legate/v1/backups/completion", null);
+      } catch (CommandException e) {
+        errors.println("The backup is complete, but the site's status will not show it: " + e.getMessage());
+      }
       if (keptCount.isPresent()) {
         directory.deleteOldBackups(keptCount.get());
       }
@@ -141,7 +145,7 @@ public final class BackupCommand {
       }
       try (NodeStore store = ConfigOption.openStore(config)) {
         List<Integer> shardIds =
-            BackupRestorer.restore(backup, config.toNodeSettings(), store, LocalSite.RESTORED_KEY);
+            BackupRestorer.restore(backup, config.toNodeSettings(), store);
         if (!isNewWitness
             && !witness.isInitialized()
             && BackupRestorer.wasWitnessed(config.toNodeSettings(), store)) {

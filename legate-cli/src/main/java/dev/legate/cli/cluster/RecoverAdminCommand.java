@@ -1,5 +1,9 @@
 package dev.legate.cli.cluster;
 
+import dev.legate.cluster.rpc.RpcChannel;
+import java.io.PrintWriter;
+import java.util.ArrayList;
+import java.util.List;
 import static java.util.Objects.requireNonNull;
 
 import dev.legate.cli.CommandException;
@@ -42,18 +46,33 @@ final class RecoverAdminCommand implements Callable<Integer> {
       description = "Days until the token expires. Default: 90.")
   private int days = 90;
 
-  
+  @Option(
+      names = "--promote",
+      description = "First make this site the primary, as `legate site promote` does.")
+  private boolean promotes;
+
+  @Option(
+      names = "--lost",
+      split = ",",
+      paramLabel = "SITE",
+      description = "With --promote: the sites to continue without.")
+  private List<String> lostSites = new ArrayList<>();
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    
+    if (!promotes && !lostSites.isEmpty()) {
+      throw new CommandException("--lost requires --promote");
+    }
     NodeSettings node = configOption.load().toNodeSettings();
     AdminRecoveryRequest request =
-        AdminRecoveryRequest.newBuilder().setLogin(login).setLifetimeDays(days).build();
+        AdminRecoveryRequest.newBuilder().setLogin(login).setLifetimeDays(days).addAllLostSites(lostSites).build();
     try (RpcClient client = new RpcClient(node.identity().site(), node.tls())) {
       var channel =
           client.getChannel(node.identity(), node.self().host(), node.self().rpcPort(), "catalog");
       
+      if (promotes) {
+        promoteSite(channel, request);
+      }
       String secret = channel.call(AdminRecovery.CREATE_TOKEN, request, TIMEOUT).getValue();
       requireNonNull(spec).commandLine().getOut().println(secret);
       return 0;
@@ -65,5 +84,20 @@ final class RecoverAdminCommand implements Callable<Integer> {
               .formatted(node.self().name(), e.getMessage()),
           e);
     }
+  }
+
+  private void promoteSite(RpcChannel channel, AdminRecoveryRequest request) throws InterruptedException {
+    PrintWriter errors = requireNonNull(spec).commandLine().getErr();
+    String printed = "";
+    for (String progress;
+        !(progress = channel.call(AdminRecovery.PROMOTE_SITE, request, TIMEOUT).getValue()).isEmpty(); ) {
+      if (!progress.equals(printed)) {
+        errors.println("Promoting: " + progress);
+        printed = progress;
+      }
+      Thread.sleep(Duration.ofMillis(500));
+    }
+    // The token can still be refused, which must not suggest that nothing has changed.
+    errors.println("The site is the primary.");
   }
 }

@@ -15,9 +15,6 @@ import dev.legate.cluster.proto.Topology;
 import dev.legate.cluster.topology.PlacementPlanner;
 import dev.legate.cluster.topology.SiteTopology;
 import dev.legate.cluster.witness.DiskIdentities;
-import dev.legate.core.proto.Command;
-import dev.legate.core.proto.LocalMutation;
-import dev.legate.core.proto.LocalWrite;
 import dev.legate.storage.NodeStore;
 import java.io.IOException;
 import java.io.InputStream;
@@ -35,11 +32,10 @@ public final class BackupRestorer {
   /**
    * Restores the shards that belong on this node in a site made of the nodes in {@code settings}.
    *
-   * @param markerKey a site-local key of the catalog, set to tell the site that it was restored
    * @return the IDs of the restored shards
    */
   public static List<Integer> restore(
-      Backup backup, NodeSettings settings, NodeStore store, String markerKey) throws IOException {
+      Backup backup, NodeSettings settings, NodeStore store) throws IOException {
     checkArgument(
         backup.manifest().getSite().equals(settings.site()),
         "The backup is not of site %s",
@@ -59,7 +55,6 @@ public final class BackupRestorer {
             .setProposer("restore")
             .setSession(backup.manifest().getBackupId())
             .addCommands(SiteTopology.createUpdate(previous, topology))
-            .addCommands(createMarker(markerKey))
             .addCommands(
                 DiskIdentities.createUpdate(
                     identity,
@@ -94,12 +89,6 @@ public final class BackupRestorer {
     try (InputStream snapshot = backup.openSnapshot(shardId)) {
       store.openShard(shardId).importSnapshot(snapshot);
     }
-  }
-
-  private static Command createMarker(String key) {
-    LocalMutation.Builder marker =
-        LocalMutation.newBuilder().setKey(key).setValue(ByteString.copyFromUtf8("restored"));
-    return Command.newBuilder().setLocalWrite(LocalWrite.newBuilder().addMutations(marker)).build();
   }
 
   private static Topology planTopology(Backup backup, Topology previous, NodeSettings settings) {

@@ -1,5 +1,7 @@
 package dev.legate.federation.admin;
 
+import dev.legate.core.proto.SiteState;
+import dev.legate.federation.SiteSummary;
 import dev.legate.federation.proto.SiteReport;
 
 import static dev.legate.core.ProjectView.CATALOG_ID;
@@ -120,6 +122,18 @@ public final class SiteMonitor {
             .toList());
   }
 
+  public SiteSummary summarizeSite(SiteState member) {
+    String name = member.getName();
+    int incarnation = Math.max(member.getIncarnation(), member.getJoiningIncarnation());
+    String activeRole = name.equals(site.topology().getPrimary()) ? "primary" : "replica";
+    String sealedRole = member.getJoiningIncarnation() > 0 ? "rejoining" : "retired";
+    Optional<SiteReport> report =
+        name.equals(site.name())
+            ? Optional.of(site.getReport(name))
+            : links.findDirect(name).filter(PeerLink::isConnected).flatMap(_ -> site.findReport(name));
+    return new SiteSummary(name, member.getRetired() ? sealedRole : activeRole, incarnation, report);
+  }
+
   /** Returns, by project ID, why streams of this site to {@code peer} are stalled. */
   Map<Long, String> listStalls(String peer) {
     return collectStalls(queryNodes(), peer);
@@ -149,6 +163,10 @@ public final class SiteMonitor {
     lastReports = queryNodes();
     for (PeerLink link : links.list()) {
       String peer = link.peer();
+      site.recordBacklog(
+          peer,
+          streamLinks(lastReports, peer).mapToLong(LinkReport::getPendingRecords).sum(),
+          streamLinks(lastReports, peer).mapToLong(LinkReport::getPendingBytes).sum());
       LinkState state = updateLinkState(peer, lastReports);
       if (!state.getConnected() && state.getSinceMillis() > 0) {
         link.backdateDisconnection(Instant.ofEpochMilli(state.getSinceMillis()));

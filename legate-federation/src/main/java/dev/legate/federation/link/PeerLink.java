@@ -1,5 +1,6 @@
 package dev.legate.federation.link;
 
+import dev.legate.cluster.rpc.RpcChannel;
 import dev.legate.federation.proto.SiteReport;
 
 import com.google.common.cache.Cache;
@@ -204,6 +205,11 @@ public final class PeerLink {
                 .thenComparing(node -> node.name().equals(holder))
                 .thenComparingInt(node ->
                     Hashing.murmur3_32_fixed(node.name().hashCode()).hashLong(projectId).asInt()));
+  }
+
+  /** Returns a direct connection for passing a user's request to the peer. */
+  public Optional<RpcChannel> findRelayChannel(long projectId) {
+    return selectNode(projectId).filter(PeerNode::isDirect).map(PeerNode::getRelayChannel);
   }
 
   /** Returns the node that the peer has named for the project's requests. */

@@ -45,6 +45,7 @@ final class PeerNode {
   private final NodeIdentity identity;
   private final RpcChannel controlChannel;
   private final RpcChannel liveChannel;
+  private final RpcChannel relayChannel;
   private final List<RpcChannel> bulkChannels;
   private final AtomicInteger nextBulkIndex = new AtomicInteger();
   private volatile Optional<Contact> directContact = Optional.empty();
@@ -65,6 +66,7 @@ final class PeerNode {
     this.identity = identity;
     this.controlChannel = channels.apply("control");
     this.liveChannel = channels.apply("live");
+    this.relayChannel = channels.apply("relay");
     this.bulkChannels =
         IntStream.range(0, config.bulkConnections())
             .mapToObj(i -> channels.apply("bulk-" + i))
@@ -102,6 +104,11 @@ final class PeerNode {
     return findContact()
         .filter(last -> last.reply().getReport().getIncarnation() >= incarnation)
         .isPresent();
+  }
+
+  /** Returns the connection for users' requests, which opens with the first of them. */
+  RpcChannel getRelayChannel() {
+    return relayChannel;
   }
 
   SiteResponse sendRequest(SiteRequest request, boolean bulk) {
@@ -207,6 +214,7 @@ final class PeerNode {
 
   private void dropDataConnections() {
     liveChannel.reconnect();
+    relayChannel.reconnect();
     bulkChannels.forEach(RpcChannel::reconnect);
   }
 }

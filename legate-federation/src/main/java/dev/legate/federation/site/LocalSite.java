@@ -49,6 +49,7 @@ public final class LocalSite {
   private final Clock clock;
   private final Duration startupTimeout;
   private final Map<String, SiteReport> reportsByPeer = new ConcurrentHashMap<>();
+  private final Map<String, SiteReport> backlogsByPeer = new ConcurrentHashMap<>();
   private volatile SiteReport loadedReport = SiteReport.getDefaultInstance();
   private volatile Topology topology;
 
@@ -140,7 +141,13 @@ public final class LocalSite {
   public SiteReport getReport(String peer) {
     SiteReport.Builder report = loadedReport.toBuilder();
     topology.findMember(peer).ifPresent(report::setReceiver);
-    return report.build();
+    return report.mergeFrom(backlogsByPeer.getOrDefault(peer, SiteReport.getDefaultInstance())).build();
+  }
+
+  /** Makes the reports to {@code peer} say what this site has yet to deliver there. */
+  public void recordBacklog(String peer, long recordCount, long byteCount) {
+    backlogsByPeer.put(
+        peer, SiteReport.newBuilder().setPendingRecords(recordCount).setPendingBytes(byteCount).build());
   }
 
   /** Like {@link #getReport}, with every write that was acknowledged before the call. */

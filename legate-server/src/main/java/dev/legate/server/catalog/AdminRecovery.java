@@ -1,8 +1,9 @@
 package dev.legate.server.catalog;
 
+import dev.legate.federation.SiteRole;
+import java.util.Set;
 import dev.legate.federation.proto.SiteReport;
 
-import com.google.protobuf.Empty;
 import com.google.protobuf.StringValue;
 import dev.legate.cluster.rpc.RpcMethod;
 import dev.legate.cluster.tls.NodeIdentity;
@@ -36,10 +37,12 @@ public final class AdminRecovery {
           AdminRecoveryRequest.getDefaultInstance(),
           StringValue.getDefaultInstance());
 
-  /** Refuses a login for which {@link #CREATE_TOKEN} would fail, before a recovery starts. */
-  public static final RpcMethod<StringValue, Empty> CHECK_LOGIN =
+  /** Starts or continues this site's promotion, and returns what it waits for until it is done. */
+  public static final RpcMethod<AdminRecoveryRequest, StringValue> PROMOTE_SITE =
       RpcMethod.unary(
-          "Catalog/CheckAdminLogin", StringValue.getDefaultInstance(), Empty.getDefaultInstance());
+          "Catalog/PromoteSite",
+          AdminRecoveryRequest.getDefaultInstance(),
+          StringValue.getDefaultInstance());
 
   private static final Logger logger = LoggerFactory.getLogger(AdminRecovery.class);
 
@@ -62,12 +65,17 @@ public final class AdminRecovery {
     this.clock = clock;
   }
 
-  Empty checkLogin(String login) {
-    // A promotion can still bring an administrator who is newer than the backup.
-    if (federation.getRole().state() == SiteReport.State.SERVING) {
-      var _ = requireActiveAdmin(login);
+  StringValue promoteSite(AdminRecoveryRequest request) {
+    if (federation.getRole().state() != SiteReport.State.PROMOTING) {
+      // A mistyped login must not start a promotion, which cannot be undone.
+      var _ = requireActiveAdmin(request.getLogin());
+      federation.promoteSite(Actor.getDefaultInstance(), Set.copyOf(request.getLostSitesList()));
     }
-    return Empty.getDefaultInstance();
+    SiteRole role = federation.getRole();
+    return StringValue.of(
+        role.state() == SiteReport.State.PROMOTING
+            ? "%d of %d projects. %s".formatted(role.completedProjects(), role.totalProjects(), role.reason()).strip()
+            : "");
   }
 
   StringValue createToken(NodeIdentity caller, AdminRecoveryRequest request) {

@@ -53,7 +53,7 @@ public final class CatalogModule implements AutoCloseable {
     cluster.rpcServer().register(AdminRecovery.CREATE_TOKEN, recovery::createToken);
     cluster
         .rpcServer()
-        .register(AdminRecovery.CHECK_LOGIN, (_, login) -> recovery.checkLogin(login.getValue()));
+        .register(AdminRecovery.PROMOTE_SITE, (_, request) -> recovery.promoteSite(request));
     organizations = new OrganizationService(catalog);
     defaultBranches = new DefaultBranches(catalog, cluster, federation);
     projects = new ProjectService(catalog, federation, defaultBranches);

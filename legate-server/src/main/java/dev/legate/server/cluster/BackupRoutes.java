@@ -1,5 +1,6 @@
 package dev.legate.server.cluster;
 
+import dev.legate.cluster.ClusterNode;
 import static dev.legate.server.http.AccessRule.SITE_ADMIN;
 
 import com.google.common.primitives.Ints;
@@ -30,16 +31,19 @@ final class BackupRoutes {
   private static final Map<String, StoredFile.Kind> FILE_KINDS =
       Map.of("pack", StoredFile.Kind.PACK, "lfs", StoredFile.Kind.LFS);
 
+  private final ClusterNode cluster;
   private final BackupSource source;
   private final Runnable beforeBackup;
 
-  BackupRoutes(BackupSource source, Runnable beforeBackup) {
-    this.source = source;
+  BackupRoutes(ClusterNode cluster, Runnable beforeBackup) {
+    this.cluster = cluster;
+    source = cluster.createBackupSource();
     this.beforeBackup = beforeBackup;
   }
 
   void register(Routes routes) {
     routes.post(BACKUPS, SITE_ADMIN, this::planBackup);
+    routes.post(BACKUPS + "/completion", SITE_ADMIN, this::storeCompletion);
     routes.post(SHARD_COPY + "/state", SITE_ADMIN, this::sendState);
     routes.get(SHARD_COPY + "/files/{sha256}", SITE_ADMIN, this::sendFile);
   }
@@ -47,6 +51,11 @@ final class BackupRoutes {
   private void planBackup(RequestContext request) throws IOException {
     beforeBackup.run();
     request.respond(source.planBackup());
+  }
+
+  private void storeCompletion(RequestContext request) {
+    LastBackup.storeCompletion(cluster);
+    request.http().status(204);
   }
 
   private void sendState(RequestContext request) throws IOException {

@@ -1,5 +1,6 @@
 package dev.legate.server.cluster;
 
+import dev.legate.server.http.Json;
 import static dev.legate.server.http.AccessRule.SITE_ADMIN;
 
 import com.google.common.base.Strings;
@@ -77,7 +78,7 @@ public final class ClusterRoutes {
   public ClusterRoutes(ClusterNode cluster, Runnable beforeBackup) {
     this.cluster = cluster;
     nodes = cluster.administration();
-    backupRoutes = new BackupRoutes(cluster.createBackupSource(), beforeBackup);
+    backupRoutes = new BackupRoutes(cluster, beforeBackup);
   }
 
   public void register(Routes routes) {
@@ -86,7 +87,14 @@ public final class ClusterRoutes {
     routes.delete(NODES + "/{node}", SITE_ADMIN, this::removeNode);
     routes.post(NODES + "/{node}/replacement", SITE_ADMIN, this::replaceNode);
     routes.post("/api/legate/v1/project-moves", SITE_ADMIN, this::moveProject);
+    routes.post("/api/legate/v1/disks/confirmation", SITE_ADMIN, this::confirmDisks);
     backupRoutes.register(routes);
+  }
+
+  private void confirmDisks(RequestContext request) {
+    cluster.witness().confirmDisks();
+    logger.warn("{} confirmed the disks of this site", request.principal().login());
+    request.respond(202, Json.object());
   }
 
   private void addNode(RequestContext request) {

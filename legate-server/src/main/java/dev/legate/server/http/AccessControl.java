@@ -1,5 +1,8 @@
 package dev.legate.server.http;
 
+import com.google.common.collect.Sets;
+import dev.legate.server.auth.TokenScope;
+import dev.legate.server.proto.RelayedUser;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Splitter;
@@ -34,10 +37,11 @@ public final class AccessControl {
           "/api/v3/user",
           "/metrics",
           "/logout",
-          "/api/legate/v1/recovery",
           "/api/legate/v1/repos/{owner}/{repo}/outbox/resume",
           "/api/legate/v1/sites/{site}",
           "/api/legate/v1/sites/{site}/retire",
+          "/api/legate/v1/sites/{site}/promote",
+          "/api/legate/v1/disks/confirmation",
           "/api/legate/v1/nodes",
           "/api/legate/v1/nodes/{node}",
           "/api/legate/v1/nodes/{node}/replacement",
@@ -55,7 +59,10 @@ public final class AccessControl {
   }
 
   void authorize(Route route, RequestContext request) {
-    if (route.client() == Route.Client.BROWSER) {
+    Optional<RelayedUser> relayedUser = request.findRelayedUser();
+    if (relayedUser.isPresent()) {
+      authenticateRelayedUser(relayedUser.get(), request);
+    } else if (route.client() == Route.Client.BROWSER) {
       authenticateCookie(request);
     } else if (!route.rule().equals(AccessRule.PUBLIC)) {
       route
@@ -174,6 +181,24 @@ public final class AccessControl {
           authenticator
               .authenticateHeader(header, request.clientAddress())
               .orElseThrow(() -> HttpError.unauthorized("Bad credentials")));
+    }
+  }
+
+  /** The credential must also be valid here, and keeps only the scopes that both sites give it. */
+  private void authenticateRelayedUser(RelayedUser user, RequestContext request) {
+    Principal principal =
+        authenticator
+            .authenticateCredential(user.getCredential())
+            .filter(current -> current.id() == user.getId())
+            .orElseThrow(() -> HttpError.unauthorized("Bad credentials"));
+    request.setPrincipal(
+        new Principal(
+            principal.user(),
+            Sets.intersection(principal.scopes(), TokenScope.expandNames(user.getScopesList())).immutableCopy(),
+            principal.credential()));
+    String cookie = request.http().cookie(SESSION_COOKIE);
+    if (cookie != null) {
+      request.setCsrfToken(sessions.getCsrfToken(cookie));
     }
   }
 

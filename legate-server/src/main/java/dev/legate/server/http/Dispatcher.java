@@ -49,6 +49,7 @@ final class Dispatcher {
   private final RefusedKeys refusedKeys;
   private final SiteLog cluster;
   private final NodeProxy proxy;
+  private final PrimaryProxy primaryProxy;
   private final Admission admission;
   private final MeterRegistry meters;
   private final UnreadBodies unreadBodies = new UnreadBodies();
@@ -60,6 +61,7 @@ final class Dispatcher {
       RefusedKeys refusedKeys,
       SiteLog cluster,
       NodeProxy proxy,
+      PrimaryProxy primaryProxy,
       Admission admission,
       MeterRegistry meters) {
     this.config = config;
@@ -67,6 +69,7 @@ final class Dispatcher {
     this.refusedKeys = refusedKeys;
     this.cluster = cluster;
     this.proxy = proxy;
+    this.primaryProxy = primaryProxy;
     this.admission = admission;
     this.meters = meters;
   }
@@ -131,8 +134,8 @@ final class Dispatcher {
 
   private void serve(Route route, RequestContext request, RequestOrigin origin) throws IOException {
     if (route.rule().kind() == AccessRule.Kind.PROJECT
-        && !origin.proxied()
-        && proxy.forwardUnlessLocal(request, route)) {
+        ? forwardUnlessServedHere(route, request, origin)
+        : primaryProxy.forwardSearchIfRejoining(request, route)) {
       return;
     }
     if (route.rule().kind() == AccessRule.Kind.PROJECT
@@ -150,9 +153,7 @@ final class Dispatcher {
         request.task().beginWrite();
       }
     }
-    if (!origin.proxied()) {
-      request.setForwarder(() -> proxy.forwardUnlessLocal(request, route));
-    }
+    request.setForwarder(() -> forwardUnlessServedHere(route, request, origin));
     // This needs the body, so it runs only on the node that handles the request.
     accessControl.checkForgery(route, request);
     if (route.isWrite()) {
@@ -164,6 +165,12 @@ final class Dispatcher {
       EntityTags.tagResponse(request.http());
     }
     request.sendBufferedResponse();
+  }
+
+  private boolean forwardUnlessServedHere(Route route, RequestContext request, RequestOrigin origin)
+      throws IOException {
+    return (origin.needsHolder() && proxy.forwardUnlessLocal(request, route))
+        || primaryProxy.forwardUnlessServed(request, route);
   }
 
   /** Only a refusal costs a linearizable read. Git's listing checks its own view. */

@@ -1,5 +1,6 @@
 package dev.legate.server.http;
 
+import dev.legate.federation.Federation;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.legate.cluster.SiteCluster;
 import dev.legate.cluster.concurrent.Deadline;
@@ -67,6 +68,7 @@ public final class HttpServer implements AutoCloseable {
       AccessControl accessControl,
       RefusedKeys refusedKeys,
       SiteCluster cluster,
+      Federation federation,
       Supplier<Spool> spools,
       Admission admission,
       MeterRegistry meters)
@@ -75,6 +77,14 @@ public final class HttpServer implements AutoCloseable {
     acceptedChannels = new AcceptedChannels(config.maxConnections());
     receiver = new ProxyReceiver(cluster, config.idleTimeout());
     cluster.rpcServer().registerStream(NodeProxy.METHOD, (_, stream) -> receiver.receive(stream));
+    cluster
+        .rpcServer()
+        .registerStream(
+            PrimaryProxy.METHOD,
+            (caller, stream) -> {
+              federation.primaryRelay().requireReplica(caller);
+              receiver.receiveFromReplica(stream);
+            });
     HttpConfig.Tls tls = config.tls();
     sslContext =
         tls == null
@@ -88,6 +98,7 @@ public final class HttpServer implements AutoCloseable {
             refusedKeys,
             cluster,
             new NodeProxy(cluster, spools, config.idleTimeout(), meters),
+new PrimaryProxy(federation, spools, config.idleTimeout()),
             admission,
             meters);
     javalin =

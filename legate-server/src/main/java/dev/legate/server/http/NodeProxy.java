@@ -90,8 +90,7 @@ final class NodeProxy {
       return false;
     }
     proxiedRequests.increment();
-    boolean isDownload = !route.isWrite() || route.path().endsWith("git-upload-pack");
-    ProxyExchange exchange = new ProxyExchange(request, isDownload, idleTimeout, spools);
+    ProxyExchange exchange = new ProxyExchange(request, route, projectId, idleTimeout, spools);
     ProjectHolders.Forwarder forwarder =
         new ProjectHolders.Forwarder() {
           @Override

@@ -1,5 +1,9 @@
 package dev.legate.server.http;
 
+import dev.legate.server.auth.Principal;
+import dev.legate.server.auth.TokenScope;
+import java.util.Optional;
+import dev.legate.server.proto.RelayedUser;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
@@ -33,6 +37,7 @@ final class ProxyExchange implements AutoCloseable {
   private static final Duration HEALTH_CHECK_INTERVAL = Duration.ofMillis(100);
 
   private final RequestContext request;
+  private final long projectId;
   private final boolean isDownload;
   private final Duration idleTimeout;
   private final Supplier<Spool> spools;
@@ -41,14 +46,34 @@ final class ProxyExchange implements AutoCloseable {
   private volatile boolean hasCopiedContent;
   private @Nullable ProxyRequestPart firstPart;
   private boolean streamReusable;
+  private Optional<RelayedUser> user;
+  private Runnable beforeLastPart = () -> {};
 
   ProxyExchange(
-      RequestContext request, boolean isDownload, Duration idleTimeout, Supplier<Spool> spools) {
+      RequestContext request, Route route, long projectId, Duration idleTimeout, Supplier<Spool> spools) {
     this.request = request;
     this.spools = spools;
-    this.attempt = isDownload ? ProxyAttempt.ONLY_ATTEMPT : ProxyAttempt.FIRST_ATTEMPT;
-    this.isDownload = isDownload;
+    this.projectId = projectId;
+    isDownload = route.isDownload();
+    attempt = isDownload ? ProxyAttempt.ONLY_ATTEMPT : ProxyAttempt.FIRST_ATTEMPT;
+    if (request.getProxyAttempt() == ProxyAttempt.SECOND_ATTEMPT) {
+      attempt = ProxyAttempt.SECOND_ATTEMPT;
+    }
+    user = request.findRelayedUser();
     this.idleTimeout = idleTimeout;
+  }
+
+  /** Names the user to the receiver, and delays the response's end by {@code beforeLastPart}. */
+  void targetPrimary(Runnable beforeLastPart) {
+    this.beforeLastPart = beforeLastPart;
+    Principal principal = request.principal();
+    user =
+        Optional.of(
+            RelayedUser.newBuilder()
+                .setId(principal.id())
+                .setCredential(principal.credential())
+                .addAllScopes(principal.scopes().stream().map(TokenScope::toString).toList())
+                .build());
   }
 
   /** Returns whether only this exchange still has the body, so that no local handler can run. */
@@ -153,7 +178,7 @@ final class ProxyExchange implements AutoCloseable {
         http.getHeader("Transfer-Encoding") == null ? Math.max(0, http.getContentLengthLong()) : -1;
     ProxyRequestHead.Builder head =
         ProxyRequestHead.newBuilder()
-            .setProjectId(request.access().projectId())
+            .setProjectId(projectId)
             .setMethod(http.getMethod())
             .setTarget(NodeProxy.formatTarget(http))
             .setContentLength(length)
@@ -161,6 +186,7 @@ final class ProxyExchange implements AutoCloseable {
             .setTraceId(request.traceId())
             .setClientAddress(request.clientAddress())
             .setBaseUrl(request.baseUrl());
+    user.ifPresent(head::setUser);
     for (String name : Collections.list(http.getHeaderNames())) {
       if (!NodeProxy.CONNECTION_HEADERS.contains(name)) {
         for (String value : Collections.list(http.getHeaders(name))) {
@@ -220,6 +246,9 @@ final class ProxyExchange implements AutoCloseable {
   private void copyResponsePart(ProxyResponsePart part) throws IOException {
     if (part.getAcknowledgement()) {
       return;
+    }
+    if (part.getLast()) {
+      beforeLastPart.run();
     }
     HttpServletResponse response = request.http().res();
     if (part.getStatus() != 0 && !response.isCommitted()) {

@@ -62,19 +62,25 @@ final class ProxyReceiver {
         part = stream.receive(timeout)) {
       if (part.getPing() && connection != null) {
         stream.send(ProxyResponsePart.getDefaultInstance(), idleTimeout);
-      } else if (part.getPing() || !tryServe(part, stream)) {
+      } else if (part.getPing() || !tryServe(part, stream, /* fromOtherSite= */ false)) {
         return;
       }
     }
   }
 
+  /** Serves one request of a {@link PrimaryProxy}, on any node. */
+  void receiveFromReplica(RpcStream<ProxyResponsePart, ProxyRequestPart> stream) {
+    ProxyRequestPart part = stream.receive(idleTimeout);
+    var _ = part != null && tryServe(part, stream, /* fromOtherSite= */ true);
+  }
+
   private boolean tryServe(
-      ProxyRequestPart firstPart, RpcStream<ProxyResponsePart, ProxyRequestPart> stream) {
+      ProxyRequestPart firstPart, RpcStream<ProxyResponsePart, ProxyRequestPart> stream, boolean fromOtherSite) {
     activeCount.incrementAndGet();
     try {
       ConnectionMetaData current = connection;
       ProxyRequestHead head = firstPart.getHead();
-      if (current == null || !cluster.confirmLocal(head.getProjectId())) {
+      if (current == null || !(fromOtherSite || cluster.confirmLocal(head.getProjectId()))) {
         return false;
       }
       if (!firstPart.getLast()) {
@@ -86,7 +92,7 @@ final class ProxyReceiver {
       channel.setHttpStream(httpStream);
       channel.initialize();
       Runnable handler = channel.onRequest(toMetaData(head, current));
-      channel.getRequest().setAttribute(ORIGIN_ATTRIBUTE, toOrigin(head));
+      channel.getRequest().setAttribute(ORIGIN_ATTRIBUTE, toOrigin(head, fromOtherSite));
       handler.run();
       httpStream.finishExchange();
       return true;
@@ -108,12 +114,14 @@ final class ProxyReceiver {
         head.getContentLength());
   }
 
-  private static RequestOrigin toOrigin(ProxyRequestHead head) {
+  private static RequestOrigin toOrigin(ProxyRequestHead head, boolean fromOtherSite) {
     return new RequestOrigin(
         head.getTraceId(),
         head.getClientAddress(),
         head.getBaseUrl(),
         /* proxied= */ true,
-        head.getAttempt());
+        head.getAttempt(),
+fromOtherSite,
+head.hasUser() ? Optional.of(head.getUser()) : Optional.empty());
   }
 }

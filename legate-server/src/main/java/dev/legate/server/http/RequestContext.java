@@ -1,5 +1,6 @@
 package dev.legate.server.http;
 
+import dev.legate.server.proto.RelayedUser;
 import static com.google.common.base.Preconditions.checkState;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -349,6 +350,10 @@ public final class RequestContext {
   /** Only the serving node repeats the authorization, because only it knows the outcome. */
   InputStream openBodyForProxy() throws IOException {
     return body == null ? task.watchInput(http.req().getInputStream()) : body.openContent();
+  }
+
+  Optional<RelayedUser> findRelayedUser() {
+    return origin.relayedUser();
   }
 
   void setTask(Task task) {

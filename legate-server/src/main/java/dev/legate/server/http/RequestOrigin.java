@@ -1,5 +1,7 @@
 package dev.legate.server.http;
 
+import java.util.Optional;
+import dev.legate.server.proto.RelayedUser;
 import com.google.common.base.CharMatcher;
 import dev.legate.server.proto.ProxyAttempt;
 import jakarta.servlet.http.HttpServletRequest;
@@ -10,10 +12,17 @@ import java.util.List;
  * What the node that accepted a request's connection knows about it.
  *
  * @param baseUrl the URL under which the client reaches this site
- * @param proxied another node of this site accepted the connection
+ * @param proxied another node accepted the connection
+ * @param fromOtherSite a rejoining site has passed the request to this node
+ * @param relayedUser whom that site has authenticated, also after a further hop in this site
  */
 record RequestOrigin(
-    String traceId, String clientAddress, String baseUrl, boolean proxied, ProxyAttempt attempt) {
+    String traceId, String clientAddress, String baseUrl, boolean proxied, ProxyAttempt attempt, boolean fromOtherSite, Optional<RelayedUser> relayedUser) {
+  /** Returns whether a node of this site may yet have to pass the request to a holder. */
+  boolean needsHolder() {
+    return !proxied || fromOtherSite;
+  }
+
 
   static RequestOrigin of(HttpServletRequest request, HttpConfig config) {
     return new RequestOrigin(
@@ -21,7 +30,8 @@ record RequestOrigin(
         resolveAddress(request, config),
         resolveBaseUrl(request, config),
         /* proxied= */ false,
-        ProxyAttempt.ONLY_ATTEMPT);
+        ProxyAttempt.ONLY_ATTEMPT,
+/* fromOtherSite= */ false, Optional.empty());
   }
 
   private static String resolveAddress(HttpServletRequest request, HttpConfig config) {

@@ -31,6 +31,11 @@ public record Route(
     BROWSER
   }
 
+  /** Returns whether a request changes nothing, although a fetch uses POST. */
+  boolean isDownload() {
+    return !isWrite() || path.endsWith("git-upload-pack");
+  }
+
   boolean isWrite() {
     return !method.equals(HandlerType.GET);
   }

@@ -1,5 +1,6 @@
 package dev.legate.server.node;
 
+import dev.legate.server.cluster.LastBackup;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.legate.cluster.ClusterNode;
 import dev.legate.cluster.DataDirectory;
@@ -212,7 +213,7 @@ public final class LegateNode implements AutoCloseable {
                     new SshModule(
                         settings,
                         config.formatBaseUrl(),
-                        cluster,
+                        cluster, federation,
                         proxyDisk::newFileSpool,
                         admission,
                         catalog,
@@ -221,6 +222,7 @@ public final class LegateNode implements AutoCloseable {
                         meters)));
     ssh.ifPresent(module -> module.registerRoutes(routes));
     new ClusterRoutes(cluster, () -> ssh.ifPresent(SshModule::ensureHostKey)).register(routes);
+    LastBackup.registerGauge(cluster, meters);
     catalog.registerRoutes(routes);
     RepositoryRoutes.register(routes, cluster, federation, catalog, diffs, lfs.service());
     webhooks.registerRoutes(routes);
@@ -243,7 +245,7 @@ public final class LegateNode implements AutoCloseable {
                 routes,
                 accessControl,
                 new RefusedKeys(cluster, federation),
-                cluster,
+                cluster, federation,
                 proxyDisk::newFileSpool,
                 admission,
                 meters));

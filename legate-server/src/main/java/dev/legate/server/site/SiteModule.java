@@ -27,7 +27,7 @@ public final class SiteModule {
   }
 
   public void registerRoutes(Routes routes) {
-    new SiteRoutes(federation, catalog).register(routes);
+    new SiteRoutes(cluster, federation, catalog).register(routes);
     new ReplicationRoutes(cluster, federation).register(routes);
     new RescueNoticeRoutes(rescueNotices).register(routes);
     new UnappliedEditRoutes(catalog).register(routes);

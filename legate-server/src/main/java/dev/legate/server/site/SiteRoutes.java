@@ -1,6 +1,12 @@
 package dev.legate.server.site;
 
-import dev.legate.federation.proto.SiteReport;
+import com.google.common.collect.Maps;
+import dev.legate.cluster.SiteCluster;
+import dev.legate.federation.SiteSummary;
+import dev.legate.server.cluster.LastBackup;
+import java.time.Instant;
+import java.util.Optional;
+import static dev.legate.federation.SiteSummary.formatState;
 
 import static dev.legate.core.ProjectView.CATALOG_ID;
 import static dev.legate.server.site.SiteModule.API_PATH;
@@ -14,7 +20,6 @@ import dev.legate.core.RefusedException;
 import dev.legate.core.catalog.CatalogNames;
 import dev.legate.core.proto.Actor;
 import dev.legate.core.proto.Refusal.Code;
-import dev.legate.core.proto.SiteState;
 import dev.legate.federation.FederationNode;
 import dev.legate.federation.SiteStatus;
 import dev.legate.federation.admin.ContentVerifier;
@@ -37,10 +42,12 @@ final class SiteRoutes {
 
   private record RetireSiteBody(@Nullable String confirm) {}
 
+  private final SiteCluster cluster;
   private final FederationNode federation;
   private final Catalog catalog;
 
-  SiteRoutes(FederationNode federation, Catalog catalog) {
+  SiteRoutes(SiteCluster cluster, FederationNode federation, Catalog catalog) {
+    this.cluster = cluster;
     this.federation = federation;
     this.catalog = catalog;
   }
@@ -68,10 +75,20 @@ final class SiteRoutes {
             .put("completedProjects", status.role().completedProjects())
             .put("totalProjects", status.role().totalProjects());
     status.role().conflictingSites().forEach(json.putArray("conflictingSites")::add);
-    json.putArray("peers").addAll(status.peers().stream().map(SiteRoutes::toJson).toList());
+    json.put("disks", cluster.witness().getDiskStatus().state().name().toLowerCase(Locale.ROOT))
+        .put("unreplicatedMillis", status.getUnreplicatedAge().toMillis());
+    Map<String, SiteSummary> sites = Maps.uniqueIndex(federation.summarizeSites(), SiteSummary::name);
+    ArrayNode peers = json.putArray("peers");
+    for (SiteStatus.Peer peer : status.peers()) {
+      ObjectNode entry = toJson(peer);
+      Optional.ofNullable(sites.get(peer.link().site())).map(SiteRoutes::toJson).ifPresent(entry::setAll);
+      peers.add(entry);
+    }
     // The names of private projects are not for every user.
     if (request.principal().isSiteAdmin()) {
-      json.put("reason", Strings.emptyToNull(status.role().reason()));
+      json.put("reason", Strings.emptyToNull(status.role().reason()))
+          .put("lastBackup", LastBackup.findTime(cluster).map(Instant::toString).orElse(null))
+          .put("witnessFailure", cluster.witness().findFailure().orElse(null));
       ArrayNode stopped = json.putArray("stoppedStreams");
       for (SiteStatus.StoppedStream stream : status.stoppedStreams()) {
         stopped
@@ -113,31 +130,24 @@ final class SiteRoutes {
     request.respond(describeSites());
   }
 
-  private static String formatState(SiteReport.State state) {
-    return state.name().toLowerCase(Locale.ROOT);
+  private static ObjectNode toJson(SiteSummary site) {
+    ObjectNode json =
+        Json.object().put("site", site.name()).put("role", site.role()).put("incarnation", site.incarnation());
+    site.report()
+        .ifPresent(report -> {
+          json.put("state", formatState(report.getState()))
+              .put("completedProjects", report.getProgress().getCompletedProjects())
+              .put("totalProjects", report.getProgress().getTotalProjects());
+          if (report.hasPendingBytes()) {
+            json.put("incomingRecords", report.getPendingRecords()).put("incomingBytes", report.getPendingBytes());
+          }
+        });
+    return json;
   }
 
   ObjectNode describeSites() {
     ObjectNode json = Json.object();
-    ArrayNode sites = json.putArray("sites");
-    for (SiteState site : federation.membership().listSites()) {
-      String activeRole = site.getName().equals(federation.primary()) ? "primary" : "replica";
-      String sealedRole = site.getJoiningIncarnation() > 0 ? "rejoining" : "retired";
-      ObjectNode entry =
-          sites
-              .addObject()
-              .put("site", site.getName())
-              .put("role", site.getRetired() ? sealedRole : activeRole)
-              .put("incarnation", Math.max(site.getIncarnation(), site.getJoiningIncarnation()));
-      federation
-          .findReport(site.getName())
-          .ifPresent(
-              report ->
-                  entry
-                      .put("state", formatState(report.getState()))
-                      .put("completedProjects", report.getProgress().getCompletedProjects())
-                      .put("totalProjects", report.getProgress().getTotalProjects()));
-    }
+    json.putArray("sites").addAll(federation.summarizeSites().stream().map(SiteRoutes::toJson).toList());
     return json.put("outdatedProjects", federation.membership().countOutdatedProjects());
   }
 

@@ -1,5 +1,7 @@
 package dev.legate.server.ssh;
 
+import dev.legate.cluster.tls.NodeIdentity;
+import dev.legate.federation.Federation;
 import dev.legate.cluster.SiteCluster;
 import dev.legate.cluster.rpc.RpcMethod;
 import dev.legate.cluster.rpc.RpcStream;
@@ -43,6 +45,7 @@ final class GitSessions {
   private static final int TRANSPORT_BYTES = 2 << 20;
 
   private final SiteCluster cluster;
+  private final Federation federation;
   private final Supplier<Spool> spools;
   private final Admission admission;
   private final CatalogModule catalog;
@@ -53,6 +56,7 @@ final class GitSessions {
 
   GitSessions(
       SiteCluster cluster,
+      Federation federation,
       Supplier<Spool> spools,
       Admission admission,
       CatalogModule catalog,
@@ -61,6 +65,7 @@ final class GitSessions {
       String sshBaseUrl,
       Duration idleTimeout) {
     this.cluster = cluster;
+    this.federation = federation;
     this.spools = spools;
     this.admission = admission;
     this.catalog = catalog;
@@ -69,6 +74,7 @@ final class GitSessions {
     this.sshBaseUrl = sshBaseUrl;
     this.idleTimeout = idleTimeout;
     cluster.rpcServer().registerStream(RELAY, (_, stream) -> serveRelayed(stream));
+    cluster.rpcServer().registerStream(PrimarySessions.RELAY, this::serveForReplica);
   }
 
   Principal authenticate(Credential credential) {
@@ -112,7 +118,9 @@ final class GitSessions {
       InputStream input =
           catalog.authorizer().createRevalidator(access).wrapInput(task.watchInput(clientInput));
       OutputStream output = task.watchOutput(clientOutput);
-      if (session.getPush()) {
+      if (!federation.servesProject(access.projectId())) {
+        new PrimarySessions(federation, idleTimeout).relaySession(access.projectId(), session, input, output);
+      } else if (session.getPush()) {
         if (session.getAttempt() != ProxyAttempt.SECOND_ATTEMPT) {
           git.pushes().advertise(access, PushClient.NOT_REPEATING, output);
           output.flush();
@@ -133,6 +141,16 @@ final class GitSessions {
             .serveConnection(access, ProtocolVersion.parse(session.getProtocol()), input, output);
       }
       output.flush();
+    }
+  }
+
+  private void serveForReplica(NodeIdentity caller, RpcStream<GitSessionPart, GitSessionPart> stream)
+      throws IOException {
+    federation.primaryRelay().requireReplica(caller);
+    GitSessionPart head = stream.receive(idleTimeout);
+    if (head != null) {
+      var relay = new RelayStreams(stream, idleTimeout);
+      serve(head.getSession(), relay.openInput(), relay.openOutput());
     }
   }
 

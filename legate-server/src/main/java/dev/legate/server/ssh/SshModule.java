@@ -1,5 +1,6 @@
 package dev.legate.server.ssh;
 
+import dev.legate.federation.Federation;
 import dev.legate.cluster.SiteCluster;
 import dev.legate.server.catalog.CatalogModule;
 import dev.legate.server.git.GitModule;
@@ -28,6 +29,7 @@ public final class SshModule implements AutoCloseable {
       SshConfig config,
       String baseUrl,
       SiteCluster cluster,
+      Federation federation,
       Supplier<Spool> spools,
       Admission admission,
       CatalogModule catalog,
@@ -38,6 +40,7 @@ public final class SshModule implements AutoCloseable {
     var sessions =
         new GitSessions(
             cluster,
+            federation,
             spools,
             admission,
             catalog,

@@ -1,5 +1,7 @@
 package dev.legate.server.web.admin;
 
+import dev.legate.server.cluster.LastBackup;
+import java.time.temporal.ChronoUnit;
 import dev.legate.cluster.ClusterNode;
 import dev.legate.core.RefusedException;
 import dev.legate.core.catalog.CatalogNames;
@@ -51,6 +53,9 @@ public final class SitePages {
   private void showSites(RequestContext request) {
     Map<String, Object> parameters = new HashMap<>();
     parameters.put("nodes", cluster.administration().describeNodes());
+    parameters.put("sites", federation.summarizeSites());
+    parameters.put("lastBackup", LastBackup.findTime(cluster).map(time -> time.truncatedTo(ChronoUnit.SECONDS).toString()).orElse("none"));
+    parameters.put("witnessFailure", cluster.witness().findFailure().orElse(""));
     parameters.put("shards", cluster.listShards());
     parameters.put("reserves", federation.listLowestReserves(PROJECT_COUNT));
     parameters.put("catalog", catalog.view());
