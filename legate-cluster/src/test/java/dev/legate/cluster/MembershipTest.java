@@ -235,8 +235,7 @@ class MembershipTest {
         Backup backup = Backup.open(file)) {
       for (String node : nodes) {
         try (NodeStore store = site.openStore(node)) {
-          assertThat(BackupRestorer.restore(backup, site.getSettings(node), store))
-              .isNotEmpty();
+          assertThat(BackupRestorer.restore(backup, site.getSettings(node), store)).isNotEmpty();
         }
       }
       site.start(nodes);

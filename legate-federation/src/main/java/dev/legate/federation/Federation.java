@@ -1,7 +1,5 @@
 package dev.legate.federation;
 
-import dev.legate.federation.failover.PrimaryRelay;
-import java.util.Set;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.Message;
 import dev.legate.core.OutcomeUnknownException;
@@ -10,7 +8,9 @@ import dev.legate.core.proto.Actor;
 import dev.legate.core.proto.Command;
 import dev.legate.core.proto.CommandResult;
 import dev.legate.core.proto.Refusal;
+import dev.legate.federation.failover.PrimaryRelay;
 import java.util.List;
+import java.util.Set;
 
 /**
  * One node's access to the installation: the only way for services to write replicated state.
@@ -47,8 +47,8 @@ public interface Federation {
   boolean isReadable();
 
   /**
-   * Returns whether this site is admitted in a project that this node holds. A rejoin or a promotion
-   * in progress takes the project next.
+   * Returns whether this site is admitted in a project that this node holds. A rejoin or a
+   * promotion in progress takes the project next.
    */
   boolean servesProject(long projectId);
 

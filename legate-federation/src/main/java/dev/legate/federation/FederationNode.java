@@ -1,14 +1,5 @@
 package dev.legate.federation;
 
-import dev.legate.federation.failover.PrimaryRelay;
-import java.util.Set;
-import dev.legate.federation.failover.Copies;
-import dev.legate.federation.failover.OrphanedCopies;
-import dev.legate.federation.failover.PromotionDriver;
-import dev.legate.federation.failover.PromotionService;
-import dev.legate.federation.failover.RejoinDriver;
-import dev.legate.federation.failover.RejoinService;
-
 import com.google.common.base.Stopwatch;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.Message;
@@ -26,6 +17,13 @@ import dev.legate.federation.admin.SiteMembership;
 import dev.legate.federation.admin.SiteMonitor;
 import dev.legate.federation.admin.SiteVerifier;
 import dev.legate.federation.admin.StreamResumer;
+import dev.legate.federation.failover.Copies;
+import dev.legate.federation.failover.OrphanedCopies;
+import dev.legate.federation.failover.PrimaryRelay;
+import dev.legate.federation.failover.PromotionDriver;
+import dev.legate.federation.failover.PromotionService;
+import dev.legate.federation.failover.RejoinDriver;
+import dev.legate.federation.failover.RejoinService;
 import dev.legate.federation.link.CreditIssuer;
 import dev.legate.federation.link.Links;
 import dev.legate.federation.link.SiteTransport;
@@ -55,6 +53,7 @@ import dev.legate.storage.scheduler.Scheduler;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.time.Clock;
 import java.util.List;
+import java.util.Set;
 
 /** Assembles one node's share of the work between sites. Construct it before the cluster starts. */
 public final class FederationNode implements Federation, AutoCloseable {
@@ -118,7 +117,9 @@ public final class FederationNode implements Federation, AutoCloseable {
                 cluster,
                 streams,
                 new EarlyDelivery(site, cluster, scheduler, clock, transport, receiver, meters),
-                admission), watcher, this::servesProject);
+                admission),
+            watcher,
+            this::servesProject);
     authorizer = new PrimaryAuthorizer(site, cluster, transport, calls);
     handoffs = new HandoffLimiter(site, cluster, config, scheduler, links, meters);
     LeaseSteps leaseSteps = new LeaseSteps(site, cluster, config, links, handoffs, streams, calls);
@@ -166,8 +167,14 @@ public final class FederationNode implements Federation, AutoCloseable {
             transport,
             calls,
             copies,
-            new OrphanedCopies(site, cluster, scheduler, transport, new OrphanUploader(cluster, scheduler, transport)));
-    promotionDriver = new PromotionDriver(site, cluster, config, scheduler, links, transport, copies);
+            new OrphanedCopies(
+                site,
+                cluster,
+                scheduler,
+                transport,
+                new OrphanUploader(cluster, scheduler, transport)));
+    promotionDriver =
+        new PromotionDriver(site, cluster, config, scheduler, links, transport, copies);
     promotions = new PromotionService(site, cluster, config, links, transport, streams, copies);
 
     List.of(watcher, streams, receiver, handoffs, activity, leaseReconciler)
@@ -179,7 +186,7 @@ public final class FederationNode implements Federation, AutoCloseable {
   /** Starts the background work, after the cluster has started. */
   public void start() {
     links.start();
-    
+
     streams.start();
     handoffs.start();
     reconciler.start();

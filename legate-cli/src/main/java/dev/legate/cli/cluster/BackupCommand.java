@@ -75,7 +75,8 @@ public final class BackupCommand {
       try {
         options.createClient().post("/api/legate/v1/backups/completion", null);
       } catch (CommandException e) {
-        errors.println("The backup is complete, but the site's status will not show it: " + e.getMessage());
+        errors.println(
+            "The backup is complete, but the site's status will not show it: " + e.getMessage());
       }
       if (keptCount.isPresent()) {
         directory.deleteOldBackups(keptCount.get());
@@ -144,8 +145,7 @@ public final class BackupCommand {
                 .formatted(manifest.getSite(), config.node(), config.site()));
       }
       try (NodeStore store = ConfigOption.openStore(config)) {
-        List<Integer> shardIds =
-            BackupRestorer.restore(backup, config.toNodeSettings(), store);
+        List<Integer> shardIds = BackupRestorer.restore(backup, config.toNodeSettings(), store);
         if (!isNewWitness
             && !witness.isInitialized()
             && BackupRestorer.wasWitnessed(config.toNodeSettings(), store)) {

@@ -1,20 +1,20 @@
 package dev.legate.cli.cluster;
 
-import dev.legate.cluster.rpc.RpcChannel;
-import java.io.PrintWriter;
-import java.util.ArrayList;
-import java.util.List;
 import static java.util.Objects.requireNonNull;
 
 import dev.legate.cli.CommandException;
 import dev.legate.cluster.NodeSettings;
+import dev.legate.cluster.rpc.RpcChannel;
 import dev.legate.cluster.rpc.RpcClient;
 import dev.legate.cluster.rpc.RpcException;
 import dev.legate.core.RefusedException;
 import dev.legate.server.auth.proto.AdminRecoveryRequest;
 import dev.legate.server.catalog.AdminRecovery;
 import java.io.IOException;
+import java.io.PrintWriter;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -65,11 +65,15 @@ final class RecoverAdminCommand implements Callable<Integer> {
     }
     NodeSettings node = configOption.load().toNodeSettings();
     AdminRecoveryRequest request =
-        AdminRecoveryRequest.newBuilder().setLogin(login).setLifetimeDays(days).addAllLostSites(lostSites).build();
+        AdminRecoveryRequest.newBuilder()
+            .setLogin(login)
+            .setLifetimeDays(days)
+            .addAllLostSites(lostSites)
+            .build();
     try (RpcClient client = new RpcClient(node.identity().site(), node.tls())) {
       var channel =
           client.getChannel(node.identity(), node.self().host(), node.self().rpcPort(), "catalog");
-      
+
       if (promotes) {
         promoteSite(channel, request);
       }
@@ -86,11 +90,13 @@ final class RecoverAdminCommand implements Callable<Integer> {
     }
   }
 
-  private void promoteSite(RpcChannel channel, AdminRecoveryRequest request) throws InterruptedException {
+  private void promoteSite(RpcChannel channel, AdminRecoveryRequest request)
+      throws InterruptedException {
     PrintWriter errors = requireNonNull(spec).commandLine().getErr();
     String printed = "";
     for (String progress;
-        !(progress = channel.call(AdminRecovery.PROMOTE_SITE, request, TIMEOUT).getValue()).isEmpty(); ) {
+        !(progress = channel.call(AdminRecovery.PROMOTE_SITE, request, TIMEOUT).getValue())
+            .isEmpty(); ) {
       if (!progress.equals(printed)) {
         errors.println("Promoting: " + progress);
         printed = progress;

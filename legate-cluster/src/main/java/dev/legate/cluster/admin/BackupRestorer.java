@@ -34,8 +34,8 @@ public final class BackupRestorer {
    *
    * @return the IDs of the restored shards
    */
-  public static List<Integer> restore(
-      Backup backup, NodeSettings settings, NodeStore store) throws IOException {
+  public static List<Integer> restore(Backup backup, NodeSettings settings, NodeStore store)
+      throws IOException {
     checkArgument(
         backup.manifest().getSite().equals(settings.site()),
         "The backup is not of site %s",

@@ -1,10 +1,8 @@
 package dev.legate.core.catalog;
 
-import dev.legate.core.TestFailovers;
-import dev.legate.core.site.Incarnations;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.legate.core.TestFailovers;
 import dev.legate.core.TestSite;
 import dev.legate.core.proto.Command;
 import dev.legate.core.proto.JoinSites;
@@ -12,6 +10,7 @@ import dev.legate.core.proto.Project;
 import dev.legate.core.proto.Project.Lifecycle;
 import dev.legate.core.proto.ProjectSpec;
 import dev.legate.core.proto.Refusal.Code;
+import dev.legate.core.site.Incarnations;
 import org.junit.jupiter.api.Test;
 
 class ProjectSpecsTest {

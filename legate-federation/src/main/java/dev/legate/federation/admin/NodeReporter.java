@@ -74,7 +74,7 @@ final class NodeReporter {
               .setRecordsPerSecond(delivery.getRecordsPerSecond())
               .setBytesPerSecond(delivery.getBytesPerSecond())
               .setPendingBytes(getTotals(ledShards, link.peer()).getByteCount())
-.setPendingRecords(getTotals(ledShards, link.peer()).getRecordCount())
+              .setPendingRecords(getTotals(ledShards, link.peer()).getRecordCount())
               .putAllStalls(streams.stalls().listStalls(link.peer()))
               .build());
     }

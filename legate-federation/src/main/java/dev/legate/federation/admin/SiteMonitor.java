@@ -1,9 +1,5 @@
 package dev.legate.federation.admin;
 
-import dev.legate.core.proto.SiteState;
-import dev.legate.federation.SiteSummary;
-import dev.legate.federation.proto.SiteReport;
-
 import static dev.legate.core.ProjectView.CATALOG_ID;
 
 import com.google.common.collect.Iterables;
@@ -14,9 +10,11 @@ import dev.legate.core.LocalEntries;
 import dev.legate.core.Messages;
 import dev.legate.core.RefusedException;
 import dev.legate.core.proto.Refusal.Code;
+import dev.legate.core.proto.SiteState;
 import dev.legate.federation.FederationConfig;
 import dev.legate.federation.PeerState;
 import dev.legate.federation.SiteStatus;
+import dev.legate.federation.SiteSummary;
 import dev.legate.federation.link.Links;
 import dev.legate.federation.link.PeerLink;
 import dev.legate.federation.proto.LinkReport;
@@ -24,6 +22,7 @@ import dev.legate.federation.proto.LinkState;
 import dev.legate.federation.proto.NodeReport;
 import dev.legate.federation.proto.OutboxTotals;
 import dev.legate.federation.proto.ReportRequest;
+import dev.legate.federation.proto.SiteReport;
 import dev.legate.federation.site.LocalSite;
 import dev.legate.federation.site.Topology;
 import dev.legate.federation.stream.StreamScheduler;
@@ -87,7 +86,9 @@ public final class SiteMonitor {
     this.meters = meters;
     this.reporter = new NodeReporter(site, cluster, clock, links, streams, meters);
     this.queries = new ShardQueries<>(site, cluster, REPORT, SHARD_TIMEOUT, reporter::createReport);
-    Gauge.builder("legate.site.detached", () -> site.getRole().state() == SiteReport.State.DETACHED ? 1 : 0)
+    Gauge.builder(
+            "legate.site.detached",
+            () -> site.getRole().state() == SiteReport.State.DETACHED ? 1 : 0)
         .register(meters);
     Gauge.builder("legate.site.conflicts", () -> site.getRole().conflictingSites().size())
         .description("Sites that this site has sealed, and that have sealed it in turn")
@@ -130,8 +131,12 @@ public final class SiteMonitor {
     Optional<SiteReport> report =
         name.equals(site.name())
             ? Optional.of(site.getReport(name))
-            : links.findDirect(name).filter(PeerLink::isConnected).flatMap(_ -> site.findReport(name));
-    return new SiteSummary(name, member.getRetired() ? sealedRole : activeRole, incarnation, report);
+            : links
+                .findDirect(name)
+                .filter(PeerLink::isConnected)
+                .flatMap(_ -> site.findReport(name));
+    return new SiteSummary(
+        name, member.getRetired() ? sealedRole : activeRole, incarnation, report);
   }
 
   /** Returns, by project ID, why streams of this site to {@code peer} are stalled. */

@@ -12,19 +12,19 @@ import dev.legate.cluster.tls.NodeIdentity;
 import dev.legate.core.OutcomeUnknownException;
 import dev.legate.core.RefusedException;
 import dev.legate.core.proto.Refusal;
+import dev.legate.core.proto.Refusal.Code;
 import dev.legate.federation.SiteMethod;
 import dev.legate.federation.link.Links;
 import dev.legate.federation.link.PeerLink;
 import dev.legate.federation.link.SiteTransport;
+import dev.legate.federation.link.SiteTransport.Callers;
 import dev.legate.federation.site.LocalSite;
+import dev.legate.federation.site.Topology;
 import dev.legate.federation.write.SiteCalls;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import dev.legate.federation.link.SiteTransport.Callers;
-import dev.legate.federation.site.Topology;
-import dev.legate.core.proto.Refusal.Code;
 
 /** Lets a rejoining site pass users' requests to the primary, for projects that it lacks. */
 public final class PrimaryRelay {
@@ -57,7 +57,8 @@ public final class PrimaryRelay {
     transport.register(
         IS_ADMITTED,
         Callers.PEERS,
-        (sender, projectId, incarnation) -> BoolValue.of(isAdmitted(projectId, sender, incarnation.getValue())));
+        (sender, projectId, incarnation) ->
+            BoolValue.of(isAdmitted(projectId, sender, incarnation.getValue())));
   }
 
   /** Opens {@code method} on a node of the primary, or refuses with the reason for users. */
@@ -102,7 +103,8 @@ public final class PrimaryRelay {
       }
     } catch (RefusedException | RpcException | OutcomeUnknownException e) {
       // Hiding the result of a write would be worse than a read that lags behind it.
-      logger.info("Project {} may lag behind a response of {}: {}", projectId, primary, e.toString());
+      logger.info(
+          "Project {} may lag behind a response of {}: {}", projectId, primary, e.toString());
     }
   }
 

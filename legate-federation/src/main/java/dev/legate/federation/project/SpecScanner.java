@@ -25,7 +25,7 @@ import java.util.stream.Stream;
  */
 public final class SpecScanner {
   private static final String CURSOR_KEY = "federation/spec-cursor";
-  
+
   private static final int BATCH_SIZE = 250;
   private static final double RETRIES_PER_SECOND = 0.1;
 
@@ -37,8 +37,6 @@ public final class SpecScanner {
     this.site = site;
     this.cluster = cluster;
   }
-
-
 
   /** Returns the part of the specification that all projects have in common. */
   ProjectSpec readSharedSpec() {
@@ -103,7 +101,9 @@ public final class SpecScanner {
   }
 
   private Command createCommand(Project project, SpecCursor.Generation generation) {
-    return site.newCommand(project.getId()).setApplySpec(ProjectSpecs.createSpec(generation.getSharedSpec(), project)).build();
+    return site.newCommand(project.getId())
+        .setApplySpec(ProjectSpecs.createSpec(generation.getSharedSpec(), project))
+        .build();
   }
 
   private Stream<Project> streamChangedProjects(SpecCursor cursor) {
@@ -120,7 +120,7 @@ public final class SpecScanner {
   /** Returns the stored cursor, or the start of a full scan if its generation is outdated. */
   private SpecCursor readCursor() {
     int incarnation = site.getIncarnation(site.name());
-    
+
     SpecCursor.Generation generation =
         SpecCursor.Generation.newBuilder()
             .setSharedSpec(readSharedSpec())

@@ -40,9 +40,6 @@ class ReceiverTest implements ReceiverEnvironment {
   private final Set<Long> unreadableProjectIds = new HashSet<>();
   private final List<Integer> commitSizes = new ArrayList<>();
   private int senderIncarnation;
-  
-
-
 
   @Example
   void commitsAllReadyProjectsTogetherWhileOthersWaitOrFail() {
@@ -159,12 +156,6 @@ class ReceiverTest implements ReceiverEnvironment {
   public int getIncarnation(String peer) {
     return senderIncarnation;
   }
-
-
-
-
-
-
 
   @Override
   public boolean isPurged(long projectId) {

@@ -1,9 +1,5 @@
 package dev.legate.server.catalog;
 
-import dev.legate.federation.SiteRole;
-import java.util.Set;
-import dev.legate.federation.proto.SiteReport;
-
 import com.google.protobuf.StringValue;
 import dev.legate.cluster.rpc.RpcMethod;
 import dev.legate.cluster.tls.NodeIdentity;
@@ -13,6 +9,8 @@ import dev.legate.core.proto.Account;
 import dev.legate.core.proto.Actor;
 import dev.legate.core.proto.Refusal.Code;
 import dev.legate.federation.Federation;
+import dev.legate.federation.SiteRole;
+import dev.legate.federation.proto.SiteReport;
 import dev.legate.server.auth.Catalog;
 import dev.legate.server.auth.LocalSuspensions;
 import dev.legate.server.auth.TokenScope;
@@ -22,6 +20,7 @@ import dev.legate.server.catalog.UserService.TokenRequest;
 import java.time.Clock;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -74,7 +73,9 @@ public final class AdminRecovery {
     SiteRole role = federation.getRole();
     return StringValue.of(
         role.state() == SiteReport.State.PROMOTING
-            ? "%d of %d projects. %s".formatted(role.completedProjects(), role.totalProjects(), role.reason()).strip()
+            ? "%d of %d projects. %s"
+                .formatted(role.completedProjects(), role.totalProjects(), role.reason())
+                .strip()
             : "");
   }
 

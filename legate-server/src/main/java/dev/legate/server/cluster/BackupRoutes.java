@@ -1,9 +1,9 @@
 package dev.legate.server.cluster;
 
-import dev.legate.cluster.ClusterNode;
 import static dev.legate.server.http.AccessRule.SITE_ADMIN;
 
 import com.google.common.primitives.Ints;
+import dev.legate.cluster.ClusterNode;
 import dev.legate.cluster.backup.BackupSource;
 import dev.legate.cluster.backup.KnownChunks;
 import dev.legate.core.RefusedException;

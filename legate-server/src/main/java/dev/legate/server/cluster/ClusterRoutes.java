@@ -1,6 +1,5 @@
 package dev.legate.server.cluster;
 
-import dev.legate.server.http.Json;
 import static dev.legate.server.http.AccessRule.SITE_ADMIN;
 
 import com.google.common.base.Strings;
@@ -12,6 +11,7 @@ import dev.legate.core.RefusedException;
 import dev.legate.core.catalog.CatalogView;
 import dev.legate.core.proto.Refusal;
 import dev.legate.server.http.HttpError;
+import dev.legate.server.http.Json;
 import dev.legate.server.http.Parameters;
 import dev.legate.server.http.RequestContext;
 import dev.legate.server.http.Routes;

@@ -6,13 +6,13 @@ import dev.legate.core.LocalEntries;
 import dev.legate.core.Messages;
 import dev.legate.core.ProjectView;
 import dev.legate.core.RefusedException;
+import dev.legate.core.proto.Command;
 import dev.legate.core.proto.LocalWrite;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Optional;
-import dev.legate.core.proto.Command;
 
 /** When {@code legate backup create} last finished at this site. */
 public final class LastBackup {
@@ -30,7 +30,8 @@ public final class LastBackup {
             "legate.backup.age.seconds",
             () ->
                 findTime(cluster)
-                    .map(time -> (double) Duration.between(time, cluster.getMajorityTime()).toSeconds())
+                    .map(time ->
+                        (double) Duration.between(time, cluster.getMajorityTime()).toSeconds())
                     .orElse(Double.POSITIVE_INFINITY))
         .register(meters);
   }
@@ -41,7 +42,8 @@ public final class LastBackup {
         cluster.submit(
             Command.newBuilder()
                 .setProjectId(ProjectView.CATALOG_ID)
-                .setLocalWrite(LocalWrite.newBuilder().addMutations(LocalEntries.putMessage(KEY, millis)))
+                .setLocalWrite(
+                    LocalWrite.newBuilder().addMutations(LocalEntries.putMessage(KEY, millis)))
                 .build()));
     cluster.syncCatalog();
   }

@@ -1,14 +1,12 @@
 package dev.legate.server.http;
 
-import com.google.common.collect.Sets;
-import dev.legate.server.auth.TokenScope;
-import dev.legate.server.proto.RelayedUser;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Splitter;
 import com.google.common.base.Strings;
 import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Sets;
 import dev.legate.core.RefusedException;
 import dev.legate.core.proto.Refusal;
 import dev.legate.server.auth.Authenticator;
@@ -17,6 +15,8 @@ import dev.legate.server.auth.Permission;
 import dev.legate.server.auth.Principal;
 import dev.legate.server.auth.ProjectAccess;
 import dev.legate.server.auth.SessionService;
+import dev.legate.server.auth.TokenScope;
+import dev.legate.server.proto.RelayedUser;
 import java.security.MessageDigest;
 import java.util.List;
 import java.util.Optional;
@@ -194,7 +194,8 @@ public final class AccessControl {
     request.setPrincipal(
         new Principal(
             principal.user(),
-            Sets.intersection(principal.scopes(), TokenScope.expandNames(user.getScopesList())).immutableCopy(),
+            Sets.intersection(principal.scopes(), TokenScope.expandNames(user.getScopesList()))
+                .immutableCopy(),
             principal.credential()));
     String cookie = request.http().cookie(SESSION_COOKIE);
     if (cookie != null) {

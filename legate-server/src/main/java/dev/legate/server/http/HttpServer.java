@@ -1,10 +1,10 @@
 package dev.legate.server.http;
 
-import dev.legate.federation.Federation;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.legate.cluster.SiteCluster;
 import dev.legate.cluster.concurrent.Deadline;
 import dev.legate.cluster.tls.TlsFiles;
+import dev.legate.federation.Federation;
 import dev.legate.storage.admission.Admission;
 import dev.legate.storage.io.Spool;
 import io.javalin.Javalin;
@@ -98,7 +98,7 @@ public final class HttpServer implements AutoCloseable {
             refusedKeys,
             cluster,
             new NodeProxy(cluster, spools, config.idleTimeout(), meters),
-new PrimaryProxy(federation, spools, config.idleTimeout()),
+            new PrimaryProxy(federation, spools, config.idleTimeout()),
             admission,
             meters);
     javalin =

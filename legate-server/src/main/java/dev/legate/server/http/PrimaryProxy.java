@@ -7,6 +7,7 @@ import dev.legate.cluster.rpc.RpcStream;
 import dev.legate.core.OutcomeUnknownException;
 import dev.legate.core.ProjectView;
 import dev.legate.core.RefusedException;
+import dev.legate.core.proto.Refusal.Code;
 import dev.legate.federation.Federation;
 import dev.legate.federation.failover.PrimaryRelay;
 import dev.legate.federation.proto.SiteReport;
@@ -17,7 +18,6 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
-import dev.legate.core.proto.Refusal.Code;
 
 /** Passes the requests that a rejoining site cannot serve yet to the primary. */
 final class PrimaryProxy {
@@ -31,7 +31,11 @@ final class PrimaryProxy {
   /** These read all projects, so a site that lacks some would answer incompletely. */
   private static final ImmutableSet<String> SEARCH_PATHS =
       ImmutableSet.of(
-          "/", "/pulls", "/api/legate/v1/dashboard", "/api/legate/v1/reviews", "/api/v3/search/issues");
+          "/",
+          "/pulls",
+          "/api/legate/v1/dashboard",
+          "/api/legate/v1/reviews",
+          "/api/v3/search/issues");
 
   /** Routes for data of which each site has its own, so that the primary's would be wrong. */
   private static final Pattern SITE_LOCAL_PATH = Pattern.compile("/(hooks|outbox|drafts?)(/|$)");
@@ -46,7 +50,9 @@ final class PrimaryProxy {
     this.idleTimeout = idleTimeout;
   }
 
-  /** Has the primary serve {@code request} and returns true, unless this site serves its project. */
+  /**
+   * Has the primary serve {@code request} and returns true, unless this site serves its project.
+   */
   boolean forwardUnlessServed(RequestContext request, Route route) throws IOException {
     long projectId = request.access().projectId();
     if (federation.servesProject(projectId)) {
@@ -74,8 +80,10 @@ final class PrimaryProxy {
 
   private void forward(RequestContext request, Route route, long projectId) throws IOException {
     PrimaryRelay relay = federation.primaryRelay();
-    try (RpcStream<ProxyRequestPart, ProxyResponsePart> stream = relay.openStream(projectId, METHOD);
-        ProxyExchange exchange = new ProxyExchange(request, route, projectId, idleTimeout, spools)) {
+    try (RpcStream<ProxyRequestPart, ProxyResponsePart> stream =
+            relay.openStream(projectId, METHOD);
+        ProxyExchange exchange =
+            new ProxyExchange(request, route, projectId, idleTimeout, spools)) {
       exchange.targetPrimary(() -> relay.catchUpIfAdmitted(projectId));
       if (!exchange.trySend(stream, () -> true)) {
         throw new RefusedException(
@@ -84,7 +92,8 @@ final class PrimaryProxy {
                 .formatted(federation.site(), federation.primary()));
       }
     } catch (RpcException e) {
-      String message = "the link to %s failed while it served the request".formatted(federation.primary());
+      String message =
+          "the link to %s failed while it served the request".formatted(federation.primary());
       throw route.isDownload()
           ? new RefusedException(Code.UNAVAILABLE, message)
           : new OutcomeUnknownException("outcome unknown: " + message, e);

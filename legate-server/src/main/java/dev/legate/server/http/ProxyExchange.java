@@ -1,9 +1,5 @@
 package dev.legate.server.http;
 
-import dev.legate.server.auth.Principal;
-import dev.legate.server.auth.TokenScope;
-import java.util.Optional;
-import dev.legate.server.proto.RelayedUser;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
@@ -13,11 +9,14 @@ import dev.legate.cluster.rpc.RpcChannel;
 import dev.legate.cluster.rpc.RpcException;
 import dev.legate.cluster.rpc.RpcStream;
 import dev.legate.core.OutcomeUnknownException;
+import dev.legate.server.auth.Principal;
+import dev.legate.server.auth.TokenScope;
 import dev.legate.server.proto.ProxyAttempt;
 import dev.legate.server.proto.ProxyHeader;
 import dev.legate.server.proto.ProxyRequestHead;
 import dev.legate.server.proto.ProxyRequestPart;
 import dev.legate.server.proto.ProxyResponsePart;
+import dev.legate.server.proto.RelayedUser;
 import dev.legate.storage.io.Spool;
 import jakarta.servlet.http.HttpServletRequest;
 import jakarta.servlet.http.HttpServletResponse;
@@ -27,6 +26,7 @@ import java.io.OutputStream;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.HashSet;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
@@ -50,7 +50,11 @@ final class ProxyExchange implements AutoCloseable {
   private Runnable beforeLastPart = () -> {};
 
   ProxyExchange(
-      RequestContext request, Route route, long projectId, Duration idleTimeout, Supplier<Spool> spools) {
+      RequestContext request,
+      Route route,
+      long projectId,
+      Duration idleTimeout,
+      Supplier<Spool> spools) {
     this.request = request;
     this.spools = spools;
     this.projectId = projectId;

@@ -75,7 +75,9 @@ final class ProxyReceiver {
   }
 
   private boolean tryServe(
-      ProxyRequestPart firstPart, RpcStream<ProxyResponsePart, ProxyRequestPart> stream, boolean fromOtherSite) {
+      ProxyRequestPart firstPart,
+      RpcStream<ProxyResponsePart, ProxyRequestPart> stream,
+      boolean fromOtherSite) {
     activeCount.incrementAndGet();
     try {
       ConnectionMetaData current = connection;
@@ -121,7 +123,7 @@ final class ProxyReceiver {
         head.getBaseUrl(),
         /* proxied= */ true,
         head.getAttempt(),
-fromOtherSite,
-head.hasUser() ? Optional.of(head.getUser()) : Optional.empty());
+        fromOtherSite,
+        head.hasUser() ? Optional.of(head.getUser()) : Optional.empty());
   }
 }

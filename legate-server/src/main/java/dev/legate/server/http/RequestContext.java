@@ -1,6 +1,5 @@
 package dev.legate.server.http;
 
-import dev.legate.server.proto.RelayedUser;
 import static com.google.common.base.Preconditions.checkState;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -20,6 +19,7 @@ import dev.legate.server.auth.Principal;
 import dev.legate.server.auth.ProjectAccess;
 import dev.legate.server.auth.Revalidator;
 import dev.legate.server.proto.ProxyAttempt;
+import dev.legate.server.proto.RelayedUser;
 import dev.legate.storage.admission.Task;
 import io.javalin.config.Key;
 import io.javalin.http.Context;

@@ -1,12 +1,12 @@
 package dev.legate.server.http;
 
-import java.util.Optional;
-import dev.legate.server.proto.RelayedUser;
 import com.google.common.base.CharMatcher;
 import dev.legate.server.proto.ProxyAttempt;
+import dev.legate.server.proto.RelayedUser;
 import jakarta.servlet.http.HttpServletRequest;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * What the node that accepted a request's connection knows about it.
@@ -17,12 +17,17 @@ import java.util.List;
  * @param relayedUser whom that site has authenticated, also after a further hop in this site
  */
 record RequestOrigin(
-    String traceId, String clientAddress, String baseUrl, boolean proxied, ProxyAttempt attempt, boolean fromOtherSite, Optional<RelayedUser> relayedUser) {
+    String traceId,
+    String clientAddress,
+    String baseUrl,
+    boolean proxied,
+    ProxyAttempt attempt,
+    boolean fromOtherSite,
+    Optional<RelayedUser> relayedUser) {
   /** Returns whether a node of this site may yet have to pass the request to a holder. */
   boolean needsHolder() {
     return !proxied || fromOtherSite;
   }
-
 
   static RequestOrigin of(HttpServletRequest request, HttpConfig config) {
     return new RequestOrigin(
@@ -31,7 +36,8 @@ record RequestOrigin(
         resolveBaseUrl(request, config),
         /* proxied= */ false,
         ProxyAttempt.ONLY_ATTEMPT,
-/* fromOtherSite= */ false, Optional.empty());
+        /* fromOtherSite= */ false,
+        Optional.empty());
   }
 
   private static String resolveAddress(HttpServletRequest request, HttpConfig config) {

@@ -1,6 +1,5 @@
 package dev.legate.server.node;
 
-import dev.legate.server.cluster.LastBackup;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.legate.cluster.ClusterNode;
 import dev.legate.cluster.DataDirectory;
@@ -10,6 +9,7 @@ import dev.legate.federation.FederationNode;
 import dev.legate.server.audit.AuditModule;
 import dev.legate.server.catalog.CatalogModule;
 import dev.legate.server.cluster.ClusterRoutes;
+import dev.legate.server.cluster.LastBackup;
 import dev.legate.server.config.NodeConfig;
 import dev.legate.server.diff.DiffService;
 import dev.legate.server.email.EmailWorker;
@@ -213,7 +213,8 @@ public final class LegateNode implements AutoCloseable {
                     new SshModule(
                         settings,
                         config.formatBaseUrl(),
-                        cluster, federation,
+                        cluster,
+                        federation,
                         proxyDisk::newFileSpool,
                         admission,
                         catalog,
@@ -245,7 +246,8 @@ public final class LegateNode implements AutoCloseable {
                 routes,
                 accessControl,
                 new RefusedKeys(cluster, federation),
-                cluster, federation,
+                cluster,
+                federation,
                 proxyDisk::newFileSpool,
                 admission,
                 meters));

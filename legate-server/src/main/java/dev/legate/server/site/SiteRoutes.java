@@ -1,39 +1,38 @@
 package dev.legate.server.site;
 
-import com.google.common.collect.Maps;
-import dev.legate.cluster.SiteCluster;
-import dev.legate.federation.SiteSummary;
-import dev.legate.server.cluster.LastBackup;
-import java.time.Instant;
-import java.util.Optional;
-import static dev.legate.federation.SiteSummary.formatState;
-
 import static dev.legate.core.ProjectView.CATALOG_ID;
+import static dev.legate.federation.SiteSummary.formatState;
 import static dev.legate.server.site.SiteModule.API_PATH;
 import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.base.Strings;
+import com.google.common.collect.Maps;
 import com.google.common.primitives.Longs;
+import dev.legate.cluster.SiteCluster;
 import dev.legate.core.RefusedException;
 import dev.legate.core.catalog.CatalogNames;
 import dev.legate.core.proto.Actor;
 import dev.legate.core.proto.Refusal.Code;
 import dev.legate.federation.FederationNode;
 import dev.legate.federation.SiteStatus;
+import dev.legate.federation.SiteSummary;
 import dev.legate.federation.admin.ContentVerifier;
 import dev.legate.federation.admin.SiteVerifier;
 import dev.legate.server.auth.Catalog;
+import dev.legate.server.cluster.LastBackup;
 import dev.legate.server.http.AccessRule;
 import dev.legate.server.http.HttpError;
 import dev.legate.server.http.Json;
 import dev.legate.server.http.RequestContext;
 import dev.legate.server.http.Routes;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** The status of this site, and the administration of the installation's sites. */
@@ -77,11 +76,14 @@ final class SiteRoutes {
     status.role().conflictingSites().forEach(json.putArray("conflictingSites")::add);
     json.put("disks", cluster.witness().getDiskStatus().state().name().toLowerCase(Locale.ROOT))
         .put("unreplicatedMillis", status.getUnreplicatedAge().toMillis());
-    Map<String, SiteSummary> sites = Maps.uniqueIndex(federation.summarizeSites(), SiteSummary::name);
+    Map<String, SiteSummary> sites =
+        Maps.uniqueIndex(federation.summarizeSites(), SiteSummary::name);
     ArrayNode peers = json.putArray("peers");
     for (SiteStatus.Peer peer : status.peers()) {
       ObjectNode entry = toJson(peer);
-      Optional.ofNullable(sites.get(peer.link().site())).map(SiteRoutes::toJson).ifPresent(entry::setAll);
+      Optional.ofNullable(sites.get(peer.link().site()))
+          .map(SiteRoutes::toJson)
+          .ifPresent(entry::setAll);
       peers.add(entry);
     }
     // The names of private projects are not for every user.
@@ -132,14 +134,18 @@ final class SiteRoutes {
 
   private static ObjectNode toJson(SiteSummary site) {
     ObjectNode json =
-        Json.object().put("site", site.name()).put("role", site.role()).put("incarnation", site.incarnation());
+        Json.object()
+            .put("site", site.name())
+            .put("role", site.role())
+            .put("incarnation", site.incarnation());
     site.report()
         .ifPresent(report -> {
           json.put("state", formatState(report.getState()))
               .put("completedProjects", report.getProgress().getCompletedProjects())
               .put("totalProjects", report.getProgress().getTotalProjects());
           if (report.hasPendingBytes()) {
-            json.put("incomingRecords", report.getPendingRecords()).put("incomingBytes", report.getPendingBytes());
+            json.put("incomingRecords", report.getPendingRecords())
+                .put("incomingBytes", report.getPendingBytes());
           }
         });
     return json;
@@ -147,7 +153,8 @@ final class SiteRoutes {
 
   ObjectNode describeSites() {
     ObjectNode json = Json.object();
-    json.putArray("sites").addAll(federation.summarizeSites().stream().map(SiteRoutes::toJson).toList());
+    json.putArray("sites")
+        .addAll(federation.summarizeSites().stream().map(SiteRoutes::toJson).toList());
     return json.put("outdatedProjects", federation.membership().countOutdatedProjects());
   }
 
@@ -158,8 +165,8 @@ final class SiteRoutes {
       throw HttpError.invalid("each value of addresses must be host:port");
     }
     federation
-            .membership()
-            .addSite(request.principal().toActor(), request.pathParam("site"), addresses);
+        .membership()
+        .addSite(request.principal().toActor(), request.pathParam("site"), addresses);
     request.respond(describeSites());
   }
 
@@ -167,12 +174,10 @@ final class SiteRoutes {
     String site = request.pathParam("site");
     RetireSiteBody body = request.readBody(RetireSiteBody.class);
     if (!site.equals(body.confirm())) {
-      throw HttpError.invalid("retirement stops the site until it rejoins; set confirm to the site's name");
+      throw HttpError.invalid(
+          "retirement stops the site until it rejoins; set confirm to the site's name");
     }
-    federation
-        .membership()
-        .retireSite(
-            request.principal().toActor(), site);
+    federation.membership().retireSite(request.principal().toActor(), site);
     listSites(request);
   }
 
@@ -242,8 +247,6 @@ final class SiteRoutes {
               .formatted(actor.getLogin()));
     }
   }
-
-
 
   private String getProjectName(long projectId) {
     return projectId == CATALOG_ID

@@ -1,12 +1,12 @@
 package dev.legate.server.ssh;
 
-import dev.legate.cluster.tls.NodeIdentity;
-import dev.legate.federation.Federation;
 import dev.legate.cluster.SiteCluster;
 import dev.legate.cluster.rpc.RpcMethod;
 import dev.legate.cluster.rpc.RpcStream;
+import dev.legate.cluster.tls.NodeIdentity;
 import dev.legate.core.RefusedException;
 import dev.legate.core.proto.Refusal.Code;
+import dev.legate.federation.Federation;
 import dev.legate.server.auth.Permission;
 import dev.legate.server.auth.Principal;
 import dev.legate.server.auth.ProjectAccess;
@@ -119,7 +119,8 @@ final class GitSessions {
           catalog.authorizer().createRevalidator(access).wrapInput(task.watchInput(clientInput));
       OutputStream output = task.watchOutput(clientOutput);
       if (!federation.servesProject(access.projectId())) {
-        new PrimarySessions(federation, idleTimeout).relaySession(access.projectId(), session, input, output);
+        new PrimarySessions(federation, idleTimeout)
+            .relaySession(access.projectId(), session, input, output);
       } else if (session.getPush()) {
         if (session.getAttempt() != ProxyAttempt.SECOND_ATTEMPT) {
           git.pushes().advertise(access, PushClient.NOT_REPEATING, output);
@@ -144,8 +145,8 @@ final class GitSessions {
     }
   }
 
-  private void serveForReplica(NodeIdentity caller, RpcStream<GitSessionPart, GitSessionPart> stream)
-      throws IOException {
+  private void serveForReplica(
+      NodeIdentity caller, RpcStream<GitSessionPart, GitSessionPart> stream) throws IOException {
     federation.primaryRelay().requireReplica(caller);
     GitSessionPart head = stream.receive(idleTimeout);
     if (head != null) {

@@ -5,6 +5,7 @@ import dev.legate.cluster.rpc.RpcMethod;
 import dev.legate.cluster.rpc.RpcStream;
 import dev.legate.core.OutcomeUnknownException;
 import dev.legate.core.RefusedException;
+import dev.legate.core.proto.Refusal.Code;
 import dev.legate.federation.Federation;
 import dev.legate.federation.failover.PrimaryRelay;
 import dev.legate.server.proto.GitSession;
@@ -13,7 +14,6 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.time.Duration;
-import dev.legate.core.proto.Refusal.Code;
 
 /** Relays the Git sessions that a rejoining site cannot serve yet to the primary. */
 final class PrimarySessions {
@@ -41,7 +41,8 @@ final class PrimarySessions {
       Thread.ofVirtual().start(() -> relay.sendAll(input));
       relay.receiveAll(output, _ -> {});
     } catch (RpcException e) {
-      String message = "the link to %s failed while it served the request".formatted(federation.primary());
+      String message =
+          "the link to %s failed while it served the request".formatted(federation.primary());
       throw session.getPush()
           ? new OutcomeUnknownException("outcome unknown: " + message, e)
           : new RefusedException(Code.UNAVAILABLE, message);

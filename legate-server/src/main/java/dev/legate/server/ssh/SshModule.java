@@ -1,7 +1,7 @@
 package dev.legate.server.ssh;
 
-import dev.legate.federation.Federation;
 import dev.legate.cluster.SiteCluster;
+import dev.legate.federation.Federation;
 import dev.legate.server.catalog.CatalogModule;
 import dev.legate.server.git.GitModule;
 import dev.legate.server.http.AccessRule;

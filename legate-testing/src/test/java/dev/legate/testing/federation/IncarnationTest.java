@@ -1,5 +1,9 @@
 package dev.legate.testing.federation;
 
+import static dev.legate.testing.federation.Conditions.STATUS_PATH;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import dev.legate.cli.local.LocalFiles;
 import dev.legate.core.site.Incarnations;
 import dev.legate.testing.benchmark.federation.TrackedBranch;
@@ -15,9 +19,6 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static dev.legate.testing.federation.Conditions.STATUS_PATH;
 
 /** The incarnations that restores take from the witness. */
 class IncarnationTest {
@@ -58,15 +59,25 @@ class IncarnationTest {
         cluster.restoreSite(site, backup);
         cluster.promoteSite(site);
         assertThat(site.api(admin).get(STATUS_PATH).path("incarnation").asInt()).isEqualTo(ordinal);
-        userIds.add(site.api(admin).post("/api/v3/admin/users", Map.of("login", "asha")).path("id").asLong());
+        userIds.add(
+            site.api(admin)
+                .post("/api/v3/admin/users", Map.of("login", "asha"))
+                .path("id")
+                .asLong());
       }
 
       assertThat(userIds).as("user IDs").doesNotHaveDuplicates();
       String token =
-          site.runCli(admin, "node", "recover-admin", getConfigOption(cluster, site.node(0)), admin.login())
+          site.runCli(
+                  admin,
+                  "node",
+                  "recover-admin",
+                  getConfigOption(cluster, site.node(0)),
+                  admin.login())
               .requireSuccess()
               .stdout();
-      assertThat(site.api(new TestUser(admin.login(), token.strip())).isAvailable("/api/v3/user")).isTrue();
+      assertThat(site.api(new TestUser(admin.login(), token.strip())).isAvailable("/api/v3/user"))
+          .isTrue();
     }
   }
 
@@ -100,8 +111,15 @@ class IncarnationTest {
       LocalFiles.deleteRecursively(
           cluster.local().getDirectory().witnessDirectory(site.name()).resolve(site.name()));
 
-      assertThatThrownBy(() -> cluster.restoreSite(site, backup)).hasMessageContaining("--new-witness");
-      site.runCli(admin, "backup", "restore", "--new-witness", getConfigOption(cluster, site.node(0)), backup.toString())
+      assertThatThrownBy(() -> cluster.restoreSite(site, backup))
+          .hasMessageContaining("--new-witness");
+      site.runCli(
+              admin,
+              "backup",
+              "restore",
+              "--new-witness",
+              getConfigOption(cluster, site.node(0)),
+              backup.toString())
           .requireSuccess();
 
       cluster.promoteSite(site);
@@ -110,7 +128,11 @@ class IncarnationTest {
 
   private static void takeOrdinal(TestCluster cluster, int ordinal) throws IOException {
     Files.createDirectories(
-        cluster.local().getDirectory().witnessDirectory("frankfurt").resolve("frankfurt/incarnation-" + ordinal));
+        cluster
+            .local()
+            .getDirectory()
+            .witnessDirectory("frankfurt")
+            .resolve("frankfurt/incarnation-" + ordinal));
   }
 
   private static String salvage(TestCluster cluster, TestNode survivor, Path backup) {
@@ -132,7 +154,10 @@ class IncarnationTest {
 
   private Path createBackup(TestCluster cluster) {
     Path backup = directory.resolve("backup");
-    cluster.primary().runCli(cluster.admin(), "backup", "create", backup.toString()).requireSuccess();
+    cluster
+        .primary()
+        .runCli(cluster.admin(), "backup", "create", backup.toString())
+        .requireSuccess();
     return backup;
   }
 }

@@ -1,7 +1,5 @@
 package dev.legate.server.web.admin;
 
-import dev.legate.server.cluster.LastBackup;
-import java.time.temporal.ChronoUnit;
 import dev.legate.cluster.ClusterNode;
 import dev.legate.core.RefusedException;
 import dev.legate.core.catalog.CatalogNames;
@@ -9,12 +7,14 @@ import dev.legate.core.proto.Project;
 import dev.legate.federation.Federation;
 import dev.legate.federation.SiteStatus;
 import dev.legate.server.auth.Catalog;
+import dev.legate.server.cluster.LastBackup;
 import dev.legate.server.http.AccessRule;
 import dev.legate.server.http.RequestContext;
 import dev.legate.server.http.Routes;
 import dev.legate.server.web.admin.StatusHistory.Sample;
 import dev.legate.server.web.page.Form;
 import dev.legate.server.web.page.PageRenderer;
+import java.time.temporal.ChronoUnit;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -54,7 +54,11 @@ public final class SitePages {
     Map<String, Object> parameters = new HashMap<>();
     parameters.put("nodes", cluster.administration().describeNodes());
     parameters.put("sites", federation.summarizeSites());
-    parameters.put("lastBackup", LastBackup.findTime(cluster).map(time -> time.truncatedTo(ChronoUnit.SECONDS).toString()).orElse("none"));
+    parameters.put(
+        "lastBackup",
+        LastBackup.findTime(cluster)
+            .map(time -> time.truncatedTo(ChronoUnit.SECONDS).toString())
+            .orElse("none"));
     parameters.put("witnessFailure", cluster.witness().findFailure().orElse(""));
     parameters.put("shards", cluster.listShards());
     parameters.put("reserves", federation.listLowestReserves(PROJECT_COUNT));
