@@ -1,7 +1,5 @@
 package dev.legate.core;
 
-import dev.legate.core.proto.VersionVector;
-
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.legate.core.kv.Key;
 import dev.legate.core.kv.MutableTables;
@@ -16,6 +14,7 @@ import dev.legate.core.proto.ProjectRecord;
 import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.proto.SiteState;
 import dev.legate.core.proto.StreamHead;
+import dev.legate.core.proto.VersionVector;
 import dev.legate.core.review.LentReviews;
 import dev.legate.core.stream.LogView;
 import dev.legate.core.stream.LogWriter;
@@ -45,7 +44,7 @@ public final class CommandContext {
       Command command,
       BiConsumer<ChangeContext, Change> applier) {
     LogState log = new LogView(tables).state();
-    
+
     this.command = command;
     this.shardId = shardId;
     this.result = CommandResult.newBuilder().setSite(site);
@@ -54,7 +53,6 @@ public final class CommandContext {
             .setFormatVersion(command.getFormatVersion())
             .setProjectId(command.getProjectId())
             .setOrigin(site)
-            
             .setCatalogVersion(command.getCatalogVersion())
             .setRequestId(command.getRequestId())
             .setActor(command.getActor().toBuilder().clearAuthorization())

@@ -1,7 +1,5 @@
 package dev.legate.core;
 
-import dev.legate.core.site.Rejoins;
-
 import dev.legate.core.catalog.CatalogStateMachine;
 import dev.legate.core.catalog.ProjectSpecs;
 import dev.legate.core.lease.Delegations;
@@ -19,7 +17,7 @@ import dev.legate.core.ref.PushHandler;
 import dev.legate.core.review.Drafts;
 import dev.legate.core.review.ReviewStateMachine;
 import dev.legate.core.site.Membership;
-
+import dev.legate.core.site.Rejoins;
 import dev.legate.core.stream.EarlyRecords;
 
 /** Dispatches the commands that write a record in the local site's stream. */
@@ -88,7 +86,8 @@ final class CommandHandlers {
               command.getReserveNumbers().getCount());
       case SKIP_NUMBERS_THROUGH ->
           ReviewNumbers.skipThrough(context, command.getSkipNumbersThrough());
-      case RETIRE_SITE -> Membership.seal(context, command.getRetireSite(), /* joiningIncarnation= */ 0);
+      case RETIRE_SITE ->
+          Membership.seal(context, command.getRetireSite(), /* joiningIncarnation= */ 0);
       case SEAL_SITE -> Rejoins.startRejoin(context, command.getSealSite());
       case ADMIT_SITE -> Rejoins.admit(context, command.getAdmitSite());
       default ->
@@ -101,7 +100,6 @@ final class CommandHandlers {
   static void checkCommand(CommandContext context) {
     requireWritable(context.view(), context.command().getIncarnation());
     Delegations.requireCurrentVersion(context);
-    
   }
 
   private static void requireWritable(ProjectView view, int incarnation) {
@@ -112,7 +110,8 @@ final class CommandHandlers {
     if (!view.isAdmitted(incarnation)) {
       throw new RefusedException(
           Code.UNAVAILABLE,
-          "%s cannot write the project until it has rejoined or was promoted".formatted(view.site()));
+          "%s cannot write the project until it has rejoined or was promoted"
+              .formatted(view.site()));
     }
     LogState log = view.log().state();
     if (log.getRolledBack()) {

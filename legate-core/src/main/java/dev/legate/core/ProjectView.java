@@ -1,10 +1,5 @@
 package dev.legate.core;
 
-import dev.legate.core.stream.Streams;
-import dev.legate.core.proto.LogState;
-import dev.legate.core.site.Incarnations;
-import dev.legate.core.proto.Term;
-
 import dev.legate.core.kv.Key;
 import dev.legate.core.kv.KeyValueReader;
 import dev.legate.core.kv.ScanOrder;
@@ -12,15 +7,19 @@ import dev.legate.core.kv.Table;
 import dev.legate.core.kv.Tables;
 import dev.legate.core.lease.LeaseView;
 import dev.legate.core.proto.LfsObject;
+import dev.legate.core.proto.LogState;
 import dev.legate.core.proto.ProjectState;
 import dev.legate.core.proto.ProtectionRule;
 import dev.legate.core.proto.SiteState;
 import dev.legate.core.proto.SnapshotEntry;
+import dev.legate.core.proto.Term;
 import dev.legate.core.ref.BranchPattern;
 import dev.legate.core.ref.RefView;
 import dev.legate.core.request.RequestView;
+import dev.legate.core.site.Incarnations;
 import dev.legate.core.stream.EarlyAcknowledgements;
 import dev.legate.core.stream.LogView;
+import dev.legate.core.stream.Streams;
 import dev.legate.core.stream.VersionVectors;
 import java.util.List;
 import java.util.Optional;
@@ -119,9 +118,8 @@ public final class ProjectView {
   public boolean isAdmitted() {
     return findSite(site)
         .filter(member -> !member.getRetired())
-        .filter(
-            member ->
-                !Incarnations.isAfter(log().state().getIncarnation(), member.getIncarnation()))
+        .filter(member ->
+            !Incarnations.isAfter(log().state().getIncarnation(), member.getIncarnation()))
         .isPresent();
   }
 
@@ -135,14 +133,15 @@ public final class ProjectView {
     return findSite(name).filter(member -> !member.getRetired()).isPresent();
   }
 
-  /** Returns whether the stream that has the record {@code sequence} of {@code origin} has ended. */
+  /**
+   * Returns whether the stream that has the record {@code sequence} of {@code origin} has ended.
+   */
   public boolean isSealed(String origin, long sequence) {
     return findSite(origin)
-        .filter(
-            member ->
-                member.getRetired()
-                    || !Streams.getNameOfIncarnation(origin, member.getIncarnation())
-                        .equals(Streams.getName(origin, sequence)))
+        .filter(member ->
+            member.getRetired()
+                || !Streams.getNameOfIncarnation(origin, member.getIncarnation())
+                    .equals(Streams.getName(origin, sequence)))
         .isPresent();
   }
 

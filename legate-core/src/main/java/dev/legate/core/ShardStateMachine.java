@@ -1,9 +1,5 @@
 package dev.legate.core;
 
-import dev.legate.core.site.Promotions;
-import dev.legate.core.site.Rejoins;
-import dev.legate.core.stream.Senders;
-
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNullElse;
 
@@ -32,6 +28,8 @@ import dev.legate.core.rescue.RescueContext;
 import dev.legate.core.review.LentReviews;
 import dev.legate.core.review.ReviewLoans;
 import dev.legate.core.site.Membership;
+import dev.legate.core.site.Promotions;
+import dev.legate.core.site.Rejoins;
 import dev.legate.core.stream.Divergence;
 import dev.legate.core.stream.LogRetention;
 import dev.legate.core.stream.LogView;
@@ -41,6 +39,7 @@ import dev.legate.core.stream.ProjectSnapshots;
 import dev.legate.core.stream.RecordParts;
 import dev.legate.core.stream.RecordReceiver;
 import dev.legate.core.stream.Records;
+import dev.legate.core.stream.Senders;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -160,9 +159,7 @@ public final class ShardStateMachine {
         return writeRecord(tables, command);
       }
     }
-    return accept(
-        List.of(),
-        command.hasPruneObjects() || command.hasPurgeProject() );
+    return accept(List.of(), command.hasPruneObjects() || command.hasPurgeProject());
   }
 
   private Outcome writeRecord(MutableTables tables, Command command) {
@@ -193,7 +190,7 @@ public final class ShardStateMachine {
     ProjectRecord record = receiver.record();
     Command.Builder response =
         newResponse(command, Math.max(command.getTimeMillis(), record.getTimeMillis()));
-    
+
     List<LoggedRecord> records = new ArrayList<>();
     records.add(receiver.apply(command.getObjects(), command.getArrivalMillis()));
     if (receiver.needsResponse()) {
@@ -231,8 +228,7 @@ public final class ShardStateMachine {
     ProjectSnapshots.install(buffer, site, command);
     MutableTables tables = new MutableTables(buffer, command.getProjectId());
     boolean mayRespond =
-        command.getInstallSnapshot().getLast()
-            && new ProjectView(tables, site).isAdmitted();
+        command.getInstallSnapshot().getLast() && new ProjectView(tables, site).isAdmitted();
     Command response = newResponse(command, command.getTimeMillis()).build();
     return accept(
         mayRespond ? runHandler(tables, response, Membership::confirmClosed).records() : List.of(),

@@ -84,12 +84,14 @@ public final class TestFailovers {
     return Command.newBuilder().setFence(fence);
   }
 
-  public static Command.Builder buildPromotion(TestSite candidate, Term term, TestSite... survivors) {
+  public static Command.Builder buildPromotion(
+      TestSite candidate, Term term, TestSite... survivors) {
     Promote.Builder promote = Promote.newBuilder().setTerm(term);
     for (SiteState member : candidate.view().state().getSitesList()) {
       promote.addMembers(
           member.toBuilder()
-              .setRetired(Arrays.stream(survivors).noneMatch(site -> site.name.equals(member.getName()))));
+              .setRetired(
+                  Arrays.stream(survivors).noneMatch(site -> site.name.equals(member.getName()))));
     }
     return Command.newBuilder().setPromote(promote);
   }

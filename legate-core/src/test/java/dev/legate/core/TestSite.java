@@ -126,7 +126,9 @@ public final class TestSite {
             receiver.view().log().getApplied(),
             logged ->
                 deliveries.add(
-                    Command.newBuilder().setSender(view().getEffectiveTerm().toBuilder().setSite(name)).setApplyRecord(
+                    Command.newBuilder()
+                        .setSender(view().getEffectiveTerm().toBuilder().setSite(name))
+                        .setApplyRecord(
                             ApplyRecord.newBuilder()
                                 .setSender(name)
                                 .setEncodedRecord(logged.encoded()))));

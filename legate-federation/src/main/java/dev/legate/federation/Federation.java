@@ -45,8 +45,8 @@ public interface Federation {
   boolean isReadable();
 
   /**
-   * Returns whether this site is admitted in a project that this node holds. A rejoin or a promotion
-   * in progress takes the project next.
+   * Returns whether this site is admitted in a project that this node holds. A rejoin or a
+   * promotion in progress takes the project next.
    */
   boolean servesProject(long projectId);
 

@@ -1,15 +1,5 @@
 package dev.legate.federation;
 
-import dev.legate.federation.failover.Copies;
-import dev.legate.federation.failover.OrphanedCopies;
-import dev.legate.federation.failover.PromotionDriver;
-import dev.legate.federation.failover.PromotionService;
-import dev.legate.federation.failover.RejoinDriver;
-import dev.legate.federation.failover.RejoinService;
-import dev.legate.federation.link.PeerLink;
-import dev.legate.federation.proto.SiteReport;
-import java.util.Optional;
-
 import com.google.common.base.Stopwatch;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.Message;
@@ -27,8 +17,15 @@ import dev.legate.federation.admin.SiteMembership;
 import dev.legate.federation.admin.SiteMonitor;
 import dev.legate.federation.admin.SiteVerifier;
 import dev.legate.federation.admin.StreamResumer;
+import dev.legate.federation.failover.Copies;
+import dev.legate.federation.failover.OrphanedCopies;
+import dev.legate.federation.failover.PromotionDriver;
+import dev.legate.federation.failover.PromotionService;
+import dev.legate.federation.failover.RejoinDriver;
+import dev.legate.federation.failover.RejoinService;
 import dev.legate.federation.link.CreditIssuer;
 import dev.legate.federation.link.Links;
+import dev.legate.federation.link.PeerLink;
 import dev.legate.federation.link.SiteTransport;
 import dev.legate.federation.placement.ActivityObserver;
 import dev.legate.federation.placement.Delegator;
@@ -36,6 +33,7 @@ import dev.legate.federation.placement.LeaseDefaults;
 import dev.legate.federation.placement.LeaseReconciler;
 import dev.legate.federation.placement.PersonalScopes;
 import dev.legate.federation.project.ProjectReconciler;
+import dev.legate.federation.proto.SiteReport;
 import dev.legate.federation.repair.ContentRepairer;
 import dev.legate.federation.rescue.OrphanReceiver;
 import dev.legate.federation.rescue.OrphanUploader;
@@ -56,6 +54,7 @@ import dev.legate.storage.scheduler.Scheduler;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.time.Clock;
 import java.util.List;
+import java.util.Optional;
 
 /** Assembles one node's share of the work between sites. Construct it before the cluster starts. */
 public final class FederationNode implements Federation, AutoCloseable {
@@ -118,7 +117,9 @@ public final class FederationNode implements Federation, AutoCloseable {
                 cluster,
                 streams,
                 new EarlyDelivery(site, cluster, scheduler, clock, transport, receiver, meters),
-                admission), watcher, this::servesProject);
+                admission),
+            watcher,
+            this::servesProject);
     authorizer = new PrimaryAuthorizer(site, cluster, transport, calls);
     handoffs = new HandoffLimiter(site, cluster, config, scheduler, links, meters);
     LeaseSteps leaseSteps = new LeaseSteps(site, cluster, config, links, handoffs, streams, calls);
@@ -165,8 +166,14 @@ public final class FederationNode implements Federation, AutoCloseable {
             transport,
             calls,
             copies,
-            new OrphanedCopies(site, cluster, scheduler, transport, new OrphanUploader(cluster, scheduler, transport)));
-    promotionDriver = new PromotionDriver(site, cluster, config, scheduler, links, transport, copies);
+            new OrphanedCopies(
+                site,
+                cluster,
+                scheduler,
+                transport,
+                new OrphanUploader(cluster, scheduler, transport)));
+    promotionDriver =
+        new PromotionDriver(site, cluster, config, scheduler, links, transport, copies);
     promotions = new PromotionService(site, cluster, config, links, transport, streams, copies);
 
     List.of(watcher, streams, receiver, handoffs, activity, leaseReconciler)
@@ -178,7 +185,7 @@ public final class FederationNode implements Federation, AutoCloseable {
   /** Starts the background work, after the cluster has started. */
   public void start() {
     links.start();
-    
+
     streams.start();
     handoffs.start();
     reconciler.start();
@@ -375,7 +382,10 @@ public final class FederationNode implements Federation, AutoCloseable {
 
   /** Returns what {@code otherSite} has said of itself, if it is connected. */
   public Optional<SiteReport> findReport(String otherSite) {
-    return links.findDirect(otherSite).filter(PeerLink::isConnected).flatMap(_ -> site.findReport(otherSite));
+    return links
+        .findDirect(otherSite)
+        .filter(PeerLink::isConnected)
+        .flatMap(_ -> site.findReport(otherSite));
   }
 
   public SiteMembership membership() {

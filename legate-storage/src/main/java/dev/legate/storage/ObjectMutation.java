@@ -56,7 +56,6 @@ final class ObjectMutation {
 
   void apply(Command command) {
     if (command.hasPurgeProject()
-        
         || command.getPlacementStep().getKind() == PlacementStep.Kind.DROP) {
       purge();
       return;

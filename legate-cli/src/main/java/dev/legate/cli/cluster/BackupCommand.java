@@ -137,7 +137,7 @@ public final class BackupCommand {
             .printf(
                 "Restored shards %s on %s as of %s.%n",
                 shardIds, config.node(), Instant.ofEpochMilli(manifest.getStartedAtMillis()));
-        
+
       } catch (IOException e) {
         // Leaves the directory as it was, so that the command can be repeated.
         for (Path path : Disk.listUserFiles(config.dataDirectory())) {

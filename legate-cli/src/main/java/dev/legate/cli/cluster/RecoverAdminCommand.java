@@ -42,18 +42,16 @@ final class RecoverAdminCommand implements Callable<Integer> {
       description = "Days until the token expires. Default: 90.")
   private int days = 90;
 
-  
-
   @Override
   public Integer call() throws IOException, InterruptedException {
-    
+
     NodeSettings node = configOption.load().toNodeSettings();
     AdminRecoveryRequest request =
         AdminRecoveryRequest.newBuilder().setLogin(login).setLifetimeDays(days).build();
     try (RpcClient client = new RpcClient(node.identity().site(), node.tls())) {
       var channel =
           client.getChannel(node.identity(), node.self().host(), node.self().rpcPort(), "catalog");
-      
+
       String secret = channel.call(AdminRecovery.CREATE_TOKEN, request, TIMEOUT).getValue();
       requireNonNull(spec).commandLine().getOut().println(secret);
       return 0;

@@ -1,7 +1,5 @@
 package dev.legate.cli.site;
 
-import dev.legate.core.site.Incarnations;
-
 import static dev.legate.cli.client.RestClient.encode;
 import static java.util.Objects.requireNonNullElse;
 
@@ -19,6 +17,7 @@ import dev.legate.cli.client.ClientOptions;
 import dev.legate.cli.client.Column;
 import dev.legate.cli.client.RestClient;
 import dev.legate.cluster.concurrent.Deadline;
+import dev.legate.core.site.Incarnations;
 import java.io.Console;
 import java.time.Duration;
 import java.util.ArrayList;

@@ -1,8 +1,5 @@
 package dev.legate.core.catalog;
 
-import dev.legate.core.stream.Streams;
-import dev.legate.core.proto.Term;
-
 import static dev.legate.core.catalog.CatalogTables.createNameKey;
 import static dev.legate.core.catalog.CatalogTables.createProjectKey;
 
@@ -21,6 +18,8 @@ import dev.legate.core.proto.RescueNotice;
 import dev.legate.core.proto.Revocation;
 import dev.legate.core.proto.SshKey;
 import dev.legate.core.proto.Team;
+import dev.legate.core.proto.Term;
+import dev.legate.core.stream.Streams;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BiConsumer;

@@ -11,7 +11,6 @@ import dev.legate.core.proto.ProjectOrBuilder;
 import dev.legate.core.proto.ProjectSpec;
 import dev.legate.core.ref.Protection;
 import dev.legate.core.site.Membership;
-import dev.legate.core.site.Retirement;
 
 /**
  * Derives a project's specification from the catalog, and applies it in the project's shard, which

@@ -85,7 +85,8 @@ public final class Delegations {
                     .setHomeSite(homeSite.equals(site) ? "" : homeSite)
                     .setEpoch(1)
                     .setSinceMillis(context.timeMillis())
-                    .setHolder(LeaseRows.selectHolder(view, site)).setClaimed(true)));
+                    .setHolder(LeaseRows.selectHolder(view, site))
+                    .setClaimed(true)));
   }
 
   public static void raiseFence(MutableTables tables, Command command) {

@@ -31,7 +31,11 @@ public final class LeaseRows {
   static void setRow(CommandContext context, Lease.Builder row) {
     long epoch = context.view().leases().findLongestMatch(row.getScope()).getEpoch() + 1;
     context.emit(
-        Change.newBuilder().setLease(row.setEpoch(epoch).setSinceMillis(context.timeMillis()).setHolder(selectHolder(context.view(), row.getSite()))));
+        Change.newBuilder()
+            .setLease(
+                row.setEpoch(epoch)
+                    .setSinceMillis(context.timeMillis())
+                    .setHolder(selectHolder(context.view(), row.getSite()))));
   }
 
   /** The origin decides this, because a release can cross a promotion. */

@@ -1,7 +1,5 @@
 package dev.legate.core.lease;
 
-import java.util.ArrayList;
-
 import dev.legate.core.kv.Key;
 import dev.legate.core.kv.MutableTables;
 import dev.legate.core.kv.ScanOrder;
@@ -10,6 +8,7 @@ import dev.legate.core.kv.Tables;
 import dev.legate.core.proto.Lease;
 import dev.legate.core.proto.LeasePin;
 import dev.legate.core.proto.ProjectState;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
@@ -47,7 +46,10 @@ public final class LeaseView {
 
   /** Makes {@code site} the owner of {@code scope}, in tables that the caller will discard. */
   public static void assumeOwner(MutableTables tables, String scope, String site) {
-    tables.put(ROWS, Key.of(scope), Lease.newBuilder().setScope(scope).setSite(site).setHolder(Lease.Holder.SITE).build());
+    tables.put(
+        ROWS,
+        Key.of(scope),
+        Lease.newBuilder().setScope(scope).setSite(site).setHolder(Lease.Holder.SITE).build());
   }
 
   /** Returns the row that decides {@code name}; without one, the primary with an empty scope. */
@@ -143,7 +145,9 @@ public final class LeaseView {
   }
 
   private Lease resolveOwner(Lease row) {
-    return namesRole(row) || isRetired(row.getSite()) ? row.toBuilder().setSite(state.getPrimary()).build() : row;
+    return namesRole(row) || isRetired(row.getSite())
+        ? row.toBuilder().setSite(state.getPrimary()).build()
+        : row;
   }
 
   private boolean isRetired(String site) {

@@ -3,8 +3,8 @@ package dev.legate.core.number;
 import dev.legate.core.site.Incarnations;
 
 /**
- * The review numbers of one incarnation of a primary: ordinary ones from {@code start}, and overflow
- * blocks from {@code overflowStart} to {@code end}, which is exclusive.
+ * The review numbers of one incarnation of a primary: ordinary ones from {@code start}, and
+ * overflow blocks from {@code overflowStart} to {@code end}, which is exclusive.
  *
  * <p>Each 100 million numbers begin with the span of a primary that a format before 6 restored, or
  * of the founding one. The last 45 million hold the spans of promoted sites. An earlier format

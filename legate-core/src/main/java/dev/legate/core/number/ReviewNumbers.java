@@ -22,14 +22,12 @@ import java.util.function.Consumer;
  * Review numbers. The primary takes its own from a cursor and grants blocks to replicas from the
  * same cursor, which never moves back.
  *
- * <p>Each incarnation of a primary has its own {@link NumberSpan}, so a promoted site cannot repeat a
- * number that it never received.
+ * <p>Each incarnation of a primary has its own {@link NumberSpan}, so a promoted site cannot repeat
+ * a number that it never received.
  */
 public final class ReviewNumbers {
   /** The reserve of a replica in a project with no history. */
   public static final int MINIMUM_RESERVE = 20;
-
-  
 
   private static final String SUBJECT = "the review number cursor";
 
@@ -55,9 +53,7 @@ public final class ReviewNumbers {
   /** Returns the cursor with which an incarnation of the primary starts. */
   public static NumberCursor restartCursor(NumberCursor cursor, NumberSpan span) {
     NumberCursor.Builder restarted =
-        cursor.toBuilder()
-            .setNextNumber(span.start())
-            .setNextOverflowNumber(span.overflowStart());
+        cursor.toBuilder().setNextNumber(span.start()).setNextOverflowNumber(span.overflowStart());
     cursor.getLaterSkippedThroughList().forEach(number -> advanceCursor(restarted, number));
     return restarted.build();
   }
@@ -66,8 +62,6 @@ public final class ReviewNumbers {
   public static int getRangeIndex(int number) {
     return NumberSpan.containing(number).index() * 2 + (isOverflow(number) ? 1 : 0);
   }
-
-
 
   /** Tops a replica's reserve up to {@code count}, and replaces a missing overflow block. */
   public static void reserve(CommandContext context, String siteName, int count) {
@@ -316,7 +310,9 @@ public final class ReviewNumbers {
       emit(
           context,
           site,
-          NumberChange.newBuilder().setOverflowGranted(createRange(start, NumberSpan.containing(start).getOverflowBlockSize())));
+          NumberChange.newBuilder()
+              .setOverflowGranted(
+                  createRange(start, NumberSpan.containing(start).getOverflowBlockSize())));
     }
   }
 

@@ -1,7 +1,5 @@
 package dev.legate.core.number;
 
-import dev.legate.core.site.Incarnations;
-
 import static dev.legate.core.InvariantViolationException.checkInvariant;
 
 import dev.legate.core.ShardView;
@@ -9,12 +7,14 @@ import dev.legate.core.kv.Key;
 import dev.legate.core.kv.MutableTables;
 import dev.legate.core.kv.Table;
 import dev.legate.core.proto.SiteState;
+import dev.legate.core.site.Incarnations;
 
 /**
  * IDs that are unique across the installation without a round trip, and fit a JSON number.
  *
  * <p>From the most significant of 53 bits: site index (5), incarnation (10), shard (10), counter
- * (28). An incarnation with the site's first stream has 5 bits, and leaves the others to the counter.
+ * (28). An incarnation with the site's first stream has 5 bits, and leaves the others to the
+ * counter.
  */
 public final class UniqueIds {
   public static final int MAX_SITE_COUNT = 1 << 5;

@@ -57,10 +57,7 @@ public final class ActivityAnalysis {
   /** Returns whether {@code record} can change a plan. */
   public static boolean isRelevant(ProjectRecord record) {
     return record.getChangesList().stream()
-            .anyMatch(change ->
-                change.getNumbers().hasConsumed()
-                    
-                    || isBranchCreation(change))
+            .anyMatch(change -> change.getNumbers().hasConsumed() || isBranchCreation(change))
         || isManualGrant(record);
   }
 
@@ -68,8 +65,7 @@ public final class ActivityAnalysis {
     List<ReserveNumbers> refills = new ArrayList<>();
     for (SiteState site : view.state().getSitesList()) {
       if (!site.getRetired() && !site.getName().equals(view.site())) {
-        NumberReservations.planRefill(
-                site, getRate(site.getName()))
+        NumberReservations.planRefill(site, getRate(site.getName()))
             .ifPresent(count ->
                 refills.add(
                     ReserveNumbers.newBuilder().setSite(site.getName()).setCount(count).build()));

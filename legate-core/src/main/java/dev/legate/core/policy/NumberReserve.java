@@ -26,7 +26,6 @@ public record NumberReserve(
     Map<String, ReviewRate> rates = StoredActivity.readActivity(view).getReviewRatesBySiteMap();
     return state.getSitesList().stream()
         .filter(site -> !site.getRetired() && !site.getName().equals(state.getPrimary()))
-        
         .map(site ->
             new NumberReserve(
                 view.projectId(),

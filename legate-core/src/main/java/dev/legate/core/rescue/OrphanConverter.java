@@ -250,9 +250,12 @@ final class OrphanConverter {
 
   private void convertSite(SiteChange change, Orphan.Builder work) {
     // Projects follow the catalog's list of sites.
-    boolean retired = change.getRetired() || (change.hasSealed() && change.getSealed().getJoiningIncarnation() == 0);
-    if (copy.projectId() == ProjectView.CATALOG_ID && (change.hasJoinedWithIndex() || retired)) { work.addUnappliedEdits( (retired ? "retirement of the site " : "addition of the site ")
-              + change.getSite());
+    boolean retired =
+        change.getRetired()
+            || (change.hasSealed() && change.getSealed().getJoiningIncarnation() == 0);
+    if (copy.projectId() == ProjectView.CATALOG_ID && (change.hasJoinedWithIndex() || retired)) {
+      work.addUnappliedEdits(
+          (retired ? "retirement of the site " : "addition of the site ") + change.getSite());
     }
   }
 }

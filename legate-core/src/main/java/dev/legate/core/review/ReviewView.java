@@ -84,7 +84,10 @@ public final class ReviewView {
         .map(Comment::getCreated)
         .filter(stamp -> stamp.getSite().equals(project.site()) && !peer.equals(project.site()))
         .filter(stamp ->
-            !VersionVectors.covers(project.log().getOutbox(peer).getAcknowledged(), stamp.getSite(), stamp.getSequence()))
+            !VersionVectors.covers(
+                project.log().getOutbox(peer).getAcknowledged(),
+                stamp.getSite(),
+                stamp.getSequence()))
         .isPresent();
   }
 

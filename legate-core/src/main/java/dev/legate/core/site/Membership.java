@@ -1,16 +1,8 @@
 package dev.legate.core.site;
 
-import dev.legate.core.stream.Streams;
-import com.google.errorprone.annotations.CanIgnoreReturnValue;
-import dev.legate.core.number.NumberSpan;
-import dev.legate.core.proto.Seal;
-import dev.legate.core.stream.LogWriter;
-import dev.legate.core.stream.Senders;
-import java.util.List;
-import java.util.stream.IntStream;
-
 import static dev.legate.core.InvariantViolationException.checkInvariant;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.legate.core.ChangeContext;
 import dev.legate.core.CommandContext;
 import dev.legate.core.InvariantViolationException;
@@ -20,16 +12,23 @@ import dev.legate.core.lease.Leases;
 import dev.legate.core.lease.Placement;
 import dev.legate.core.lease.ScopeQueries;
 import dev.legate.core.lease.Scopes;
+import dev.legate.core.number.NumberSpan;
 import dev.legate.core.number.ReviewNumbers;
 import dev.legate.core.number.UniqueIds;
 import dev.legate.core.proto.Change;
 import dev.legate.core.proto.JoinSites;
 import dev.legate.core.proto.LeasePin;
 import dev.legate.core.proto.Refusal.Code;
+import dev.legate.core.proto.Seal;
 import dev.legate.core.proto.SiteChange;
 import dev.legate.core.proto.SiteState;
 import dev.legate.core.ref.Protection;
+import dev.legate.core.stream.LogWriter;
+import dev.legate.core.stream.Senders;
+import dev.legate.core.stream.Streams;
+import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
 
 /** The sites of a project: joining, sealing and closing. */
 public final class Membership {
@@ -69,7 +68,9 @@ public final class Membership {
         context,
         primary,
         inherited
-            ? SiteChange.newBuilder().setPromoted(self.getIncarnation()).setPromotedIndex(self.getIndex())
+            ? SiteChange.newBuilder()
+                .setPromoted(self.getIncarnation())
+                .setPromotedIndex(self.getIndex())
             : describeJoin(self));
     equipSite(context, primary);
     if (context.view().projectId() != ProjectView.CATALOG_ID) {
@@ -77,7 +78,9 @@ public final class Membership {
     }
   }
 
-  /** Adds the sites that the project lacks, and seals the incarnations that the catalog has ended. */
+  /**
+   * Adds the sites that the project lacks, and seals the incarnations that the catalog has ended.
+   */
   public static void joinSites(CommandContext context, JoinSites join) {
     context.requirePrimary("the list of sites");
     List<SiteState> members = listMembers(join);
@@ -90,7 +93,10 @@ public final class Membership {
     for (SiteState member : members) {
       Optional<SiteState> known = context.view().findSite(member.getName());
       if (known.isEmpty() && !member.getRetired()) {
-        emit(context, member.getName(), created ? describeJoin(member) : describeJoin(member).clearJoinedIncarnation());
+        emit(
+            context,
+            member.getName(),
+            created ? describeJoin(member) : describeJoin(member).clearJoinedIncarnation());
         equipSite(context, member.getName());
         // The site missed this project while it was sealed, and its copy may have orphans.
         if (!created && Incarnations.toOrdinal(member.getIncarnation()) > 0) {
@@ -120,7 +126,9 @@ public final class Membership {
     }
   }
 
-  /** Ends the stream of {@code site}, and revokes its leases and number blocks without its consent. */
+  /**
+   * Ends the stream of {@code site}, and revokes its leases and number blocks without its consent.
+   */
   public static void seal(CommandContext context, String site, int joiningIncarnation) {
     context.requirePrimary("the list of sites");
     if (site.equals(context.site())) {
@@ -140,10 +148,6 @@ public final class Membership {
       new LogWriter(context.tables(), context.site()).setStreamFault("", /* rolledBack= */ false);
     }
   }
-
-
-
-
 
   public static void setClosed(CommandContext context, boolean closed) {
     context.requirePrimary("the project's lifecycle");
@@ -178,7 +182,8 @@ public final class Membership {
       context.updateState(state ->
           state
               .setPrimary(context.record().getOrigin())
-              .setNumberCursor(ReviewNumbers.restartCursor(state.getNumberCursor(), NumberSpan.ofFounder(0))));
+              .setNumberCursor(
+                  ReviewNumbers.restartCursor(state.getNumberCursor(), NumberSpan.ofFounder(0))));
     }
     boolean concernsOrigin =
         name.equals(context.record().getOrigin())
@@ -190,7 +195,10 @@ public final class Membership {
       case JOINED_WITH_INDEX ->
           context.updateState(state ->
               state.addSites(
-                  SiteState.newBuilder().setName(name).setIndex(change.getJoinedWithIndex()).setIncarnation(change.getJoinedIncarnation())));
+                  SiteState.newBuilder()
+                      .setName(name)
+                      .setIndex(change.getJoinedWithIndex())
+                      .setIncarnation(change.getJoinedIncarnation())));
       case INCARNATION -> applyFormat5Restore(context, name, change.getIncarnation());
       case CLOSED -> context.updateSite(name, site -> site.setClosed(change.getClosed()));
       case RETIRED, SEALED -> {
@@ -206,8 +214,7 @@ public final class Membership {
       case PROMOTED -> Promotions.apply(context, change);
       case RESCUED_SEQUENCE ->
           context.updateSite(name, site -> site.setRescuedSequence(change.getRescuedSequence()));
-      case KIND_NOT_SET ->
-          throw new InvariantViolationException("unknown kind of site change");
+      case KIND_NOT_SET -> throw new InvariantViolationException("unknown kind of site change");
     }
   }
 
@@ -271,8 +278,8 @@ public final class Membership {
         ? join.getMembersList()
         : IntStream.range(0, join.getSitesCount())
             .filter(index -> !join.getSites(index).isEmpty())
-            .mapToObj(
-                index -> SiteState.newBuilder().setName(join.getSites(index)).setIndex(index).build())
+            .mapToObj(index ->
+                SiteState.newBuilder().setName(join.getSites(index)).setIndex(index).build())
             .toList();
   }
 

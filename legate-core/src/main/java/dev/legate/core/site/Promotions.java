@@ -1,6 +1,7 @@
 package dev.legate.core.site;
 
-import dev.legate.core.stream.Streams;
+import static dev.legate.core.InvariantViolationException.checkInvariant;
+
 import dev.legate.core.ChangeContext;
 import dev.legate.core.CommandContext;
 import dev.legate.core.ProjectView;
@@ -14,12 +15,12 @@ import dev.legate.core.proto.Promote;
 import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.proto.SiteChange;
 import dev.legate.core.proto.SiteState;
+import dev.legate.core.proto.Term;
 import dev.legate.core.status.MissedStatuses;
 import dev.legate.core.stream.LogWriter;
+import dev.legate.core.stream.Streams;
 import java.util.Optional;
 import java.util.TreeMap;
-import dev.legate.core.proto.Term;
-import static dev.legate.core.InvariantViolationException.checkInvariant;
 
 /**
  * The steps that make another site the primary of a project. Every survivor stores a fence, which
@@ -44,12 +45,11 @@ public final class Promotions {
       writer.setStreamFault("", /* rolledBack= */ false);
     }
     new TreeMap<>(fence.getPositionsMap())
-        .forEach(
-            (peer, applied) -> {
-              if (view.isFenced() && !view.log().state().containsOutboxes(peer)) {
-                writer.openOutbox(peer, applied, /* joiningIncarnation= */ 0);
-              }
-            });
+        .forEach((peer, applied) -> {
+          if (view.isFenced() && !view.log().state().containsOutboxes(peer)) {
+            writer.openOutbox(peer, applied, /* joiningIncarnation= */ 0);
+          }
+        });
   }
 
   /** Does nothing in a project that has the term already, or that no survivor has received. */
@@ -79,7 +79,9 @@ public final class Promotions {
     Membership.emit(
         context,
         context.site(),
-        SiteChange.newBuilder().setPromoted(term.getIncarnation()).setPromotedIndex(self.getIndex()));
+        SiteChange.newBuilder()
+            .setPromoted(term.getIncarnation())
+            .setPromotedIndex(self.getIndex()));
     if (!formerPrimary.equals(context.site())) {
       Membership.seal(context, formerPrimary, /* joiningIncarnation= */ 0);
     }
@@ -109,18 +111,15 @@ public final class Promotions {
         name,
         incarnation);
     if (context.view().findSite(name).isEmpty()) {
-      context.updateState(
-          state ->
-              state.addSites(
-                  SiteState.newBuilder().setName(name).setIndex(change.getPromotedIndex())));
+      context.updateState(state ->
+          state.addSites(SiteState.newBuilder().setName(name).setIndex(change.getPromotedIndex())));
     }
     Membership.startIncarnation(context, name, incarnation);
     NumberSpan span = NumberSpan.ofPromotion(change.getPromotedIndex(), incarnation);
-    context.updateState(
-        state ->
-            state
-                .setPrimary(name)
-                .setNumberCursor(ReviewNumbers.restartCursor(state.getNumberCursor(), span)));
+    context.updateState(state ->
+        state
+            .setPrimary(name)
+            .setNumberCursor(ReviewNumbers.restartCursor(state.getNumberCursor(), span)));
   }
 
   private static void requireUncontested(ProjectView view, Term term) {

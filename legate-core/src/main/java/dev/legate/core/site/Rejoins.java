@@ -1,6 +1,5 @@
 package dev.legate.core.site;
 
-import dev.legate.core.stream.Streams;
 import dev.legate.core.CommandContext;
 import dev.legate.core.ProjectView;
 import dev.legate.core.RefusedException;
@@ -23,6 +22,7 @@ import dev.legate.core.stream.Divergence;
 import dev.legate.core.stream.LogRetention;
 import dev.legate.core.stream.LogView;
 import dev.legate.core.stream.LogWriter;
+import dev.legate.core.stream.Streams;
 import dev.legate.core.stream.VersionVectors;
 import java.util.Optional;
 
@@ -49,12 +49,10 @@ public final class Rejoins {
   public static boolean isVerifiable(ProjectView primary, VersionVector applied) {
     LogView log = primary.log();
     return applied.getHeadsMap().entrySet().stream()
-        .allMatch(
-            head ->
-                head.getValue().equals(VersionVectors.getHead(log.getApplied(), head.getKey()))
-                    || log.findIndexEntry(
-                            Streams.getSite(head.getKey()), head.getValue().getSequence())
-                        .isPresent());
+        .allMatch(head ->
+            head.getValue().equals(VersionVectors.getHead(log.getApplied(), head.getKey()))
+                || log.findIndexEntry(Streams.getSite(head.getKey()), head.getValue().getSequence())
+                    .isPresent());
   }
 
   /** Seals a site in the catalog, in favor of its {@code joining_incarnation}. */

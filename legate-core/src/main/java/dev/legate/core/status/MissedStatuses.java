@@ -1,7 +1,5 @@
 package dev.legate.core.status;
 
-import dev.legate.core.stream.VersionVectors;
-
 import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Iterables;
 import dev.legate.core.ChangeContext;
@@ -18,6 +16,7 @@ import dev.legate.core.review.MergeRules;
 import dev.legate.core.review.ReviewEvents;
 import dev.legate.core.review.ReviewView;
 import dev.legate.core.review.Reviews;
+import dev.legate.core.stream.VersionVectors;
 import java.util.List;
 import java.util.function.Predicate;
 

@@ -17,7 +17,8 @@ public record Divergence(String origin, String description) {
       String stream = entry.getKey();
       String origin = Streams.getSite(stream);
       StreamHead head = entry.getValue();
-      if (stream.equals(view.getOwnStream()) && view.isAdmitted()
+      if (stream.equals(view.getOwnStream())
+          && view.isAdmitted()
           && head.getSequence() > log.getAppliedSequence(stream)) {
         return Optional.of(
             new Divergence(

@@ -25,8 +25,6 @@ public final class EarlyAcknowledgements {
     return tables.find(SEQUENCES, Key.of(sequence)).isPresent();
   }
 
-
-
   /** Stores the new rows, and deletes those that the stream has reached or a rewind has voided. */
   static void update(MutableTables tables, String stream, Acknowledge acknowledge) {
     long highest = tables.find(SEQUENCES, Key.EMPTY).orElse(0L);

@@ -45,7 +45,9 @@ public final class EarlyRecords {
     }
     for (ByteString encoded : command.getEncodedRecordsList()) {
       ProjectRecord record = LoggedRecord.decode(encoded);
-      if (view.isFenced() || !Senders.mayDeliver(view, Senders.getSender(context.command(), sender), record) || (Senders.isOrphan(view, record) && !isApplied(view, encoded))
+      if (view.isFenced()
+          || !Senders.mayDeliver(view, Senders.getSender(context.command(), sender), record)
+          || (Senders.isOrphan(view, record) && !isApplied(view, encoded))
           || view.log().hasOtherRecordAt(record, encoded)
           || record.getProjectId() != view.projectId()
           || record.getFormatVersion() > FormatVersion.CURRENT) {
@@ -129,6 +131,4 @@ public final class EarlyRecords {
   private static Key createKey(ByteString encoded) {
     return Key.of(HexFormat.of().formatHex(LoggedRecord.computeHash(encoded).toByteArray()));
   }
-
-
 }

@@ -96,8 +96,8 @@ public final class LogRetention {
   }
 
   /**
-   * Erases a bounded part of a rejoining site's rows, which then arrive again. Its objects stay. Refuses
-   * once that is done, or if the copy has changed since it was rescued.
+   * Erases a bounded part of a rejoining site's rows, which then arrive again. Its objects stay.
+   * Refuses once that is done, or if the copy has changed since it was rescued.
    */
   public static void discardHistory(WriteBuffer buffer, String site, Command command) {
     MutableTables tables = new MutableTables(buffer, command.getProjectId());

@@ -1,8 +1,5 @@
 package dev.legate.core.stream;
 
-import dev.legate.core.proto.SiteState;
-import dev.legate.core.site.Incarnations;
-
 import com.google.protobuf.ByteString;
 import dev.legate.core.FormatVersion;
 import dev.legate.core.RefusedException;
@@ -17,10 +14,12 @@ import dev.legate.core.proto.ObjectPayload;
 import dev.legate.core.proto.OutboxState;
 import dev.legate.core.proto.ProjectRecord;
 import dev.legate.core.proto.Refusal.Code;
+import dev.legate.core.proto.SiteState;
 import dev.legate.core.proto.StreamHead;
 import dev.legate.core.proto.StreamIndexEntry;
 import dev.legate.core.proto.VersionVector;
 import dev.legate.core.request.RequestView;
+import dev.legate.core.site.Incarnations;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Predicate;
@@ -89,7 +88,8 @@ public final class LogView {
         .getHeadsMap()
         .forEach((stream, head) -> {
           long sequence = head.getSequence();
-          while (sequence > Streams.getBase(stream) && findIndexEntry(Streams.getSite(stream), sequence)
+          while (sequence > Streams.getBase(stream)
+              && findIndexEntry(Streams.getSite(stream), sequence)
                   .filter(entry -> entry.getPosition() <= position)
                   .isEmpty()) {
             sequence--;
@@ -225,11 +225,11 @@ public final class LogView {
     return state().getSnapshotHistory().getHeadsMap().entrySet().stream()
         .anyMatch(head -> {
           String stream = head.getKey();
-              // The records of an unfinished snapshot are not applied.
-              long sequence = Math.min(head.getValue().getSequence(), getAppliedSequence(stream));
-              return sequence > VersionVectors.getSequence(peerVector, stream)
-                  && findIndexEntry(Streams.getSite(stream), sequence).isEmpty();
-            });
+          // The records of an unfinished snapshot are not applied.
+          long sequence = Math.min(head.getValue().getSequence(), getAppliedSequence(stream));
+          return sequence > VersionVectors.getSequence(peerVector, stream)
+              && findIndexEntry(Streams.getSite(stream), sequence).isEmpty();
+        });
   }
 
   /** Returns the position up to which every peer has acknowledged all entries. */
@@ -247,7 +247,9 @@ public final class LogView {
         .filter(head ->
             head.getValue().getSequence() > VersionVectors.getSequence(peerVector, head.getKey()))
         .mapToLong(head ->
-            findIndexEntry(Streams.getSite(head.getKey()), VersionVectors.getSequence(peerVector, head.getKey()) + 1)
+            findIndexEntry(
+                    Streams.getSite(head.getKey()),
+                    VersionVectors.getSequence(peerVector, head.getKey()) + 1)
                 .map(StreamIndexEntry::getPosition)
                 .orElse(0L));
   }

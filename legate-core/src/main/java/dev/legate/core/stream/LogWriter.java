@@ -1,9 +1,5 @@
 package dev.legate.core.stream;
 
-import dev.legate.core.site.Incarnations;
-import java.util.Optional;
-import dev.legate.core.proto.Term;
-
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.ByteString;
 import dev.legate.core.FormatVersion;
@@ -26,9 +22,12 @@ import dev.legate.core.proto.SiteState;
 import dev.legate.core.proto.StoredFile;
 import dev.legate.core.proto.StreamHead;
 import dev.legate.core.proto.StreamIndexEntry;
+import dev.legate.core.proto.Term;
 import dev.legate.core.proto.VersionVector;
 import dev.legate.core.request.RequestTable;
+import dev.legate.core.site.Incarnations;
 import java.util.List;
+import java.util.Optional;
 
 /** Appends to a project's log and keeps each peer's outbox counters. */
 public final class LogWriter {
@@ -103,7 +102,8 @@ public final class LogWriter {
           previous.containsOutboxes(peer)
               ? previous.getOutboxesOrThrow(peer).toBuilder()
               : countPending(
-                  // A replica has no outbox until its admission, and has only the primary's records.
+                  // A replica has no outbox until its admission, and has only the primary's
+                  // records.
                   view.isPrimary() ? VersionVector.getDefaultInstance() : previous.getApplied(),
                   previous.getApplied());
       if (peer.equals(sender)) {
@@ -140,7 +140,8 @@ public final class LogWriter {
     EarlyAcknowledgements.update(tables, view.getOwnStream(), acknowledge);
     OutboxState.Builder updated =
         acknowledge.getRewind()
-            ? countPending(acknowledge.getApplied(), previous.getApplied()).setJoiningIncarnation(log.getOutbox(acknowledge.getPeer()).getJoiningIncarnation())
+            ? countPending(acknowledge.getApplied(), previous.getApplied())
+                .setJoiningIncarnation(log.getOutbox(acknowledge.getPeer()).getJoiningIncarnation())
             : advanceOutbox(
                 log.getOutbox(acknowledge.getPeer()).toBuilder(), acknowledge.getApplied());
     LogState.Builder state = previous.toBuilder();
@@ -174,7 +175,10 @@ public final class LogWriter {
     }
   }
 
-  /** Replaces the fence, if {@code fence} is present, and deletes it otherwise. Deletes all outboxes. */
+  /**
+   * Replaces the fence, if {@code fence} is present, and deletes it otherwise. Deletes all
+   * outboxes.
+   */
   public void replaceFence(Optional<Term> fence) {
     LogState.Builder state = log.state().toBuilder().clearFence().clearFencedVector();
     fence.ifPresent(term -> state.setFence(term).setFencedVector(state.getApplied()));
@@ -195,8 +199,6 @@ public final class LogWriter {
             .build());
     putState(state);
   }
-
-
 
   public void advancePruneEpoch(PruneObjects prune) {
     LogState state = log.state();
@@ -306,7 +308,12 @@ public final class LogWriter {
     outbox.setPendingRecords(VersionVectors.countUncovered(acknowledged, through));
     through
         .getHeadsMap()
-        .forEach((stream, head) -> tables.scanRange( LogView.STREAM_INDEX, Key.of(Streams.getSite(stream)).add(VersionVectors.getSequence(acknowledged, stream) + 1), Key.of(Streams.getSite(stream)).add(head.getSequence()),
+        .forEach((stream, head) ->
+            tables.scanRange(
+                LogView.STREAM_INDEX,
+                Key.of(Streams.getSite(stream))
+                    .add(VersionVectors.getSequence(acknowledged, stream) + 1),
+                Key.of(Streams.getSite(stream)).add(head.getSequence()),
                 ScanOrder.ASCENDING,
                 entry -> {
                   outbox.setPendingBytes(outbox.getPendingBytes() + entry.getTransferBytes());

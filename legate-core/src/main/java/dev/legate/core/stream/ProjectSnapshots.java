@@ -96,7 +96,8 @@ public final class ProjectSnapshots {
     ProjectSnapshotChunk chunk = command.getInstallSnapshot();
     MutableTables tables = new MutableTables(buffer, projectId);
     Senders.requireAdopted(tables, site, command);
-    if (command.hasSender() && !Senders.mayRelay(new ProjectView(tables, site), command.getSender())) {
+    if (command.hasSender()
+        && !Senders.mayRelay(new ProjectView(tables, site), command.getSender())) {
       throw new RefusedException(
           Code.FORBIDDEN,
           "%s accepts no snapshot from %s".formatted(site, command.getSender().getSite()));
@@ -186,7 +187,10 @@ public final class ProjectSnapshots {
             .setLogicalTime(Math.max(log.getLogicalTime(), chunk.getLogicalTime()))
             .build());
     new LogWriter(tables, site).recountOutboxes();
-    String sender = command.hasSender() ? command.getSender().getSite() : new ProjectView(tables, site).state().getPrimary();
+    String sender =
+        command.hasSender()
+            ? command.getSender().getSite()
+            : new ProjectView(tables, site).state().getPrimary();
     new LogWriter(tables, site)
         .acknowledge(
             Acknowledge.newBuilder().setPeer(sender).setApplied(chunk.getApplied()).build());

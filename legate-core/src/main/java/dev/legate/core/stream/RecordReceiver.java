@@ -1,7 +1,5 @@
 package dev.legate.core.stream;
 
-import dev.legate.core.proto.Command;
-
 import static dev.legate.core.InvariantViolationException.checkInvariant;
 
 import dev.legate.core.ChangeAppliers;
@@ -14,14 +12,13 @@ import dev.legate.core.kv.MutableTables;
 import dev.legate.core.lease.Leases;
 import dev.legate.core.proto.ApplyRecord;
 import dev.legate.core.proto.Change;
+import dev.legate.core.proto.Command;
 import dev.legate.core.proto.LogState;
 import dev.legate.core.proto.ObjectPayload;
 import dev.legate.core.proto.ProjectRecord;
 import dev.legate.core.proto.Refusal.Code;
-import dev.legate.core.proto.SiteState;
 import dev.legate.core.review.ReceivedVotes;
 import dev.legate.core.site.Membership;
-import dev.legate.core.site.Retirement;
 import dev.legate.core.status.MissedStatuses;
 import java.util.List;
 
@@ -49,8 +46,6 @@ public final class RecordReceiver {
   public ProjectRecord record() {
     return record;
   }
-
-
 
   public boolean isDuplicate() {
     view.log().requireRunning();
@@ -97,17 +92,17 @@ public final class RecordReceiver {
     if (Senders.isOrphan(view, record)) {
       throw new RefusedException(
           Code.STREAM_GAP,
-          "record %d of %s is beyond the seal of its stream".formatted(record.getSequence(), origin));
+          "record %d of %s is beyond the seal of its stream"
+              .formatted(record.getSequence(), origin));
     }
   }
-
-
 
   public LoggedRecord apply(ObjectPayload payload, long arrivalMillis) {
     checkInvariant(
         record
             .getPreviousHash()
-            .equals(VersionVectors.getHead(view.log().getApplied(), Streams.getName(record)).getHash()),
+            .equals(
+                VersionVectors.getHead(view.log().getApplied(), Streams.getName(record)).getHash()),
         "%s was rolled back: its record %d breaks the hash chain",
         record.getOrigin(),
         record.getSequence());

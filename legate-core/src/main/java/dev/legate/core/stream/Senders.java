@@ -4,8 +4,8 @@ import dev.legate.core.ProjectView;
 import dev.legate.core.kv.MutableTables;
 import dev.legate.core.proto.Command;
 import dev.legate.core.proto.ProjectRecord;
-import dev.legate.core.site.Incarnations;
 import dev.legate.core.proto.Term;
+import dev.legate.core.site.Incarnations;
 
 /** Decides which site may deliver which records to a copy. */
 public final class Senders {
@@ -46,7 +46,8 @@ public final class Senders {
       // A promotion continues only with the sites that it has fenced.
       return view.isAdmitted() && !view.isFenced();
     }
-    return view.findSite(record.getOrigin()).isEmpty() || view.isSealed(record.getOrigin(), record.getSequence());
+    return view.findSite(record.getOrigin()).isEmpty()
+        || view.isSealed(record.getOrigin(), record.getSequence());
   }
 
   /** Returns {@code site} with the incarnation that {@code command} reports for its sender. */

@@ -74,7 +74,6 @@ public final class VersionVectors {
     return count;
   }
 
-
   /** Returns the later head of each stream. */
   public static VersionVector merge(VersionVector vector, VersionVector other) {
     VersionVector merged = vector;

@@ -2,6 +2,7 @@ package dev.legate.core.catalog;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.legate.core.TestFailovers;
 import dev.legate.core.TestSite;
 import dev.legate.core.proto.Command;
 import dev.legate.core.proto.JoinSites;
@@ -9,6 +10,7 @@ import dev.legate.core.proto.Project;
 import dev.legate.core.proto.Project.Lifecycle;
 import dev.legate.core.proto.ProjectSpec;
 import dev.legate.core.proto.Refusal.Code;
+import dev.legate.core.site.Incarnations;
 import org.junit.jupiter.api.Test;
 
 class ProjectSpecsTest {
@@ -62,7 +64,8 @@ class ProjectSpecsTest {
   @Test
   void restoredPrimaryAppliesALowerVersion() {
     frankfurt.accept(buildCommand(3, Lifecycle.ARCHIVED));
-    frankfurt.incarnation = 1;
+    frankfurt.incarnation = Incarnations.FIRST;
+    TestFailovers.promoteSite(frankfurt, Incarnations.FIRST);
 
     frankfurt.accept(buildCommand(2, Lifecycle.ACTIVE));
 
@@ -74,7 +77,9 @@ class ProjectSpecsTest {
     frankfurt.accept(buildCommand(1, Lifecycle.ACTIVE));
     frankfurt.accept(buildCommand(2, Lifecycle.ARCHIVING));
     frankfurt.expectRefusal(buildCommand(3, Lifecycle.ACTIVE), Code.CONFLICT);
-    sharedSpec.addRetiredSites("bangalore").getSitesBuilder().setSites(1, "");
+    JoinSites.Builder sites = sharedSpec.getSitesBuilder().setPrimary("frankfurt");
+    sites.addMembersBuilder().setName("frankfurt");
+    sites.addMembersBuilder().setName("bangalore").setIndex(1).setRetired(true);
 
     frankfurt.accept(buildCommand(3, Lifecycle.ACTIVE));
 

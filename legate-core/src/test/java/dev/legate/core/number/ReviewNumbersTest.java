@@ -1,25 +1,23 @@
 package dev.legate.core.number;
 
-import com.google.common.collect.RangeSet;
-import com.google.common.collect.TreeRangeSet;
-import com.google.common.collect.Range;
-import com.google.common.collect.Range;
-import com.google.common.primitives.Ints;
-import dev.legate.core.TestFailovers;
-import dev.legate.core.proto.SiteState;
-import dev.legate.core.site.Incarnations;
-import java.util.Collections;
-import java.util.HashSet;
-import java.util.Set;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Range;
+import com.google.common.collect.RangeSet;
+import com.google.common.collect.TreeRangeSet;
+import com.google.common.primitives.Ints;
+import dev.legate.core.TestFailovers;
 import dev.legate.core.TwoSiteFixture;
 import dev.legate.core.proto.Command;
 import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.proto.ReserveNumbers;
+import dev.legate.core.proto.SiteState;
+import dev.legate.core.site.Incarnations;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 

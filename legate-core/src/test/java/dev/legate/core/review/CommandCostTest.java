@@ -17,6 +17,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.legate.core.CommandCosts;
 import dev.legate.core.LfsLocks;
+import dev.legate.core.TestFailovers;
 import dev.legate.core.TestSite;
 import dev.legate.core.TwoSiteFixture;
 import dev.legate.core.mergequeue.MergeQueueView;
@@ -33,11 +34,14 @@ import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.proto.Review;
 import dev.legate.core.proto.ReviewCommand;
 import dev.legate.core.proto.ReviewEdit;
+import dev.legate.core.proto.SiteState;
 import dev.legate.core.proto.StoredFile;
+import dev.legate.core.proto.Term;
 import dev.legate.core.proto.TrimLog;
 import dev.legate.core.proto.UploadedCommit;
 import dev.legate.core.proto.Verdict;
 import dev.legate.core.proto.WriteStamp;
+import dev.legate.core.site.Incarnations;
 import dev.legate.core.stream.ProjectSnapshots;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -66,7 +70,8 @@ class CommandCostTest extends TwoSiteFixture {
             KindCase.STORE_RECORD_PART,
             KindCase.TRIM_LOG,
             KindCase.PURGE_PROJECT,
-            KindCase.ADMIT_SITE, KindCase.DISCARD_HISTORY,
+            KindCase.ADMIT_SITE,
+            KindCase.DISCARD_HISTORY,
             KindCase.INSTALL_SNAPSHOT,
             KindCase.PLACEMENT_STEP));
   }
@@ -143,7 +148,8 @@ class CommandCostTest extends TwoSiteFixture {
       bangalore.accept(bangalore.buildUpload());
     }
     TestFailovers.sealSite(bangalore, frankfurt);
-    Command.Builder step = Command.newBuilder().setDiscardHistory(bangalore.view().log().getApplied());
+    Command.Builder step =
+        Command.newBuilder().setDiscardHistory(bangalore.view().log().getApplied());
 
     int stepCount = 0;
     while (stepCount < 100 && !bangalore.apply(step).hasRefusal()) {
@@ -276,11 +282,11 @@ class CommandCostTest extends TwoSiteFixture {
       measure(command -> command.setSkipNumbersThrough(5000));
       measure(command -> command.getWriteSettingBuilder().setKey("webhook/1"));
       measure(command -> command.getWriteDraftBuilder().getDraftBuilder().setBody("Draft"));
-      
+
       measure(command ->
           command.setAttemptId("attempt").getRequestStepBuilder().setCloseWithReason("canceled"));
       measure(command -> command.setExpireRequests(true));
-      
+
       measure(command -> command.setClearStreamFault(true));
       measure(command -> {
         Orphan.Builder orphan =
@@ -316,8 +322,15 @@ class CommandCostTest extends TwoSiteFixture {
       measure(command -> command.setApplySpec(ProjectSpec.newBuilder().setClosed(true)));
       costs.measure(frankfurt, Command.newBuilder().setRetireSite(bangalore.name));
       bangalore.incarnation = Incarnations.FIRST;
-      costs.measure(frankfurt, Command.newBuilder().setSealSite(SiteState.newBuilder().setName(bangalore.name).setJoiningIncarnation(bangalore.incarnation)));
-      costs.measure(bangalore, Command.newBuilder().setAdoptHistory(bangalore.view().log().getApplied()));
+      costs.measure(
+          frankfurt,
+          Command.newBuilder()
+              .setSealSite(
+                  SiteState.newBuilder()
+                      .setName(bangalore.name)
+                      .setJoiningIncarnation(bangalore.incarnation)));
+      costs.measure(
+          bangalore, Command.newBuilder().setAdoptHistory(bangalore.view().log().getApplied()));
       Term term = TestFailovers.createTerm(frankfurt, Incarnations.FIRST);
       costs.measure(frankfurt, TestFailovers.buildFence(term));
       costs.measure(frankfurt, TestFailovers.buildPromotion(frankfurt, term));

@@ -1,12 +1,11 @@
 package dev.legate.core.review;
 
-import dev.legate.core.TestFailovers;
-
 import static dev.legate.core.review.ReviewCommands.BEN;
 import static dev.legate.core.review.ReviewCommands.buildQueuedVote;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.legate.core.LocalEntries;
+import dev.legate.core.TestFailovers;
 import dev.legate.core.TestSite;
 import dev.legate.core.TwoSiteFixture;
 import dev.legate.core.kv.MemoryStore;

@@ -1,10 +1,9 @@
 package dev.legate.core.review;
 
-import dev.legate.core.TestFailovers;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Splitter;
+import dev.legate.core.TestFailovers;
 import dev.legate.core.TestSite;
 import dev.legate.core.TwoSiteFixture;
 import dev.legate.core.mergequeue.MergeQueueView;

@@ -1,7 +1,5 @@
 package dev.legate.core.review;
 
-import dev.legate.core.TestFailovers;
-
 import static dev.legate.core.TestSite.formatId;
 import static dev.legate.core.review.ReviewCommands.ASHA;
 import static dev.legate.core.review.ReviewCommands.BEN;
@@ -11,6 +9,7 @@ import static dev.legate.core.review.ReviewCommands.buildMerge;
 import static dev.legate.core.review.ReviewCommands.buildVote;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.legate.core.TestFailovers;
 import dev.legate.core.TestSite;
 import dev.legate.core.TwoSiteFixture;
 import dev.legate.core.kv.Key;

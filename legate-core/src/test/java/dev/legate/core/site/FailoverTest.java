@@ -1,24 +1,5 @@
 package dev.legate.core.site;
 
-import dev.legate.core.ShardView;
-import dev.legate.core.TwoSiteFixture;
-import dev.legate.core.kv.MemoryStore;
-import dev.legate.core.proto.Command;
-import dev.legate.core.proto.JoinSites;
-import dev.legate.core.proto.ProtectionRule;
-import dev.legate.core.proto.RefHistoryEntry;
-import dev.legate.core.proto.RefState;
-import dev.legate.core.proto.Refusal.Code;
-import dev.legate.core.proto.ScopeList;
-import dev.legate.core.proto.Term;
-import dev.legate.core.ref.RefNames;
-import dev.legate.core.review.ReviewView;
-import dev.legate.core.TestSite;
-import java.util.List;
-import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
-
 import static dev.legate.core.TestFailovers.admitSite;
 import static dev.legate.core.TestFailovers.buildAdmission;
 import static dev.legate.core.TestFailovers.buildFence;
@@ -29,8 +10,26 @@ import static dev.legate.core.TestFailovers.rejoinSite;
 import static dev.legate.core.TestFailovers.sealSite;
 import static dev.legate.core.TestSite.formatId;
 import static dev.legate.core.site.Incarnations.FIRST;
+import static org.assertj.core.api.Assertions.assertThat;
 
-
+import dev.legate.core.ShardView;
+import dev.legate.core.TestSite;
+import dev.legate.core.TwoSiteFixture;
+import dev.legate.core.kv.MemoryStore;
+import dev.legate.core.proto.Command;
+import dev.legate.core.proto.JoinSites;
+import dev.legate.core.proto.ProjectSpec;
+import dev.legate.core.proto.ProtectionRule;
+import dev.legate.core.proto.RefHistoryEntry;
+import dev.legate.core.proto.RefState;
+import dev.legate.core.proto.Refusal.Code;
+import dev.legate.core.proto.ScopeList;
+import dev.legate.core.proto.Term;
+import dev.legate.core.ref.RefNames;
+import dev.legate.core.review.ReviewView;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 
 class FailoverTest extends TwoSiteFixture {
   private final TestSite austin = new TestSite("austin");
@@ -39,7 +38,8 @@ class FailoverTest extends TwoSiteFixture {
   void addThirdSite() {
     frankfurt.accept(
         Command.newBuilder()
-            .setJoinSites(JoinSites.newBuilder().addAllSites(List.of("frankfurt", "bangalore", "austin"))));
+            .setJoinSites(
+                JoinSites.newBuilder().addAllSites(List.of("frankfurt", "bangalore", "austin"))));
     frankfurt.deliverTo(bangalore);
     frankfurt.deliverTo(austin);
   }
@@ -172,7 +172,8 @@ class FailoverTest extends TwoSiteFixture {
     austin.accept(austin.buildPush("austin/topic", 2));
     austin.deliverTo(frankfurt);
     frankfurt.accept(
-        Command.newBuilder().setRecallScopes(ScopeList.newBuilder().addScopes("refs/heads/austin/topic")));
+        Command.newBuilder()
+            .setRecallScopes(ScopeList.newBuilder().addScopes("refs/heads/austin/topic")));
     sealSite(austin, frankfurt);
 
     austin.expectRefusal(frankfurt.buildDeliveries(austin).getFirst(), Code.UNAVAILABLE);
@@ -190,7 +191,8 @@ class FailoverTest extends TwoSiteFixture {
   void branchThatWasProtectedDuringTheSealStaysAtThePrimary() {
     frankfurt.grant("refs/heads/release", austin);
     sealSite(austin, frankfurt);
-    frankfurt.accept(Command.newBuilder().setProtect(ProtectionRule.newBuilder().setPattern("release")));
+    frankfurt.accept(
+        Command.newBuilder().setProtect(ProtectionRule.newBuilder().setPattern("release")));
 
     admitSite(austin, frankfurt);
 
@@ -202,7 +204,10 @@ class FailoverTest extends TwoSiteFixture {
   void outdatedListOfSitesSealsNoLaterIncarnation() {
     frankfurt.accept(Command.newBuilder().setRetireSite("austin"));
     JoinSites outdated =
-        JoinSites.newBuilder().setPrimary("frankfurt").addAllMembers(frankfurt.view().state().getSitesList()).build();
+        JoinSites.newBuilder()
+            .setPrimary("frankfurt")
+            .addAllMembers(frankfurt.view().state().getSitesList())
+            .build();
     rejoinSite(austin, frankfurt);
 
     frankfurt.accept(Command.newBuilder().setJoinSites(outdated));

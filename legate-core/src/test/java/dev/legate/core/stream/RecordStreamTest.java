@@ -1,10 +1,9 @@
 package dev.legate.core.stream;
 
-import dev.legate.core.TestFailovers;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.legate.core.ShardView;
+import dev.legate.core.TestFailovers;
 import dev.legate.core.TestSite;
 import dev.legate.core.TwoSiteFixture;
 import dev.legate.core.kv.MemoryStore;
@@ -14,6 +13,7 @@ import dev.legate.core.proto.ProjectRecord;
 import dev.legate.core.proto.ProjectSnapshotChunk;
 import dev.legate.core.proto.ProjectSpec;
 import dev.legate.core.proto.RefHistoryEntry;
+import dev.legate.core.proto.RefState;
 import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.proto.TrimLog;
 import dev.legate.core.proto.VersionVector;
@@ -135,8 +135,7 @@ class RecordStreamTest extends TwoSiteFixture {
         Command.newBuilder()
             .setInstallSnapshot(
                 ProjectSnapshots.readChunk(
-                        frankfurt.view(), frankfurt.view().log().getApplied(), null, 1 << 20)
-                    ));
+                    frankfurt.view(), frankfurt.view().log().getApplied(), null, 1 << 20)));
     bangalore.deliverTo(frankfurt);
 
     assertThat(frankfurt.view().isClosedEverywhere()).isTrue();

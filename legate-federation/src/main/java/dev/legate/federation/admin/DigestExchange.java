@@ -32,7 +32,7 @@ public final class DigestExchange {
 
   private static final SiteMethod<DigestRequest, DigestList> EXCHANGE =
       new SiteMethod<>("ExchangeDigests", DigestRequest.parser(), DigestList.parser());
-  
+
   private static final RpcMethod<DigestRequest, DigestList> DIGEST =
       RpcMethod.unary(
           "Federation/Digest", DigestRequest.getDefaultInstance(), DigestList.getDefaultInstance());
@@ -54,12 +54,11 @@ public final class DigestExchange {
     this.queries =
         new ShardQueries<>(
             site, cluster, DIGEST, config.progressTimeout(), this::digestHeldProjects);
-    
+
     transport.register(
         EXCHANGE,
         SiteTransport.Callers.PEERS,
         (sender, _, request) -> {
-          
           return digestProjects(request.toBuilder().setPeer(sender).build()).toBuilder()
               .putAllStalls(request.getScanRefs() ? monitor.listStalls(sender) : Map.of())
               .build();
@@ -76,12 +75,6 @@ public final class DigestExchange {
             .mapToLong(Project::getId));
   }
 
-
-
-
-
-
-
   /** Exchanges the digests of at most {@link #PROJECTS_PER_PAGE} projects. */
   List<DigestPair> compare(String peer, List<Long> projectIds, boolean scanRefs) {
     DigestRequest.Builder request = DigestRequest.newBuilder().setScanRefs(scanRefs);
@@ -90,7 +83,9 @@ public final class DigestExchange {
     DigestList response =
         transport
             .openRoute(peer, CATALOG_ID)
-            .sendBulk(EXCHANGE, DigestRequest.newBuilder().setScanRefs(scanRefs).addAllDigests(sent).build());
+            .sendBulk(
+                EXCHANGE,
+                DigestRequest.newBuilder().setScanRefs(scanRefs).addAllDigests(sent).build());
     List<ProjectDigest> remote = response.getDigestsList();
     List<ProjectDigest> local =
         digestProjects(request.setPeer(peer).clearDigests().addAllDigests(remote).build())
@@ -105,10 +100,6 @@ public final class DigestExchange {
                     Optional.ofNullable(response.getStallsMap().get(ours.getProjectId()))))
         .toList();
   }
-
-
-
-
 
   /** Returns this site's digests in the order of their project IDs. */
   private DigestList digestProjects(DigestRequest request) {
@@ -132,7 +123,8 @@ public final class DigestExchange {
       checkPeerDigests(request, incarnation);
     }
     DigestList.Builder response = DigestList.newBuilder();
-    readProjects(request, (_, view) -> response.addDigests(computeDigest(view, incarnation, request)));
+    readProjects(
+        request, (_, view) -> response.addDigests(computeDigest(view, incarnation, request)));
     return response.build();
   }
 
@@ -145,8 +137,6 @@ public final class DigestExchange {
         ? ProjectDigest.newBuilder().setProjectId(view.projectId()).build()
         : Handshake.computeDigest(view, incarnation, request);
   }
-
-
 
   private void checkPeerDigests(DigestRequest request, int incarnation) {
     List<Command> commands = new ArrayList<>();
@@ -163,8 +153,6 @@ public final class DigestExchange {
       cluster.submitAll(commands);
     }
   }
-
-
 
   private void readProjects(DigestRequest request, BiConsumer<ProjectDigest, ProjectView> action) {
     queries.readProjects(request.getDigestsList(), ProjectDigest::getProjectId, action);

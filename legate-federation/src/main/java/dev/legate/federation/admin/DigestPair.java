@@ -10,16 +10,14 @@ public record DigestPair(ProjectDigest local, ProjectDigest remote, Optional<Str
     return local.getProjectId();
   }
 
-  /** Returns whether this site lacks records that it has written, or has acknowledged to the peer. */
+  /**
+   * Returns whether this site lacks records that it has written, or has acknowledged to the peer.
+   */
   boolean provesRollback() {
     return local.getRolledBack()
         || (!remote.getUnadmitted()
             && !VersionVectors.covers(local.getApplied(), remote.getAcknowledged()));
   }
-
-
-
-
 
   String getStreamFault() {
     return local.getStreamFault().isEmpty() ? remote.getStreamFault() : local.getStreamFault();

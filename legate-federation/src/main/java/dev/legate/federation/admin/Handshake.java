@@ -20,10 +20,6 @@ import java.util.function.Predicate;
 public final class Handshake {
   private Handshake() {}
 
-
-
-
-
   /** Returns the command that stops a project whose history differs from the peer's. */
   public static Optional<Acknowledge> planCheck(
       ProjectView view, int incarnation, String peer, ProjectDigest peerDigest) {
@@ -33,9 +29,8 @@ public final class Handshake {
         .filter(acknowledge -> Divergence.find(view, acknowledge).isPresent());
   }
 
-
-
-  public static ProjectDigest computeDigest(ProjectView view, int incarnation, DigestRequest request) {
+  public static ProjectDigest computeDigest(
+      ProjectView view, int incarnation, DigestRequest request) {
     LogState log = view.log().state();
     return ProjectDigest.newBuilder()
         .setProjectId(view.projectId())

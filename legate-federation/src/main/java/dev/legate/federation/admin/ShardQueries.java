@@ -3,32 +3,31 @@ package dev.legate.federation.admin;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Multimaps;
+import com.google.protobuf.Message;
 import dev.legate.cluster.ProjectHandle;
 import dev.legate.cluster.ShardHandle;
-import dev.legate.core.ProjectView;
-import dev.legate.core.placement.ProjectPlacements;
-import java.util.HashMap;
-import java.util.function.BiConsumer;
-import java.util.function.ToLongFunction;
-
-import com.google.protobuf.Message;
 import dev.legate.cluster.ShardLocation;
 import dev.legate.cluster.SiteCluster;
 import dev.legate.cluster.concurrent.Parallel;
 import dev.legate.cluster.rpc.RpcException;
 import dev.legate.cluster.rpc.RpcMethod;
+import dev.legate.core.ProjectView;
 import dev.legate.core.RefusedException;
+import dev.legate.core.placement.ProjectPlacements;
 import dev.legate.core.proto.Refusal.Code;
 import dev.legate.federation.site.LocalSite;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.function.Function;
+import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 
 /** Runs a query on nodes of this site, with one request for each node that it involves. */
@@ -114,8 +113,8 @@ public final class ShardQueries<Q extends Message, R extends Message> {
   }
 
   /**
-   * Reads each shard of a handler's {@code items} once. A project that is moving is read separately,
-   * after its handover.
+   * Reads each shard of a handler's {@code items} once. A project that is moving is read
+   * separately, after its handover.
    */
   public <T> void readProjects(
       List<T> items, ToLongFunction<T> getProjectId, BiConsumer<T, ProjectView> action) {

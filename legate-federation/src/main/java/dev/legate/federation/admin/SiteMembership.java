@@ -1,7 +1,5 @@
 package dev.legate.federation.admin;
 
-import java.time.Duration;
-
 import static com.google.common.base.Preconditions.checkArgument;
 import static dev.legate.core.ProjectView.CATALOG_ID;
 import static dev.legate.core.RefusedException.requireAccepted;
@@ -22,6 +20,7 @@ import dev.legate.federation.proto.SiteAddresses;
 import dev.legate.federation.site.LocalSite;
 import dev.legate.federation.site.Topology;
 import dev.legate.storage.scheduler.Scheduler;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 
@@ -44,14 +43,14 @@ public final class SiteMembership {
       FederationConfig config,
       Scheduler scheduler,
       Links links,
-ProjectReconciler reconciler,
+      ProjectReconciler reconciler,
       Delegator delegator) {
     this.site = site;
     this.cluster = cluster;
     this.config = config;
     this.scheduler = scheduler;
     this.links = links;
-this.reconciler = reconciler;
+    this.reconciler = reconciler;
     this.delegator = delegator;
   }
 
@@ -78,18 +77,23 @@ this.reconciler = reconciler;
     SiteAddresses addresses =
         SiteAddresses.newBuilder().putAllAddressesByNode(addressesByNode).build();
     site.writeLocal(CATALOG_ID, LocalEntries.putMessage(Links.ADDRESSES_PREFIX + name, addresses));
-    
+
     commitToCatalog(
         site.newCommand(CATALOG_ID)
             .setActor(actor)
             .setWriteSetting(
                 LocalEntries.putMessage(Links.formatAddressesSetting(name), addresses)));
-    if (topology.findMember(name).isEmpty()) { delegator.revokeForSite(name);
+    if (topology.findMember(name).isEmpty()) {
+      delegator.revokeForSite(name);
       commitToCatalog(
           site.newCommand(CATALOG_ID)
               .setActor(actor)
-              .setJoinSites(topology.toJoinSites().toBuilder()
-                      .addMembers(SiteState.newBuilder().setName(name).setIndex(topology.members().getLast().getIndex() + 1))));
+              .setJoinSites(
+                  topology.toJoinSites().toBuilder()
+                      .addMembers(
+                          SiteState.newBuilder()
+                              .setName(name)
+                              .setIndex(topology.members().getLast().getIndex() + 1))));
     }
   }
 
@@ -109,7 +113,10 @@ this.reconciler = reconciler;
   /** Lets replicas reach each other, whose addresses only the primary's configuration has. */
   private void publishAddresses() {
     Topology topology = site.topology();
-    if (!site.isCoordinator() || !topology.isPrimary() || topology.listPeers().size() < 2 || !site.isSettled()) {
+    if (!site.isCoordinator()
+        || !topology.isPrimary()
+        || topology.listPeers().size() < 2
+        || !site.isSettled()) {
       return;
     }
     for (String peer : topology.listPeers()) {

@@ -1,7 +1,5 @@
 package dev.legate.federation.admin;
 
-import dev.legate.federation.proto.SiteReport;
-
 import static dev.legate.core.ProjectView.CATALOG_ID;
 
 import com.google.common.collect.Iterables;
@@ -22,6 +20,7 @@ import dev.legate.federation.proto.LinkState;
 import dev.legate.federation.proto.NodeReport;
 import dev.legate.federation.proto.OutboxTotals;
 import dev.legate.federation.proto.ReportRequest;
+import dev.legate.federation.proto.SiteReport;
 import dev.legate.federation.site.LocalSite;
 import dev.legate.federation.site.Topology;
 import dev.legate.federation.stream.StreamScheduler;
@@ -85,7 +84,9 @@ public final class SiteMonitor {
     this.meters = meters;
     this.reporter = new NodeReporter(site, cluster, clock, links, streams, meters);
     this.queries = new ShardQueries<>(site, cluster, REPORT, SHARD_TIMEOUT, reporter::createReport);
-    Gauge.builder("legate.site.detached", () -> site.getRole().state() == SiteReport.State.DETACHED ? 1 : 0)
+    Gauge.builder(
+            "legate.site.detached",
+            () -> site.getRole().state() == SiteReport.State.DETACHED ? 1 : 0)
         .register(meters);
     Gauge.builder("legate.site.conflicts", () -> site.getRole().conflictingSites().size())
         .description("Sites that this site has sealed, and that have sealed it in turn")

@@ -1,19 +1,18 @@
 package dev.legate.federation.admin;
 
-import dev.legate.core.ProjectView;
-import dev.legate.federation.proto.SiteReport;
-
 import com.google.common.collect.Iterators;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.legate.cluster.ShardHandle;
 import dev.legate.cluster.ShardLocation;
 import dev.legate.cluster.SiteCluster;
 import dev.legate.cluster.concurrent.Deadline;
+import dev.legate.core.ProjectView;
 import dev.legate.core.RefusedException;
 import dev.legate.core.proto.Refusal.Code;
 import dev.legate.federation.PeerState;
 import dev.legate.federation.link.Links;
 import dev.legate.federation.link.PeerLink;
+import dev.legate.federation.proto.SiteReport;
 import dev.legate.federation.site.LocalSite;
 import dev.legate.storage.scheduler.Scheduler;
 import io.micrometer.core.instrument.Counter;
@@ -64,10 +63,10 @@ public final class SiteVerifier {
   private final Links links;
   private final DigestExchange digests;
   private final SiteMonitor monitor;
-  
+
   private final Counter rollbackCounter;
   private final Map<String, Handshake> handshakesByPeer = new HashMap<>();
-  
+
   /** The last compared project of each unfinished handshake, so that cuts do not restart it. */
   private final Map<String, Long> cursorsByPeer = new HashMap<>();
 
@@ -80,7 +79,6 @@ public final class SiteVerifier {
       Links links,
       DigestExchange digests,
       SiteMonitor monitor,
-      
       MeterRegistry meters) {
     this.site = site;
     this.cluster = cluster;
@@ -88,7 +86,7 @@ public final class SiteVerifier {
     this.links = links;
     this.digests = digests;
     this.monitor = monitor;
-    
+
     this.rollbackCounter = meters.counter("legate.verify.rollbacks");
     Gauge.builder("legate.verify.different.projects", differentProjects::size).register(meters);
   }
@@ -115,18 +113,15 @@ public final class SiteVerifier {
         : verifyProjects(peer, digests.compare(peer, projectIds, true), true);
   }
 
-
-
   /** Compares all projects, and detaches this site if it has lost records. */
   private void runHandshake(String peer) {
     Iterators.partition(
             digests.streamProjectIds(cursorsByPeer.getOrDefault(peer, -1L)).iterator(),
             DigestExchange.PROJECTS_PER_PAGE)
-        .forEachRemaining(
-            page -> {
-              verifyProjects(peer, digests.compare(peer, page, false), false);
-              cursorsByPeer.put(peer, page.getLast());
-            });
+        .forEachRemaining(page -> {
+          verifyProjects(peer, digests.compare(peer, page, false), false);
+          cursorsByPeer.put(peer, page.getLast());
+        });
     cursorsByPeer.remove(peer);
   }
 
@@ -137,7 +132,8 @@ public final class SiteVerifier {
       rollbackCounter.increment();
       cluster
           .witness()
-          .markOutdated("its disks were rolled back: in project %d, %s".formatted(projectId, evidence));
+          .markOutdated(
+              "its disks were rolled back: in project %d, %s".formatted(projectId, evidence));
     }
   }
 
@@ -148,7 +144,8 @@ public final class SiteVerifier {
         try (ShardHandle shard = cluster.readShardStale(location.shardId())) {
           for (long projectId : shard.view().listStoppedProjects()) {
             ProjectView view = shard.project(projectId);
-            if (view.log().state().getRolledBack() && view.isAdmitted(site.getWritingIncarnation())) {
+            if (view.log().state().getRolledBack()
+                && view.isAdmitted(site.getWritingIncarnation())) {
               detachSite(projectId, view.log().state().getStreamFault());
             }
           }
@@ -164,7 +161,9 @@ public final class SiteVerifier {
     for (PeerLink link : links.list()) {
       PeerState state = link.getState();
       Handshake last = handshakesByPeer.get(link.peer());
-      if (state.connected() && site.findReport(link.peer()).filter(SiteReport::getAdmitted).isPresent() && (last == null
+      if (state.connected()
+          && site.findReport(link.peer()).filter(SiteReport::getAdmitted).isPresent()
+          && (last == null
               || !last.connectedSince().equals(state.since())
               || last.expiry().isExpired())) {
         runHandshake(link.peer());
@@ -177,7 +176,7 @@ public final class SiteVerifier {
   @CanIgnoreReturnValue
   private List<Result> verifyProjects(String peer, List<DigestPair> pairs, boolean scanRefs) {
     List<Result> results = new ArrayList<>();
-    
+
     Map<Long, String> stalls = scanRefs ? monitor.listStalls(peer) : Map.of();
     for (DigestPair pair : pairs) {
       long projectId = pair.getProjectId();

@@ -1,18 +1,17 @@
 package dev.legate.federation.failover;
 
-import dev.legate.federation.proto.ProjectCopy;
-
 import dev.legate.cluster.SiteCluster;
 import dev.legate.cluster.rpc.RpcMethod;
 import dev.legate.core.ProjectView;
 import dev.legate.core.proto.LogState;
+import dev.legate.core.proto.Term;
 import dev.legate.federation.FederationConfig;
 import dev.legate.federation.admin.ShardQueries;
 import dev.legate.federation.proto.CopyList;
+import dev.legate.federation.proto.ProjectCopy;
 import dev.legate.federation.site.LocalSite;
 import java.util.Collection;
 import java.util.List;
-import dev.legate.core.proto.Term;
 
 /** Reads the state of this site's copies of many projects, with one request for each node. */
 public final class Copies {
@@ -26,7 +25,9 @@ public final class Copies {
             site,
             cluster,
             RpcMethod.unary(
-                "Failover/ReadCopies", CopyList.getDefaultInstance(), CopyList.getDefaultInstance()),
+                "Failover/ReadCopies",
+                CopyList.getDefaultInstance(),
+                CopyList.getDefaultInstance()),
             config.progressTimeout(),
             this::readHeldCopies);
   }
@@ -73,7 +74,8 @@ public final class Copies {
     queries.readProjects(
         request.getCopiesList(),
         ProjectCopy::getProjectId,
-        (_, view) -> response.addCopies(describeCopy(view, request.getRequester().getIncarnation())));
+        (_, view) ->
+            response.addCopies(describeCopy(view, request.getRequester().getIncarnation())));
     return response.build();
   }
 }

@@ -1,6 +1,6 @@
 package dev.legate.federation.failover;
 
-import dev.legate.federation.rescue.OrphanUploader;
+import static dev.legate.core.RefusedException.requireAccepted;
 
 import com.google.protobuf.Empty;
 import dev.legate.cluster.SiteLog;
@@ -10,9 +10,10 @@ import dev.legate.core.proto.LogState;
 import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.proto.VersionVector;
 import dev.legate.federation.SiteMethod;
-import dev.legate.federation.link.SiteTransport.Callers;
 import dev.legate.federation.link.SiteTransport;
+import dev.legate.federation.link.SiteTransport.Callers;
 import dev.legate.federation.proto.SiteIdentity;
+import dev.legate.federation.rescue.OrphanUploader;
 import dev.legate.federation.site.Blocking;
 import dev.legate.federation.site.Identities;
 import dev.legate.federation.site.LocalSite;
@@ -22,7 +23,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentMap;
 import java.util.concurrent.Semaphore;
-import static dev.legate.core.RefusedException.requireAccepted;
 
 /** Has the orphans of a rejoining site's copy rescued, and then discards the copy. */
 public final class OrphanedCopies {
@@ -77,7 +77,8 @@ public final class OrphanedCopies {
     try {
       SiteIdentity identity = Identities.read(cluster.syncCatalog());
       int incarnation = identity.getIncarnation();
-      if (!identity.hasRejoin() || cluster.read(projectId, view -> view.log().isAdopted(incarnation))) {
+      if (!identity.hasRejoin()
+          || cluster.read(projectId, view -> view.log().isAdopted(incarnation))) {
         return;
       }
       LogState log = cluster.read(projectId, view -> view.log().state());

@@ -1,5 +1,7 @@
 package dev.legate.federation.failover;
 
+import static dev.legate.core.ProjectView.CATALOG_ID;
+
 import com.google.common.collect.Lists;
 import dev.legate.cluster.SiteLog;
 import dev.legate.cluster.concurrent.Deadline;
@@ -23,18 +25,19 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentMap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import static dev.legate.core.ProjectView.CATALOG_ID;
 
 /**
- * Repeats a step of a rejoin or a promotion for the catalog and then for all projects, until each is
- * done. The projects store their progress, so the next coordinator only has to read them again.
+ * Repeats a step of a rejoin or a promotion for the catalog and then for all projects, until each
+ * is done. The projects store their progress, so the next coordinator only has to read them again.
  */
 final class ProjectSweep {
   /** What a rejoin or a promotion does. Every method may run on several nodes at once. */
   interface Operation {
     boolean isInProgress(SiteIdentity identity);
 
-    /** Takes the next step in each project, and returns the IDs of those that need no further one. */
+    /**
+     * Takes the next step in each project, and returns the IDs of those that need no further one.
+     */
     Set<Long> advanceProjects(SiteIdentity identity, List<Long> projectIds, boolean urgent);
 
     /** Runs after the catalog is done, and before the projects are listed. */
@@ -82,7 +85,8 @@ final class ProjectSweep {
   /** Takes the steps of one project on this node. The result completes when they have ended. */
   CompletableFuture<Void> expedite(long projectId) {
     CompletableFuture<Void> job =
-        urgentJobs.computeIfAbsent(projectId, _ -> scheduler.runAsync(() -> finishProject(projectId)));
+        urgentJobs.computeIfAbsent(
+            projectId, _ -> scheduler.runAsync(() -> finishProject(projectId)));
     var _ = job.whenComplete((_, _) -> urgentJobs.remove(projectId, job));
     return job;
   }
@@ -93,7 +97,9 @@ final class ProjectSweep {
       try {
         SiteIdentity identity = site.identity();
         if (!operation.isInProgress(identity)
-            || !operation.advanceProjects(identity, List.of(projectId), /* urgent= */ true).isEmpty()) {
+            || !operation
+                .advanceProjects(identity, List.of(projectId), /* urgent= */ true)
+                .isEmpty()) {
           return;
         }
       } catch (RuntimeException e) {
@@ -117,8 +123,12 @@ final class ProjectSweep {
       if (listedIncarnation != identity.getIncarnation() && !listProjects(identity)) {
         waitReason = "the catalog's records are on their way";
       } else if (advancePages(identity)) {
-        site.writeLocal(CATALOG_ID, Identities.replace(identity, identity.toBuilder().clearOperation()));
-        logger.info("Incarnation {} of site {} serves all projects", identity.getIncarnation(), site.name());
+        site.writeLocal(
+            CATALOG_ID, Identities.replace(identity, identity.toBuilder().clearOperation()));
+        logger.info(
+            "Incarnation {} of site {} serves all projects",
+            identity.getIncarnation(),
+            site.name());
         return false;
       }
     } catch (RuntimeException e) {
@@ -137,7 +147,7 @@ final class ProjectSweep {
       return false;
     }
     operation.prepareProjects(identity);
-    
+
     new CatalogView(cluster.syncCatalog())
         .streamProjectsById(CATALOG_ID)
         .filter(project -> !project.getPurged())
@@ -172,7 +182,8 @@ final class ProjectSweep {
             .setTotalProjects(totalCount)
             .setWaitReason(waitReason)
             .build();
-    if (nextProgress.isExpired() && !progress.equals(Identities.readProgress(cluster.catalog(), identity))) {
+    if (nextProgress.isExpired()
+        && !progress.equals(Identities.readProgress(cluster.catalog(), identity))) {
       nextProgress = Deadline.after(PROGRESS_INTERVAL);
       site.writeLocal(CATALOG_ID, Identities.putProgress(progress));
     }

@@ -1,6 +1,7 @@
 package dev.legate.federation.failover;
 
-import dev.legate.federation.proto.ProjectCopy;
+import static dev.legate.core.ProjectView.CATALOG_ID;
+import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.Empty;
 import dev.legate.cluster.SiteCluster;
@@ -12,14 +13,16 @@ import dev.legate.core.proto.Fence;
 import dev.legate.core.proto.Promote;
 import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.proto.SiteState;
+import dev.legate.core.proto.Term;
 import dev.legate.core.proto.VersionVector;
 import dev.legate.core.stream.VersionVectors;
 import dev.legate.federation.FederationConfig;
 import dev.legate.federation.SiteMethod;
 import dev.legate.federation.link.Links;
-import dev.legate.federation.link.SiteTransport.Callers;
 import dev.legate.federation.link.SiteTransport;
+import dev.legate.federation.link.SiteTransport.Callers;
 import dev.legate.federation.proto.CopyList;
+import dev.legate.federation.proto.ProjectCopy;
 import dev.legate.federation.proto.Promotion;
 import dev.legate.federation.proto.SiteIdentity;
 import dev.legate.federation.proto.SiteReport;
@@ -34,12 +37,8 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
-import dev.legate.core.proto.Term;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import static dev.legate.core.ProjectView.CATALOG_ID;
-import static dev.legate.core.RefusedException.requireAccepted;
-import static java.util.Objects.requireNonNull;
 
 /** Takes the steps of a promotion at the candidate: fence, collect and promote. */
 public final class PromotionDriver implements ProjectSweep.Operation {
@@ -110,12 +109,16 @@ public final class PromotionDriver implements ProjectSweep.Operation {
 
   private void expediteAtPrimary(long projectId) {
     Term term = site.topology().term();
-    if (site.findReport(term.getSite()).filter(report -> report.getState() == SiteReport.State.PROMOTING).isPresent()
+    if (site.findReport(term.getSite())
+            .filter(report -> report.getState() == SiteReport.State.PROMOTING)
+            .isPresent()
         && links.isReachable(term.getSite())
         && !cluster.readStale(projectId, ProjectView::getTerm).equals(term)) {
       var _ =
-          scheduler.runAsync(
-              () -> transport.openRoute(term.getSite(), projectId).send(EXPEDITE, Empty.getDefaultInstance()));
+          scheduler.runAsync(() ->
+              transport
+                  .openRoute(term.getSite(), projectId)
+                  .send(EXPEDITE, Empty.getDefaultInstance()));
     }
   }
 
@@ -134,7 +137,9 @@ public final class PromotionDriver implements ProjectSweep.Operation {
     Term term = getTerm(identity);
     Set<Long> doneIds = new HashSet<>(projectIds);
     List<ProjectCopy> waiting =
-        copies.readCopies(projectIds).stream().filter(copy -> !copy.getTerm().equals(term)).toList();
+        copies.readCopies(projectIds).stream()
+            .filter(copy -> !copy.getTerm().equals(term))
+            .toList();
     if (waiting.isEmpty()) {
       return doneIds;
     }
@@ -168,32 +173,31 @@ public final class PromotionDriver implements ProjectSweep.Operation {
       return;
     }
     String formerPrimary = cluster.catalog().state().getPrimary();
-    Promotion.Builder promotion = identity.getPromotion().toBuilder().clearSurvivors().clearSources();
-    answers.forEach(
-        (name, answer) -> {
-          SiteReport report = answer.getReport();
-          // A new site that has yet to receive the catalog continues too.
-          boolean continues =
-              report.getState() == SiteReport.State.SERVING
-                  || (report.getState() == SiteReport.State.PROMOTING && report.getAdmitted());
-          if (continues && !name.equals(formerPrimary)) {
-            promotion.addSurvivors(name);
-          } else if (answer.getCopiesCount() > 0) {
-            promotion.addSources(name);
-          }
-        });
+    Promotion.Builder promotion =
+        identity.getPromotion().toBuilder().clearSurvivors().clearSources();
+    answers.forEach((name, answer) -> {
+      SiteReport report = answer.getReport();
+      // A new site that has yet to receive the catalog continues too.
+      boolean continues =
+          report.getState() == SiteReport.State.SERVING
+              || (report.getState() == SiteReport.State.PROMOTING && report.getAdmitted());
+      if (continues && !name.equals(formerPrimary)) {
+        promotion.addSurvivors(name);
+      } else if (answer.getCopiesCount() > 0) {
+        promotion.addSources(name);
+      }
+    });
     SiteIdentity decided = identity.toBuilder().setPromotion(promotion).build();
     site.writeLocal(CATALOG_ID, Identities.replace(identity, decided.toBuilder()));
     List<SiteState> members =
         site.topology().members().stream()
-            .map(
-                member ->
-                    promotion.getSurvivorsList().contains(member.getName())
-                        ? member
-                        : member.toBuilder()
-                            .setRetired(true)
-                            .setIncarnation(site.topology().getIncarnation(member.getName()))
-                            .build())
+            .map(member ->
+                promotion.getSurvivorsList().contains(member.getName())
+                    ? member
+                    : member.toBuilder()
+                        .setRetired(true)
+                        .setIncarnation(site.topology().getIncarnation(member.getName()))
+                        .build())
             .toList();
     promoteProjects(decided, List.of(CATALOG_ID), members);
     cluster.syncCatalog();
@@ -225,7 +229,8 @@ public final class PromotionDriver implements ProjectSweep.Operation {
     if (identity.getFirstIncarnation() == identity.getIncarnation()) {
       cluster.witness().markOutdated("its promotion was canceled: " + reason);
     } else {
-      site.writeLocal(CATALOG_ID, Identities.replace(identity, identity.toBuilder().clearOperation()));
+      site.writeLocal(
+          CATALOG_ID, Identities.replace(identity, identity.toBuilder().clearOperation()));
     }
   }
 
@@ -236,16 +241,18 @@ public final class PromotionDriver implements ProjectSweep.Operation {
     CopyList request = CopyList.newBuilder().setRequester(term).addAllCopies(waiting).build();
     Map<String, CopyList> answers =
         Parallel.computeAll(
-            participants, name -> transport.openDirectRoute(name).send(PromotionService.FENCE, request));
+            participants,
+            name -> transport.openDirectRoute(name).send(PromotionService.FENCE, request));
     Map<Long, Fence.Builder> fences = new HashMap<>();
     waiting.stream()
         .filter(copy -> copy.getProjectId() == CATALOG_ID || !copy.getEffectiveTerm().equals(term))
         .forEach(copy -> fences.put(copy.getProjectId(), Fence.newBuilder().setTerm(term)));
-    answers.forEach(
-        (name, answer) ->
-            answer.getCopiesList().stream()
-                .filter(copy -> fences.containsKey(copy.getProjectId()))
-                .forEach(copy -> requireNonNull(fences.get(copy.getProjectId())).putPositions(name, copy.getApplied())));
+    answers.forEach((name, answer) ->
+        answer.getCopiesList().stream()
+            .filter(copy -> fences.containsKey(copy.getProjectId()))
+            .forEach(copy ->
+                requireNonNull(fences.get(copy.getProjectId()))
+                    .putPositions(name, copy.getApplied())));
     submitAll(
         fences.entrySet().stream()
             .map(fence -> newCommand(identity, fence.getKey()).setFence(fence.getValue()).build())
@@ -258,21 +265,26 @@ public final class PromotionDriver implements ProjectSweep.Operation {
     Map<Long, VersionVector> targets = new HashMap<>();
     answers.values().stream()
         .flatMap(answer -> answer.getCopiesList().stream())
-        .forEach(copy -> targets.merge(copy.getProjectId(), copy.getFencedVector(), VersionVectors::merge));
+        .forEach(copy ->
+            targets.merge(copy.getProjectId(), copy.getFencedVector(), VersionVectors::merge));
     return copies.readCopies(Copies.listIds(waiting)).stream()
         .filter(copy -> !copy.getSnapshotIncomplete())
-        .filter(
-            copy ->
-                VersionVectors.covers(
-                    copy.getApplied(),
-                    targets.getOrDefault(copy.getProjectId(), VersionVector.getDefaultInstance())))
+        .filter(copy ->
+            VersionVectors.covers(
+                copy.getApplied(),
+                targets.getOrDefault(copy.getProjectId(), VersionVector.getDefaultInstance())))
         .map(ProjectCopy::getProjectId)
         .toList();
   }
 
-  private void promoteProjects(SiteIdentity identity, List<Long> projectIds, List<SiteState> members) {
-    Promote promote = Promote.newBuilder().setTerm(getTerm(identity)).addAllMembers(members).build();
-    submitAll(projectIds.stream().map(id -> newCommand(identity, id).setPromote(promote).build()).toList());
+  private void promoteProjects(
+      SiteIdentity identity, List<Long> projectIds, List<SiteState> members) {
+    Promote promote =
+        Promote.newBuilder().setTerm(getTerm(identity)).addAllMembers(members).build();
+    submitAll(
+        projectIds.stream()
+            .map(id -> newCommand(identity, id).setPromote(promote).build())
+            .toList());
   }
 
   private Command.Builder newCommand(SiteIdentity identity, long projectId) {

@@ -1,6 +1,8 @@
 package dev.legate.federation.failover;
 
-import dev.legate.federation.proto.ProjectCopy;
+import static dev.legate.core.ProjectView.CATALOG_ID;
+import static dev.legate.core.RefusedException.requireAccepted;
+import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
@@ -9,7 +11,6 @@ import com.google.protobuf.Empty;
 import dev.legate.cluster.SiteCluster;
 import dev.legate.cluster.concurrent.Deadline;
 import dev.legate.cluster.concurrent.Parallel;
-import dev.legate.federation.site.Topology;
 import dev.legate.cluster.rpc.RpcException;
 import dev.legate.core.ProjectView;
 import dev.legate.core.RefusedException;
@@ -17,6 +18,7 @@ import dev.legate.core.proto.Actor;
 import dev.legate.core.proto.Command;
 import dev.legate.core.proto.Fence;
 import dev.legate.core.proto.Refusal.Code;
+import dev.legate.core.proto.Term;
 import dev.legate.core.site.Incarnations;
 import dev.legate.core.site.Promotions;
 import dev.legate.federation.FederationConfig;
@@ -24,15 +26,17 @@ import dev.legate.federation.PeerState;
 import dev.legate.federation.SiteMethod;
 import dev.legate.federation.link.Links;
 import dev.legate.federation.link.PeerLink;
-import dev.legate.federation.link.SiteTransport.Callers;
 import dev.legate.federation.link.SiteTransport;
+import dev.legate.federation.link.SiteTransport.Callers;
 import dev.legate.federation.proto.CopyList;
+import dev.legate.federation.proto.ProjectCopy;
 import dev.legate.federation.proto.Promotion;
 import dev.legate.federation.proto.SiteIdentity;
 import dev.legate.federation.proto.SiteReport;
 import dev.legate.federation.site.Blocking;
 import dev.legate.federation.site.Identities;
 import dev.legate.federation.site.LocalSite;
+import dev.legate.federation.site.Topology;
 import dev.legate.federation.stream.StreamScheduler;
 import java.time.Duration;
 import java.time.Instant;
@@ -43,12 +47,8 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Stream;
-import dev.legate.core.proto.Term;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import static dev.legate.core.ProjectView.CATALOG_ID;
-import static dev.legate.core.RefusedException.requireAccepted;
-import static java.util.Objects.requireNonNull;
 
 /** Starts the promotion of this site, and answers that of another site as a survivor. */
 public final class PromotionService {
@@ -86,7 +86,8 @@ public final class PromotionService {
     this.streams = streams;
     this.copies = copies;
     transport.register(DESCRIBE, Callers.ANY_SITE, (caller, _, _) -> site.syncReport(caller));
-    transport.register(FENCE, Callers.ANY_SITE, (candidate, _, request) -> fenceProjects(candidate, request));
+    transport.register(
+        FENCE, Callers.ANY_SITE, (candidate, _, request) -> fenceProjects(candidate, request));
   }
 
   /**
@@ -98,7 +99,8 @@ public final class PromotionService {
     ProjectView catalog = cluster.catalog();
     if (!catalog.exists()) {
       throw new RefusedException(
-          Code.CONFLICT, "%s has no catalog; restore it from a backup first".formatted(site.name()));
+          Code.CONFLICT,
+          "%s has no catalog; restore it from a backup first".formatted(site.name()));
     }
     if (self.getState() == SiteReport.State.STARTING) {
       site.requireWritable();
@@ -108,7 +110,8 @@ public final class PromotionService {
     others.addAll(links.listUnknownReplicas());
     others.remove(site.name());
     for (String lost : lostSites) {
-      if (!others.contains(lost) && !(topology.listRetiredSites().contains(lost) && !lost.equals(site.name()))) {
+      if (!others.contains(lost)
+          && !(topology.listRetiredSites().contains(lost) && !lost.equals(site.name()))) {
         throw new RefusedException(
             Code.NOT_FOUND, "the lost site %s is not another site of %s".formatted(lost, others));
       }
@@ -116,12 +119,18 @@ public final class PromotionService {
     if (self.getAdmitted() && catalog.isPrimary() && !catalog.isFenced()) {
       return continueWithout(actor, lostSites);
     }
-    Map<String, SiteReport> reports = Parallel.computeAll(Sets.difference(others, lostSites), this::describeSite);
+    Map<String, SiteReport> reports =
+        Parallel.computeAll(Sets.difference(others, lostSites), this::describeSite);
     reports.forEach((name, report) -> requireCompatible(self, name, report));
     int incarnation = beginPromotion(self, reports.values(), lostSites);
-    logger.info("Site {} is being promoted as incarnation {}, without {}", site.name(), incarnation, lostSites);
+    logger.info(
+        "Site {} is being promoted as incarnation {}, without {}",
+        site.name(),
+        incarnation,
+        lostSites);
     Deadline deadline = Deadline.after(config.progressTimeout().dividedBy(2));
-    while (cluster.syncCatalog().getTerm().getIncarnation() != incarnation && !deadline.isExpired()) {
+    while (cluster.syncCatalog().getTerm().getIncarnation() != incarnation
+        && !deadline.isExpired()) {
       Blocking.sleep(POLL_INTERVAL);
     }
     links.followTopology();
@@ -144,12 +153,14 @@ public final class PromotionService {
       if (!site.topology().listRetiredSites().containsAll(lostSites)) {
         throw new RefusedException(
             Code.CONFLICT,
-            "%s is the primary already; seal a lost replica with `legate site retire`".formatted(site.name()));
+            "%s is the primary already; seal a lost replica with `legate site retire`"
+                .formatted(site.name()));
       }
       return identity.getIncarnation();
     }
     for (String lost : lostSites) {
-      requireAccepted(cluster.submit(site.newCommand(CATALOG_ID).setActor(actor).setRetireSite(lost).build()));
+      requireAccepted(
+          cluster.submit(site.newCommand(CATALOG_ID).setActor(actor).setRetireSite(lost).build()));
     }
     SiteIdentity.Builder next = identity.toBuilder();
     next.getPromotionBuilder().addAllLostSites(lostSites);
@@ -163,7 +174,8 @@ public final class PromotionService {
     } catch (RefusedException | RpcException e) {
       throw new RefusedException(
           Code.UNAVAILABLE,
-          "%s does not answer (%s); every site must answer, or be named with --lost".formatted(name, e.getMessage()));
+          "%s does not answer (%s); every site must answer, or be named with --lost"
+              .formatted(name, e.getMessage()));
     }
   }
 
@@ -171,29 +183,36 @@ public final class PromotionService {
     String obstacle = "";
     if (other.getState() == SiteReport.State.STARTING) {
       obstacle = "has not confirmed its disks; run `legate site confirm-disks` there, or name it";
-    } else if (other.getAdmitted() && other.getTerm().getSite().equals(name) && other.getState() == SiteReport.State.SERVING) {
+    } else if (other.getAdmitted()
+        && other.getTerm().getSite().equals(name)
+        && other.getState() == SiteReport.State.SERVING) {
       obstacle = "is the primary, and is serving; name it";
     } else if (other.getAdmitted() && other.getReceiver().getRetired()) {
-      obstacle = "has sealed %s; rejoin it at the primary instead, or name %s".formatted(site.name(), name);
-    } else if (other.getState() == SiteReport.State.SERVING && self.getState() == SiteReport.State.REJOINING) {
-      obstacle = "has every project, and %s is still rejoining; promote it instead, or name it".formatted(site.name());
+      obstacle =
+          "has sealed %s; rejoin it at the primary instead, or name %s"
+              .formatted(site.name(), name);
+    } else if (other.getState() == SiteReport.State.SERVING
+        && self.getState() == SiteReport.State.REJOINING) {
+      obstacle =
+          "has every project, and %s is still rejoining; promote it instead, or name it"
+              .formatted(site.name());
     }
     if (!obstacle.isEmpty()) {
       throw new RefusedException(Code.CONFLICT, "%s %s with --lost".formatted(name, obstacle));
     }
   }
 
-  private int beginPromotion(SiteReport self, Collection<SiteReport> others, Set<String> lostSites) {
+  private int beginPromotion(
+      SiteReport self, Collection<SiteReport> others, Set<String> lostSites) {
     int above =
         Stream.concat(Stream.of(self), others.stream())
-            .mapToInt(
-                report ->
-                    Ints.max(
-                        Incarnations.FIRST - 1,
-                        self.getIncarnation(),
-                        report.getTerm().getIncarnation(),
-                        report.getReceiver().getIncarnation(),
-                        report.getReceiver().getJoiningIncarnation()))
+            .mapToInt(report ->
+                Ints.max(
+                    Incarnations.FIRST - 1,
+                    self.getIncarnation(),
+                    report.getTerm().getIncarnation(),
+                    report.getReceiver().getIncarnation(),
+                    report.getReceiver().getJoiningIncarnation()))
             .max()
             .orElseThrow();
     Promotions.requirePromotable(self.getReceiver(), above + 1);
@@ -207,7 +226,8 @@ public final class PromotionService {
                     Identities.put(
                             SiteIdentity.newBuilder()
                                 .setIncarnation(taken)
-                                .setFirstIncarnation(continuesStreams ? self.getFirstIncarnation() : taken)
+                                .setFirstIncarnation(
+                                    continuesStreams ? self.getFirstIncarnation() : taken)
                                 .setPromotion(Promotion.newBuilder().addAllLostSites(lostSites))
                                 .build())
                         .build()));
@@ -226,17 +246,20 @@ public final class PromotionService {
     Term term = request.getRequester().toBuilder().setSite(candidate).build();
     List<Long> projectIds = Copies.listIds(request.getCopiesList());
     if (self.getAdmitted() && self.getReceiver().getRetired() && !self.getTerm().equals(term)) {
-      throw new RefusedException(Code.FORBIDDEN, "%s has sealed %s".formatted(site.name(), candidate));
+      throw new RefusedException(
+          Code.FORBIDDEN, "%s has sealed %s".formatted(site.name(), candidate));
     }
-    Map<Long, ProjectCopy> own = Maps.uniqueIndex(copies.readCopies(projectIds), ProjectCopy::getProjectId);
+    Map<Long, ProjectCopy> own =
+        Maps.uniqueIndex(copies.readCopies(projectIds), ProjectCopy::getProjectId);
     List<Command> commands =
         request.getCopiesList().stream()
-            .filter(copy -> !requireNonNull(own.get(copy.getProjectId())).getEffectiveTerm().equals(term))
-            .map(
-                copy ->
-                    site.newCommand(copy.getProjectId())
-                        .setFence(Fence.newBuilder().setTerm(term).putPositions(candidate, copy.getApplied()))
-                        .build())
+            .filter(copy ->
+                !requireNonNull(own.get(copy.getProjectId())).getEffectiveTerm().equals(term))
+            .map(copy ->
+                site.newCommand(copy.getProjectId())
+                    .setFence(
+                        Fence.newBuilder().setTerm(term).putPositions(candidate, copy.getApplied()))
+                    .build())
             .toList();
     if (commands.isEmpty()) {
       return response.addAllCopies(own.values()).build();

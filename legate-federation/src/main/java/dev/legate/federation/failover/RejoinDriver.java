@@ -1,14 +1,17 @@
 package dev.legate.federation.failover;
 
-import dev.legate.federation.proto.ProjectCopy;
+import static dev.legate.core.ProjectView.CATALOG_ID;
+import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import dev.legate.cluster.SiteCluster;
 import dev.legate.cluster.concurrent.Parallel;
 import dev.legate.core.ProjectView;
+import dev.legate.core.proto.Term;
 import dev.legate.federation.link.SiteTransport;
 import dev.legate.federation.proto.CopyList;
+import dev.legate.federation.proto.ProjectCopy;
 import dev.legate.federation.proto.RejoinStep;
 import dev.legate.federation.proto.SiteIdentity;
 import dev.legate.federation.site.LocalSite;
@@ -21,9 +24,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
-import dev.legate.core.proto.Term;
-import static dev.legate.core.ProjectView.CATALOG_ID;
-import static java.util.Objects.requireNonNull;
 
 /** Takes the steps of a rejoining site, which the primary's {@link RejoinService} selects. */
 public final class RejoinDriver implements ProjectSweep.Operation {
@@ -100,12 +100,11 @@ public final class RejoinDriver implements ProjectSweep.Operation {
     if (!adoptedIds.isEmpty()) {
       cluster.submitAll(
           adoptedIds.stream()
-              .map(
-                  id ->
-                      site.newCommand(id)
-                          .setIncarnation(identity.getIncarnation())
-                          .setAdoptHistory(requireNonNull(waiting.get(id)).getApplied())
-                          .build())
+              .map(id ->
+                  site.newCommand(id)
+                      .setIncarnation(identity.getIncarnation())
+                      .setAdoptHistory(requireNonNull(waiting.get(id)).getApplied())
+                      .build())
               .toList());
       var _ = requestSteps(identity, copies.readCopies(adoptedIds), urgent);
     }

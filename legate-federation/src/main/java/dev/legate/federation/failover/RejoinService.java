@@ -1,30 +1,34 @@
 package dev.legate.federation.failover;
 
-import dev.legate.federation.proto.ProjectCopy;
+import static dev.legate.core.ProjectView.CATALOG_ID;
+import static dev.legate.core.RefusedException.requireAccepted;
 
 import com.google.common.primitives.Ints;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.Int32Value;
 import dev.legate.cluster.SiteCluster;
-import dev.legate.federation.site.Topology;
 import dev.legate.cluster.rpc.RpcMethod;
 import dev.legate.core.ProjectView;
 import dev.legate.core.RefusedException;
+import dev.legate.core.catalog.ProjectSpecs;
 import dev.legate.core.proto.Actor;
 import dev.legate.core.proto.AdmitSite;
 import dev.legate.core.proto.Command;
 import dev.legate.core.proto.JoinSites;
 import dev.legate.core.proto.LocalMutation;
+import dev.legate.core.proto.ProjectSpec;
 import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.proto.SiteState;
+import dev.legate.core.proto.Term;
 import dev.legate.core.site.Incarnations;
 import dev.legate.federation.FederationConfig;
 import dev.legate.federation.SiteMethod;
 import dev.legate.federation.admin.ShardQueries;
 import dev.legate.federation.link.Links;
-import dev.legate.federation.link.SiteTransport.Callers;
 import dev.legate.federation.link.SiteTransport;
+import dev.legate.federation.link.SiteTransport.Callers;
 import dev.legate.federation.proto.CopyList;
+import dev.legate.federation.proto.ProjectCopy;
 import dev.legate.federation.proto.RejoinRequest;
 import dev.legate.federation.proto.RejoinStep;
 import dev.legate.federation.proto.SiteIdentity;
@@ -32,14 +36,12 @@ import dev.legate.federation.proto.SiteReport;
 import dev.legate.federation.site.Identities;
 import dev.legate.federation.site.LocalSite;
 import dev.legate.federation.site.SealReports;
+import dev.legate.federation.site.Topology;
 import dev.legate.federation.stream.StreamScheduler;
 import java.util.ArrayList;
 import java.util.List;
-import dev.legate.core.proto.Term;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import static dev.legate.core.ProjectView.CATALOG_ID;
-import static dev.legate.core.RefusedException.requireAccepted;
 
 /** Starts a rejoin, and takes the primary's steps of it when the rejoining site asks. */
 public final class RejoinService {
@@ -77,11 +79,15 @@ public final class RejoinService {
             site,
             cluster,
             RpcMethod.unary(
-                "Failover/AdvanceRejoin", CopyList.getDefaultInstance(), CopyList.getDefaultInstance()),
+                "Failover/AdvanceRejoin",
+                CopyList.getDefaultInstance(),
+                CopyList.getDefaultInstance()),
             config.progressTimeout(),
             this::advanceHeldProjects);
-    transport.register(PREPARE, Callers.ANY_SITE, (primary, _, request) -> prepareRejoin(primary, request));
-    transport.register(ADVANCE, Callers.PEERS, (sender, _, request) -> advanceProjects(sender, request));
+    transport.register(
+        PREPARE, Callers.ANY_SITE, (primary, _, request) -> prepareRejoin(primary, request));
+    transport.register(
+        ADVANCE, Callers.PEERS, (sender, _, request) -> advanceProjects(sender, request));
   }
 
   /**
@@ -102,13 +108,16 @@ public final class RejoinService {
         topology
             .findMember(name)
             .filter(_ -> !name.equals(site.name()))
-            .orElseThrow(
-                () ->
-                    new RefusedException(
-                        Code.NOT_FOUND,
-                        "%s is not a replica; add a new site with `legate site add`".formatted(name)));
+            .orElseThrow(() ->
+                new RefusedException(
+                    Code.NOT_FOUND,
+                    "%s is not a replica; add a new site with `legate site add`".formatted(name)));
     RejoinRequest request =
-        RejoinRequest.newBuilder().setTerm(topology.term()).setMember(member).setReplace(replace).build();
+        RejoinRequest.newBuilder()
+            .setTerm(topology.term())
+            .setMember(member)
+            .setReplace(replace)
+            .build();
     int incarnation = transport.openDirectRoute(name).send(PREPARE, request).getValue();
     requireAccepted(cluster.submit(planCatalogSeal(name, incarnation).setActor(actor).build()));
     links.followTopology();
@@ -186,7 +195,12 @@ public final class RejoinService {
         .queryProjects(
             request.getCopiesList(),
             ProjectCopy::getProjectId,
-            part -> request.toBuilder().setRequester(requester).clearCopies().addAllCopies(part).build())
+            part ->
+                request.toBuilder()
+                    .setRequester(requester)
+                    .clearCopies()
+                    .addAllCopies(part)
+                    .build())
         .forEach(response::mergeFrom);
     return response.build();
   }
@@ -243,7 +257,10 @@ public final class RejoinService {
     List<Command> commands =
         copies.stream()
             .filter(copy -> copy.getNextStep() == step)
-            .map(copy -> step == RejoinStep.SEAL ? planSeal(requester, copy, sites) : planAdmission(requester, copy))
+            .map(copy ->
+                step == RejoinStep.SEAL
+                    ? planSeal(requester, copy, sites)
+                    : planAdmission(requester, copy))
             .map(Command.Builder::build)
             .toList();
     if (!commands.isEmpty()) {
@@ -262,7 +279,8 @@ public final class RejoinService {
                 site.catalog().requireProject(copy.getProjectId()))
             .clearExistingOnly();
     // A reopening can be refused, which must not delay the seal.
-    return site.newCommand(copy.getProjectId()).setApplySpec(spec.getClosed() ? spec : spec.clearClosed());
+    return site.newCommand(copy.getProjectId())
+        .setApplySpec(spec.getClosed() ? spec : spec.clearClosed());
   }
 
   private Command.Builder planAdmission(Term requester, ProjectCopy copy) {

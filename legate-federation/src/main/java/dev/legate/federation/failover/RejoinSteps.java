@@ -1,13 +1,12 @@
 package dev.legate.federation.failover;
 
-import dev.legate.federation.proto.ProjectCopy;
-
 import dev.legate.core.ProjectView;
 import dev.legate.core.proto.SiteState;
+import dev.legate.core.proto.Term;
 import dev.legate.core.proto.VersionVector;
 import dev.legate.core.site.Rejoins;
+import dev.legate.federation.proto.ProjectCopy;
 import dev.legate.federation.proto.RejoinStep;
-import dev.legate.core.proto.Term;
 
 /** Decides the next step of a rejoin in one project. It does no I/O. */
 public final class RejoinSteps {

@@ -1,18 +1,12 @@
 package dev.legate.federation.link;
 
-import com.github.benmanes.caffeine.cache.Caffeine;
-
-import com.github.benmanes.caffeine.cache.Cache;
-import com.google.common.collect.ImmutableSet;
-import com.google.common.collect.Sets;
-import dev.legate.federation.site.Topology;
-import dev.legate.core.proto.LocalMutation;
-import java.util.LinkedHashSet;
-import java.util.stream.Stream;
-
 import static dev.legate.core.ProjectView.CATALOG_ID;
 
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Sets;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.legate.cluster.NodeAddress;
 import dev.legate.cluster.SiteCluster;
@@ -22,6 +16,7 @@ import dev.legate.core.Messages;
 import dev.legate.core.ProjectView;
 import dev.legate.core.RefusedException;
 import dev.legate.core.SiteSettings;
+import dev.legate.core.proto.LocalMutation;
 import dev.legate.core.proto.Refusal;
 import dev.legate.core.proto.Refusal.Code;
 import dev.legate.federation.FederationConfig;
@@ -32,17 +27,20 @@ import dev.legate.federation.proto.RelayRequest;
 import dev.legate.federation.proto.RelayResponse;
 import dev.legate.federation.proto.SiteAddresses;
 import dev.legate.federation.site.LocalSite;
+import dev.legate.federation.site.Topology;
 import dev.legate.storage.scheduler.Scheduler;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.time.Clock;
 import java.time.Duration;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.ToDoubleFunction;
+import java.util.stream.Stream;
 
 /**
  * Keeps one {@link PeerLink} for each peer in the topology, and answers heartbeats. Links to the
@@ -140,14 +138,13 @@ public final class Links {
     }
     return findDirect(otherSite)
         .filter(PeerLink::awaitConnected)
-        .orElseThrow(
-            () ->
-                new RefusedException(
-                    Code.UNAVAILABLE,
-                    getAddresses(cluster.catalog(), otherSite).isEmpty()
-                        ? "%s has no address of %s; set federation.addresses.%s"
-                            .formatted(site.name(), otherSite, otherSite)
-                        : "%s cannot reach %s".formatted(site.name(), otherSite)));
+        .orElseThrow(() ->
+            new RefusedException(
+                Code.UNAVAILABLE,
+                getAddresses(cluster.catalog(), otherSite).isEmpty()
+                    ? "%s has no address of %s; set federation.addresses.%s"
+                        .formatted(site.name(), otherSite, otherSite)
+                    : "%s cannot reach %s".formatted(site.name(), otherSite)));
   }
 
   /** Returns the replicas that have called this site, and that joined after its backup. */
@@ -156,7 +153,9 @@ public final class Links {
         .collect(ImmutableSet.toImmutableSet());
   }
 
-  /** Returns the mutation that keeps the addresses of {@code peer} while the catalog is replaced. */
+  /**
+   * Returns the mutation that keeps the addresses of {@code peer} while the catalog is replaced.
+   */
   public LocalMutation.Builder planAddressCopy(String peer) {
     return LocalEntries.putMessage(
         ADDRESSES_PREFIX + peer,
@@ -215,11 +214,8 @@ public final class Links {
     return "site_addresses/%d/%s/nodes".formatted(CATALOG_ID, replica);
   }
 
-
-
   private boolean isUnknownReplica(String name) {
-    return site.topology().isPrimary()
-        && site.topology().findMember(name).isEmpty();
+    return site.topology().isPrimary() && site.topology().findMember(name).isEmpty();
   }
 
   public static SiteAddresses readAddressesSetting(ProjectView catalog, String replica) {
@@ -272,7 +268,6 @@ public final class Links {
             site, cluster, config, scheduler, clock, peer, addresses, new FlowControl(sendBudget));
     linksByPeer.put(peer, link);
     link.start();
-    
   }
 
   private void addGauges(String peer) {
@@ -289,7 +284,13 @@ public final class Links {
   }
 
   private void addGauge(String name, String peer, ToDoubleFunction<PeerLink> value) {
-    Gauge.builder(name, () -> findDirect(peer).filter(_ -> site.topology().listPeers().contains(peer)).map(value::applyAsDouble).orElse(Double.NaN))
+    Gauge.builder(
+            name,
+            () ->
+                findDirect(peer)
+                    .filter(_ -> site.topology().listPeers().contains(peer))
+                    .map(value::applyAsDouble)
+                    .orElse(Double.NaN))
         .tag("peer", peer)
         .register(meters);
   }

@@ -16,6 +16,7 @@ import dev.legate.federation.link.PeerNode.Contact;
 import dev.legate.federation.proto.Heartbeat;
 import dev.legate.federation.proto.HeartbeatReply;
 import dev.legate.federation.proto.SiteAddresses;
+import dev.legate.federation.proto.SiteReport;
 import dev.legate.federation.site.Blocking;
 import dev.legate.federation.site.LocalSite;
 import dev.legate.storage.scheduler.Scheduler;
@@ -49,6 +50,8 @@ public final class PeerLink {
 
   private static final Logger logger = LoggerFactory.getLogger(PeerLink.class);
   private static final int MAX_CACHED_ROUTE_COUNT = 50_000;
+  private static final Set<SiteReport.State> RESTORED_STATES =
+      Set.of(SiteReport.State.DETACHED, SiteReport.State.REJOINING, SiteReport.State.PROMOTING);
 
   /** Every node calls every node of the peer, so a large peer's nodes are called less often. */
   private static final int NODES_PER_HEARTBEAT_INTERVAL = 6;
@@ -186,8 +189,6 @@ public final class PeerLink {
     return nodes.stream().anyMatch(PeerNode::refusesThisNode);
   }
 
-
-
   /** Returns the same node for a project for as long as it is ready, so that transfers resume. */
   Optional<PeerNode> selectNode(long projectId) {
     String holder = holdersByProject.getIfPresent(projectId);
@@ -300,6 +301,14 @@ public final class PeerLink {
 
   private synchronized void recordContact() {
     lastContactTime = clock.instant();
+    // A restore can give the name of a removed node to a new one.
+    if (streamContacts()
+        .map(Contact::reply)
+        .anyMatch(
+            reply -> reply.getReady() && RESTORED_STATES.contains(reply.getReport().getState()))) {
+      removedNodes.removeIf(name ->
+          streamContacts().noneMatch(last -> last.reply().getRemovedNodesList().contains(name)));
+    }
     streamContacts().forEach(last -> removedNodes.addAll(last.reply().getRemovedNodesList()));
     Set<String> reportedMembers =
         streamContacts()
@@ -318,7 +327,8 @@ public final class PeerLink {
     // The harmonic mean, because the unused credit of other nodes would hide one congested node.
     OptionalDouble secondsPerByte =
         streamContacts()
-            .filter(last -> last.reply().getCreditBytesPerSecond() > 0).mapToDouble(last -> 1.0 / last.reply().getCreditBytesPerSecond())
+            .filter(last -> last.reply().getCreditBytesPerSecond() > 0)
+            .mapToDouble(last -> 1.0 / last.reply().getCreditBytesPerSecond())
             .average();
     Optional<Duration> roundTripTime = findRoundTripTime();
     if (secondsPerByte.isPresent() && roundTripTime.isPresent()) {

@@ -1,8 +1,5 @@
 package dev.legate.federation.link;
 
-import dev.legate.core.ProjectView;
-import dev.legate.federation.proto.SiteIdentity;
-
 import com.google.protobuf.Message;
 import dev.legate.cluster.SiteCluster;
 import dev.legate.cluster.rpc.RpcException;
@@ -10,10 +7,12 @@ import dev.legate.cluster.rpc.RpcMethod;
 import dev.legate.cluster.tls.NodeIdentity;
 import dev.legate.core.Messages;
 import dev.legate.core.OutcomeUnknownException;
+import dev.legate.core.ProjectView;
 import dev.legate.core.RefusedException;
 import dev.legate.core.proto.Refusal.Code;
 import dev.legate.federation.FederationConfig;
 import dev.legate.federation.SiteMethod;
+import dev.legate.federation.proto.SiteIdentity;
 import dev.legate.federation.proto.SiteRequest;
 import dev.legate.federation.proto.SiteResponse;
 import dev.legate.federation.site.LocalSite;
@@ -49,7 +48,6 @@ public final class SiteTransport {
   private final Links links;
   private final MethodTable methods = new MethodTable();
   private final Map<String, Callers> callersByMethod = new ConcurrentHashMap<>();
-  
 
   public SiteTransport(LocalSite site, SiteCluster cluster, FederationConfig config, Links links) {
     this.site = site;
@@ -64,8 +62,6 @@ public final class SiteTransport {
     callersByMethod.put(method.name(), callers);
     methods.register(method, handler);
   }
-
-
 
   /** Returns a route to the next site towards {@code destination}, or refuses during a cut. */
   public Route openRoute(String destination, long projectId) {
@@ -98,7 +94,6 @@ public final class SiteTransport {
         .setBody(request.toByteString())
         .setSender(site.name())
         .setSenderIncarnation(site.getIncarnation(site.name()))
-        
         .build();
   }
 
@@ -148,8 +143,6 @@ public final class SiteTransport {
         && request.getSenderIncarnation() >= topology.getIncarnation(sender)
         && request.getReceiverIncarnation() <= identity.getIncarnation();
   }
-
-
 
   private SiteResponse dispatch(SiteRequest request) {
     if (cluster.isLocal(request.getProjectId())) {

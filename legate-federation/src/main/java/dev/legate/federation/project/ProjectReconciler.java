@@ -42,7 +42,6 @@ import org.slf4j.event.Level;
 public final class ProjectReconciler {
   private static final SiteMethod<Empty, BoolValue> RECONCILE =
       new SiteMethod<>("ReconcileProject", Empty.parser(), BoolValue.parser());
-  
 
   private static final Logger logger = LoggerFactory.getLogger(ProjectReconciler.class);
   private static final Duration INTERVAL = Duration.ofMillis(250);
@@ -74,7 +73,6 @@ public final class ProjectReconciler {
             scheduler.createWorker("apply-project-specs", INTERVAL, this::applySpecs),
             scheduler.createWorker("resume-closings", INTERVAL, this::resumeClosings));
     calls.register(RECONCILE, (_, projectId, _) -> BoolValue.of(reconcileAtPrimary(projectId)));
-    
   }
 
   public void start() {
@@ -91,8 +89,6 @@ public final class ProjectReconciler {
         .call(site.topology().getPrimary(), projectId, RECONCILE, Empty.getDefaultInstance())
         .getValue();
   }
-
-
 
   /** Returns how many projects may lack their current specification. Zero at a replica. */
   public long countOutdatedProjects() {
@@ -194,6 +190,4 @@ public final class ProjectReconciler {
                 .setCatalog(command)
                 .build()));
   }
-
-
 }

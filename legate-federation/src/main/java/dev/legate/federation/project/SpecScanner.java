@@ -3,19 +3,15 @@ package dev.legate.federation.project;
 import static dev.legate.core.ProjectView.CATALOG_ID;
 
 import com.google.common.util.concurrent.RateLimiter;
-import com.google.protobuf.BoolValue;
 import dev.legate.cluster.SiteLog;
 import dev.legate.core.LocalEntries;
 import dev.legate.core.Messages;
 import dev.legate.core.catalog.ProjectSpecs;
 import dev.legate.core.proto.Command;
-import dev.legate.core.proto.JoinSites;
-import dev.legate.core.proto.LocalMutation;
 import dev.legate.core.proto.Project;
 import dev.legate.core.proto.ProjectSpec;
 import dev.legate.federation.proto.SpecCursor;
 import dev.legate.federation.site.LocalSite;
-import dev.legate.federation.site.Topology;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -29,7 +25,7 @@ import java.util.stream.Stream;
  */
 public final class SpecScanner {
   private static final String CURSOR_KEY = "federation/spec-cursor";
-  
+
   private static final int BATCH_SIZE = 250;
   private static final double RETRIES_PER_SECOND = 0.1;
 
@@ -41,8 +37,6 @@ public final class SpecScanner {
     this.site = site;
     this.cluster = cluster;
   }
-
-
 
   /** Returns the part of the specification that all projects have in common. */
   ProjectSpec readSharedSpec() {
@@ -107,7 +101,9 @@ public final class SpecScanner {
   }
 
   private Command createCommand(Project project, SpecCursor.Generation generation) {
-    return site.newCommand(project.getId()).setApplySpec(ProjectSpecs.createSpec(generation.getSharedSpec(), project)).build();
+    return site.newCommand(project.getId())
+        .setApplySpec(ProjectSpecs.createSpec(generation.getSharedSpec(), project))
+        .build();
   }
 
   private Stream<Project> streamChangedProjects(SpecCursor cursor) {
@@ -124,7 +120,7 @@ public final class SpecScanner {
   /** Returns the stored cursor, or the start of a full scan if its generation is outdated. */
   private SpecCursor readCursor() {
     int incarnation = site.getIncarnation(site.name());
-    
+
     SpecCursor.Generation generation =
         SpecCursor.Generation.newBuilder()
             .setSharedSpec(readSharedSpec())

@@ -34,7 +34,9 @@ public final class Identities {
     return LocalEntries.putMessage(KEY, identity);
   }
 
-  /** Returns a mutation that fails if another operation has begun since {@code expected} was read. */
+  /**
+   * Returns a mutation that fails if another operation has begun since {@code expected} was read.
+   */
   public static LocalMutation.Builder replace(SiteIdentity expected, SiteIdentity.Builder next) {
     return put(next.build()).setExpectedValue(expected.toByteString());
   }
@@ -45,7 +47,8 @@ public final class Identities {
 
   /** Returns the default value unless an operation is in progress. */
   public static OperationProgress readProgress(ProjectView catalog, SiteIdentity identity) {
-    OperationProgress stored = Messages.readLocal(catalog, PROGRESS_KEY, OperationProgress.parser());
+    OperationProgress stored =
+        Messages.readLocal(catalog, PROGRESS_KEY, OperationProgress.parser());
     return hasOperation(identity) && stored.getIncarnation() == identity.getIncarnation()
         ? stored
         : OperationProgress.getDefaultInstance();

@@ -1,35 +1,29 @@
 package dev.legate.federation.site;
 
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
-
-import dev.legate.cluster.witness.DiskStatus;
-import dev.legate.core.proto.JoinSites;
-import dev.legate.federation.SiteRole;
-import dev.legate.federation.proto.OperationProgress;
-import dev.legate.federation.proto.SiteIdentity;
-import dev.legate.federation.proto.SiteReport;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.stream.Stream;
-import dev.legate.core.proto.Term;
-
 import static dev.legate.core.ProjectView.CATALOG_ID;
 import static dev.legate.core.RefusedException.requireAccepted;
 
 import com.google.common.collect.Streams;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.legate.cluster.SiteCluster;
+import dev.legate.cluster.witness.DiskStatus;
 import dev.legate.core.ProjectView;
 import dev.legate.core.RefusedException;
 import dev.legate.core.catalog.Authorizations;
 import dev.legate.core.catalog.CatalogView;
 import dev.legate.core.proto.Command;
+import dev.legate.core.proto.JoinSites;
 import dev.legate.core.proto.LocalMutation;
 import dev.legate.core.proto.LocalWrite;
 import dev.legate.core.proto.Project;
 import dev.legate.core.proto.Refusal.Code;
-import dev.legate.federation.FederationConfig;
+import dev.legate.core.proto.Term;
 import dev.legate.core.site.Incarnations;
+import dev.legate.federation.FederationConfig;
+import dev.legate.federation.SiteRole;
+import dev.legate.federation.proto.OperationProgress;
+import dev.legate.federation.proto.SiteIdentity;
+import dev.legate.federation.proto.SiteReport;
 import java.time.Clock;
 import java.time.Duration;
 import java.util.Arrays;
@@ -38,6 +32,10 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * This site's identity, peers and write status, and the commands that it issues in its own name.
@@ -90,26 +88,10 @@ public final class LocalSite {
     }
   }
 
-
-
-
-
-
-
-
-
-
-
-
-
   /** Returns whether this node runs the work that a site does once. */
   public boolean isCoordinator() {
     return cluster.isLeader(SiteCluster.METADATA_SHARD_ID);
   }
-
-
-
-
 
   public SiteIdentity identity() {
     return Identities.read(cluster.catalog());
@@ -193,21 +175,22 @@ public final class LocalSite {
   }
 
   public Optional<SiteReport> findReport(String peer) {
-    return Optional.ofNullable(reportsByPeer.get(peer));
+    return Optional.ofNullable(reportsByPeer.get(peer))
+        .filter(report -> report.getIncarnation() >= topology.getIncarnation(peer));
   }
 
   /** Stops this site once another reports its seal, unless this site has sealed that one too. */
   public void detachIfSealed() {
     // A peer can report this site's new incarnation before this node has applied it.
-    if (findSealingSite().isPresent() && syncReport(name()).getState() != SiteReport.State.DETACHED) {
+    if (findSealingSite().isPresent()
+        && syncReport(name()).getState() != SiteReport.State.DETACHED) {
       findSealingSite()
-          .ifPresent(
-              peer ->
-                  cluster
-                      .witness()
-                      .markOutdated(
-                          "%s reports that this incarnation of %s was sealed, and follows the primary %s"
-                              .formatted(peer.getKey(), name(), peer.getValue().getTerm().getSite())));
+          .ifPresent(peer ->
+              cluster
+                  .witness()
+                  .markOutdated(
+                      "%s reports that this incarnation of %s was sealed, and follows the primary %s"
+                          .formatted(peer.getKey(), name(), peer.getValue().getTerm().getSite())));
     }
   }
 
@@ -243,7 +226,11 @@ public final class LocalSite {
         progress.getCompletedProjects(),
         progress.getTotalProjects(),
         report.getAdmitted()
-            ? streamSealingReports().filter(this::isSealedHere).map(Map.Entry::getKey).sorted().toList()
+            ? streamSealingReports()
+                .filter(this::isSealedHere)
+                .map(Map.Entry::getKey)
+                .sorted()
+                .toList()
             : List.of());
   }
 
@@ -276,36 +263,6 @@ public final class LocalSite {
     return Identities.hasOperation(identity) && !catalog.isAdmitted(identity.getFirstIncarnation());
   }
 
-
-
-
-
-
-
-
-
-
-
-
-
-
-
-
-
-
-
-
-
-
-
-
-
-
-
-
-
-
-
   /** Refuses unless this site may append to its stream of the catalog. */
   public void requireWritable() {
     ProjectView catalog = cluster.catalog();
@@ -323,7 +280,8 @@ public final class LocalSite {
     if (isAwaitingAdmission(catalog)) {
       throw new RefusedException(
           Code.UNAVAILABLE,
-          "%s is unavailable until it has received the catalog from the other sites".formatted(name()));
+          "%s is unavailable until it has received the catalog from the other sites"
+              .formatted(name()));
     }
   }
 

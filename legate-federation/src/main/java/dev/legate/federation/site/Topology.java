@@ -1,13 +1,14 @@
 package dev.legate.federation.site;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import com.google.common.primitives.Ints;
 import dev.legate.core.proto.JoinSites;
 import dev.legate.core.proto.SiteState;
+import dev.legate.core.proto.Term;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
-import dev.legate.core.proto.Term;
-import static com.google.common.base.Preconditions.checkArgument;
 
 /**
  * The sites of the installation, as seen from {@code site}.
@@ -82,13 +83,12 @@ public record Topology(String site, Term term, List<SiteState> members) {
   /** Omits the number blocks and flags, which differ between projects. */
   public JoinSites toJoinSites() {
     JoinSites.Builder join = JoinSites.newBuilder().setPrimary(getPrimary());
-    members.forEach(
-        member ->
-            join.addMembersBuilder()
-                .setName(member.getName())
-                .setIndex(member.getIndex())
-                .setIncarnation(member.getIncarnation())
-                .setRetired(member.getRetired()));
+    members.forEach(member ->
+        join.addMembersBuilder()
+            .setName(member.getName())
+            .setIndex(member.getIndex())
+            .setIncarnation(member.getIncarnation())
+            .setRetired(member.getRetired()));
     return join.build();
   }
 }

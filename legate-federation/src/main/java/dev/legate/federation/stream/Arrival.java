@@ -101,8 +101,6 @@ final class Arrival {
     return new Arrival(sender, steps, delivery.getAfter(), catalogVersion);
   }
 
-
-
   List<ObjectPayload> listPayloads() {
     return steps.stream().map(step -> step.command().getObjects()).toList();
   }

@@ -26,7 +26,7 @@ final class CommitPlan {
 
   private final ReceiverEnvironment environment;
   private final Command template;
-  
+
   private final LogState log;
   private final VersionVector received;
   private final List<Entry> entries = new ArrayList<>();
@@ -43,7 +43,7 @@ final class CommitPlan {
   CommitPlan(ReceiverEnvironment environment, ProjectView view) {
     this.environment = environment;
     template = environment.newCommand(view.projectId()).build();
-    
+
     log = view.log().state();
     received = log.getApplied();
     plannedEnd = received;
@@ -64,8 +64,7 @@ final class CommitPlan {
   /** Describes what {@code arrival} waits for. A stopped project refuses it without a wait. */
   Optional<String> findMissingDependency(Arrival arrival) {
     if (template.getProjectId() != CATALOG_ID
-        && template.getCatalogVersion() < arrival.catalogVersion
-        ) {
+        && template.getCatalogVersion() < arrival.catalogVersion) {
       return Optional.of("catalog version " + arrival.catalogVersion);
     }
     return VersionVectors.covers(plannedEnd, arrival.after) || !log.getStreamFault().isEmpty()

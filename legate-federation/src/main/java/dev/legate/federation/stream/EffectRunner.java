@@ -33,7 +33,6 @@ final class EffectRunner implements AutoCloseable {
   /** A restored peer lacks objects of all projects at once. */
   private static final int MAX_CONCURRENT_CLOSURES = 2;
 
-  
   private final SiteLog cluster;
   private final Scheduler scheduler;
   private final DeliverySender deliveries;
@@ -51,7 +50,6 @@ final class EffectRunner implements AutoCloseable {
   private volatile boolean closed;
 
   EffectRunner(
-      
       SiteLog cluster,
       Scheduler scheduler,
       DeliverySender deliveries,
@@ -59,7 +57,7 @@ final class EffectRunner implements AutoCloseable {
       PeerLink link,
       DeliveryMeters meters,
       StreamProgress progress) {
-    
+
     this.cluster = cluster;
     this.scheduler = scheduler;
     this.deliveries = deliveries;
@@ -188,7 +186,7 @@ final class EffectRunner implements AutoCloseable {
           store.positions().keySet());
       meters.countRewind();
     }
-    
+
     List<Command> commands = new ArrayList<>();
     store
         .positions()
@@ -196,8 +194,7 @@ final class EffectRunner implements AutoCloseable {
             commands.add(
                 Command.newBuilder()
                     .setProjectId(projectId)
-                    .setAcknowledge(
-                        acknowledge.toBuilder().setPeer(link.peer()))
+                    .setAcknowledge(acknowledge.toBuilder().setPeer(link.peer()))
                     .build()));
     cluster.submitAll(commands);
     return new Reply.Done();

@@ -44,8 +44,6 @@ public final class Receiver {
   /** The last command of a commit may exceed this. */
   private static final int MAX_COMMIT_COST_BYTES = 96 << 10;
 
-  
-
   private record QueueKey(long projectId, boolean backlog) {}
 
   private final ReceiverEnvironment environment;
@@ -56,8 +54,6 @@ public final class Receiver {
   private final SequencedSet<QueueKey> changedBacklog = new LinkedHashSet<>();
   private final List<ReceiverEffect> effects = new ArrayList<>();
   private long nowMillis;
-
-  
 
   /** A delivery whose dependencies do not arrive within {@code waitTimeout} is refused. */
   public Receiver(ReceiverEnvironment environment, Duration waitTimeout) {
@@ -74,7 +70,7 @@ public final class Receiver {
   public CompletableFuture<DeliveryResult> receiveDelivery(
       String sender, long projectId, Delivery delivery) {
     try {
-      return  checkHistory(sender, projectId, delivery);
+      return checkHistory(sender, projectId, delivery);
     } catch (RuntimeException e) {
       return CompletableFuture.failedFuture(e);
     }
@@ -116,14 +112,10 @@ public final class Receiver {
 
   private CompletableFuture<DeliveryResult> checkHistory(
       String sender, long projectId, Delivery delivery) {
-    
+
     Acknowledge acknowledge =
-        Acknowledge.newBuilder()
-            .setPeer(sender)
-            .setApplied(delivery.getSenderApplied())
-            
-            .build();
-    
+        Acknowledge.newBuilder().setPeer(sender).setApplied(delivery.getSenderApplied()).build();
+
     Supplier<CompletableFuture<DeliveryResult>> admission =
         () ->
             admitArrival(
@@ -154,8 +146,6 @@ public final class Receiver {
                       : admission.get());
         });
   }
-
-
 
   private CompletableFuture<DeliveryResult> admitArrival(
       QueueKey key, Arrival arrival, List<StoredFile> filesInFlight) {
@@ -199,8 +189,8 @@ public final class Receiver {
   /** Takes queues from {@code changed} until a commit is full. */
   private void startCommit(SequencedSet<QueueKey> changed) {
     Map<QueueKey, CommitPlan> plans = new LinkedHashMap<>();
-    
-    long remainingBytes =  MAX_COMMIT_COST_BYTES;
+
+    long remainingBytes = MAX_COMMIT_COST_BYTES;
     while (!changed.isEmpty() && remainingBytes > 0) {
       QueueKey key = changed.removeFirst();
       Optional<CommitPlan> plan = tryPlan(key, remainingBytes);
@@ -235,13 +225,11 @@ public final class Receiver {
   }
 
   /** A project that cannot be read fails only its own deliveries. */
-  private Optional<CommitPlan> tryPlan(
-      QueueKey key, long maxCostBytes) {
+  private Optional<CommitPlan> tryPlan(QueueKey key, long maxCostBytes) {
     List<Arrival> arrivals = waiting.removeAll(key);
     try {
       CommitPlan plan =
-          environment.readProject(
-              key.projectId(), view -> new CommitPlan(environment, view));
+          environment.readProject(key.projectId(), view -> new CommitPlan(environment, view));
       List<Arrival> unplanned = new ArrayList<>(arrivals);
       // Deliveries overtake each other, so one pass can unblock the next.
       boolean advanced = true;

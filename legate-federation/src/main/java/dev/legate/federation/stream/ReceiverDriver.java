@@ -121,14 +121,6 @@ final class ReceiverDriver implements ReceiverEnvironment {
     return site.getIncarnation(peer);
   }
 
-
-
-
-
-
-
-
-
   @Override
   public boolean isPurged(long projectId) {
     return site.isPurged(projectId);

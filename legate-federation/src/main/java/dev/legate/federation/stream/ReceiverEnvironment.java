@@ -23,13 +23,5 @@ public interface ReceiverEnvironment {
   /** Returns the highest incarnation that {@code peer} is known to have taken. */
   int getIncarnation(String peer);
 
-
-
-
-
-
-
   boolean isPurged(long projectId);
-
-
 }

@@ -67,7 +67,7 @@ final class ReplicatorDriver implements Replicator.Environment {
     this.deliveries = new DeliverySender(cluster, clock, transport, link, meters);
     this.window = link.flowControl().createWindow();
     this.effects =
-        new EffectRunner( cluster, scheduler, deliveries, transport, link, meters, progress);
+        new EffectRunner(cluster, scheduler, deliveries, transport, link, meters, progress);
     this.replicator =
         new Replicator(
             new Replicator.Settings(

@@ -105,9 +105,7 @@ public final class StreamReceiver implements RecordListener {
         Callers.PEERS,
         (_, projectId, chunk) -> copier.receiveChunk(projectId, chunk));
     transport.register(
-        STORE_PART,
-        Callers.PEERS,
-        (sender, projectId, part) -> storePart(sender, projectId, part));
+        STORE_PART, Callers.PEERS, (sender, projectId, part) -> storePart(sender, projectId, part));
     transport.register(
         DELIVER,
         Callers.PEERS,
@@ -115,9 +113,7 @@ public final class StreamReceiver implements RecordListener {
             runRequest(
                 projectId, receiver -> receiver.receiveDelivery(sender, projectId, delivery)));
     transport.register(
-        DELIVER_BUNDLE,
-        Callers.PEERS,
-        (sender, _, bundle) -> receiveBundle(sender, bundle));
+        DELIVER_BUNDLE, Callers.PEERS, (sender, _, bundle) -> receiveBundle(sender, bundle));
     transport.register(INSTALL_SNAPSHOT, Callers.PEERS, this::installSnapshotBatch);
     transport.register(
         MATCH_ROWS, Callers.PEERS, (_, projectId, digests) -> matchRows(projectId, digests));
@@ -224,17 +220,14 @@ public final class StreamReceiver implements RecordListener {
   }
 
   private Empty installSnapshotBatch(String sender, long projectId, BytesValue batch) {
-    
+
     SnapshotBatch.decode(batch, delivery -> installSnapshotChunk(sender, projectId, delivery));
     return Empty.getDefaultInstance();
   }
 
   private void installSnapshotChunk(String sender, long projectId, SnapshotDelivery delivery) {
     Command.Builder command =
-        Command.newBuilder()
-            .setProjectId(projectId)
-            .setInstallSnapshot(
-                delivery.getChunk());
+        Command.newBuilder().setProjectId(projectId).setInstallSnapshot(delivery.getChunk());
     if (delivery.getObjects().getSerializedSize() > 0) {
       command.setObjects(delivery.getObjects());
     }

@@ -1,7 +1,5 @@
 package dev.legate.federation.write;
 
-import dev.legate.core.stream.Streams;
-
 import com.google.common.base.Stopwatch;
 import dev.legate.cluster.SiteLog;
 import dev.legate.core.Messages;
@@ -16,6 +14,7 @@ import dev.legate.core.proto.Refusal.Detail;
 import dev.legate.core.proto.StreamHead;
 import dev.legate.core.proto.VersionVector;
 import dev.legate.core.routing.RoutingStep;
+import dev.legate.core.stream.Streams;
 import dev.legate.core.stream.VersionVectors;
 import dev.legate.federation.SiteMethod;
 import dev.legate.federation.proto.CallRequest;
@@ -110,7 +109,9 @@ final class Forward {
             || !VersionVectors.covers(ownerApplied, result.getSite(), result.getSequence())
         ? ownerApplied
         : VersionVector.newBuilder()
-            .putHeads(Streams.getName(result.getSite(), result.getSequence()), StreamHead.newBuilder().setSequence(result.getSequence()).build())
+            .putHeads(
+                Streams.getName(result.getSite(), result.getSequence()),
+                StreamHead.newBuilder().setSequence(result.getSequence()).build())
             .build();
   }
 }

@@ -69,15 +69,13 @@ final class NumberRefills {
     ReserveNumbers.Builder reserve =
         ReserveNumbers.newBuilder()
             .setSite(site.name())
-            .setCount(ReviewNumbers.MINIMUM_RESERVE + extraCount)
-            ;
+            .setCount(ReviewNumbers.MINIMUM_RESERVE + extraCount);
     executor.accept(
         Command.newBuilder().setProjectId(projectId).setReserveNumbers(reserve).build());
   }
 
   private Optional<SiteState> readBlocks(long projectId) {
-    return cluster.readStale(
-        projectId, view -> view.findSite(site.name()));
+    return cluster.readStale(projectId, view -> view.findSite(site.name()));
   }
 
   private static int countPossibleReviews(Command command) {

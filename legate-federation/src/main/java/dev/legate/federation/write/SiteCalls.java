@@ -1,8 +1,5 @@
 package dev.legate.federation.write;
 
-import dev.legate.core.proto.Refusal;
-import java.util.function.LongPredicate;
-
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.BytesValue;
@@ -15,6 +12,7 @@ import dev.legate.core.RefusedException;
 import dev.legate.core.proto.Attempt;
 import dev.legate.core.proto.CommandResult;
 import dev.legate.core.proto.LogState;
+import dev.legate.core.proto.Refusal;
 import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.routing.Routing;
 import dev.legate.core.stream.VersionVectors;
@@ -32,6 +30,7 @@ import dev.legate.federation.stream.EarlyDelivery;
 import dev.legate.storage.scheduler.Scheduler;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.LongPredicate;
 
 /**
  * Calls between sites that are ordered with a project's streams: the callee first applies what the
@@ -232,8 +231,6 @@ public final class SiteCalls {
       throw new OutcomeUnknownException("the project became unavailable after the call", e);
     }
   }
-
-
 
   /**
    * A forwarded command's record is its last effect, so a node that has it needs no read barrier.

@@ -40,25 +40,6 @@ class ReceiverTest implements ReceiverEnvironment {
   private final Set<Long> unreadableProjectIds = new HashSet<>();
   private final List<Integer> commitSizes = new ArrayList<>();
   private int senderIncarnation;
-  private int recoveryCheckCount;
-
-  @Example
-  void confirmsTheRecoveryStateOnlyForACommit() {
-    Delivery.Builder first = writeRecords(1, 1);
-    var waiting = IntStream.range(0, 10).mapToObj(_ -> receive(1, writeRecords(1, 1))).toList();
-    for (int index = 0; index < 10; index++) {
-      receiver.recordProgress(1);
-      runEffects();
-    }
-    assertThat(recoveryCheckCount).isZero();
-
-    var _ = receive(1, first);
-    var _ = receive(2, writeRecords(2, 1));
-    runEffects();
-
-    assertThat(waiting).allMatch(result -> !result.resultNow().hasRefusal());
-    assertThat(recoveryCheckCount).isOne();
-  }
 
   @Example
   void commitsAllReadyProjectsTogetherWhileOthersWaitOrFail() {
@@ -174,22 +155,6 @@ class ReceiverTest implements ReceiverEnvironment {
   @Override
   public int getIncarnation(String peer) {
     return senderIncarnation;
-  }
-
-  @Override
-  public boolean isRecovering() {
-    recoveryCheckCount++;
-    return false;
-  }
-
-  @Override
-  public boolean isRecoveringStale() {
-    return false;
-  }
-
-  @Override
-  public boolean isRetired(String peer) {
-    return false;
   }
 
   @Override

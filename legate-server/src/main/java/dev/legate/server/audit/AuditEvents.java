@@ -102,7 +102,8 @@ final class AuditEvents {
           case JOINED_WITH_INDEX -> "join";
           case INCARNATION -> "restore";
           case CLOSED -> change.getClosed() ? "close" : "reopen";
-          case RETIRED, SEALED -> change.getSealed().getJoiningIncarnation() > 0 ? "rejoin" : "retire";
+          case RETIRED, SEALED ->
+              change.getSealed().getJoiningIncarnation() > 0 ? "rejoin" : "retire";
           case ADMITTED -> "admit";
           case PROMOTED -> "promote";
           case RESCUED_SEQUENCE -> "rescue";

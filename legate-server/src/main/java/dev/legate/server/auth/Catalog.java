@@ -1,7 +1,5 @@
 package dev.legate.server.auth;
 
-import dev.legate.federation.site.Identities;
-
 import static dev.legate.core.ProjectView.CATALOG_ID;
 import static dev.legate.core.RefusedException.requireAccepted;
 
@@ -32,6 +30,7 @@ import dev.legate.core.proto.LocalWrite;
 import dev.legate.core.proto.Project;
 import dev.legate.federation.Federation;
 import dev.legate.federation.SiteMethod;
+import dev.legate.federation.site.Identities;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -167,7 +166,9 @@ public final class Catalog {
     return cluster.catalog().local();
   }
 
-  /** Returns a number that grows when this site takes an incarnation, and again at its admission. */
+  /**
+   * Returns a number that grows when this site takes an incarnation, and again at its admission.
+   */
   int getRestoreEpoch() {
     ProjectView catalog = cluster.catalog();
     int incarnation = Identities.read(catalog).getFirstIncarnation();

@@ -1,7 +1,5 @@
 package dev.legate.server.catalog;
 
-import dev.legate.federation.proto.SiteReport;
-
 import com.google.protobuf.Empty;
 import com.google.protobuf.StringValue;
 import dev.legate.cluster.rpc.RpcMethod;
@@ -12,6 +10,7 @@ import dev.legate.core.proto.Account;
 import dev.legate.core.proto.Actor;
 import dev.legate.core.proto.Refusal.Code;
 import dev.legate.federation.Federation;
+import dev.legate.federation.proto.SiteReport;
 import dev.legate.server.auth.Catalog;
 import dev.legate.server.auth.LocalSuspensions;
 import dev.legate.server.auth.TokenScope;

@@ -1,5 +1,8 @@
 package dev.legate.server.site;
 
+import static dev.legate.server.site.SiteModule.API_PATH;
+import static java.util.Objects.requireNonNullElse;
+
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.legate.federation.FederationNode;
@@ -14,9 +17,6 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
-import static java.util.Objects.requireNonNullElse;
-
-import static dev.legate.server.site.SiteModule.API_PATH;
 
 /** Makes a sealed site rejoin, or this site the primary. */
 final class FailoverRoutes {
@@ -39,14 +39,17 @@ final class FailoverRoutes {
 
   private void rejoinSite(RequestContext request) {
     boolean replace = Boolean.TRUE.equals(request.readBody(RejoinBody.class).replace());
-    federation.rejoins().rejoinSite(request.principal().toActor(), request.pathParam("site"), replace);
+    federation
+        .rejoins()
+        .rejoinSite(request.principal().toActor(), request.pathParam("site"), replace);
     request.respond(202, sites.describeSites());
   }
 
   private void promoteSite(RequestContext request) {
     if (!request.pathParam("site").equals(federation.site())) {
       throw HttpError.invalid(
-          "this is site %s; send the promotion of %s to that site".formatted(federation.site(), request.pathParam("site")));
+          "this is site %s; send the promotion of %s to that site"
+              .formatted(federation.site(), request.pathParam("site")));
     }
     List<String> lost = requireNonNullElse(request.readBody(PromoteBody.class).lost(), List.of());
     if (lost.stream().anyMatch(Objects::isNull)) {
@@ -59,7 +62,9 @@ final class FailoverRoutes {
       contacts
           .addObject()
           .put("site", site)
-          .put("lastContact", federation.promotions().findLastContact(site).map(Instant::toString).orElse(null));
+          .put(
+              "lastContact",
+              federation.promotions().findLastContact(site).map(Instant::toString).orElse(null));
     }
     int incarnation = federation.promotions().promote(request.principal().toActor(), lostSites);
     request.respond(202, json.put("incarnation", incarnation));

@@ -36,7 +36,6 @@ final class ReplicationRoutes {
 
   private final SiteLog cluster;
   private final Federation federation;
-  
 
   ReplicationRoutes(SiteLog cluster, Federation federation) {
     this.cluster = cluster;
@@ -109,7 +108,7 @@ final class ReplicationRoutes {
 
   private void resumeStreams(RequestContext request) {
     request.principal().requireSiteAdmin();
-    
+
     try (ProjectHandle project = cluster.read(request.access().projectId())) {
       if (project.view().log().state().getRolledBack()) {
         throw new RefusedException(

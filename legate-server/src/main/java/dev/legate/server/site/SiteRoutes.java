@@ -1,7 +1,5 @@
 package dev.legate.server.site;
 
-import dev.legate.federation.proto.SiteReport;
-
 import static dev.legate.core.ProjectView.CATALOG_ID;
 import static dev.legate.server.site.SiteModule.API_PATH;
 import static java.util.Objects.requireNonNullElse;
@@ -19,6 +17,7 @@ import dev.legate.federation.FederationNode;
 import dev.legate.federation.SiteStatus;
 import dev.legate.federation.admin.ContentVerifier;
 import dev.legate.federation.admin.SiteVerifier;
+import dev.legate.federation.proto.SiteReport;
 import dev.legate.server.auth.Catalog;
 import dev.legate.server.http.AccessRule;
 import dev.legate.server.http.HttpError;
@@ -131,12 +130,11 @@ final class SiteRoutes {
               .put("incarnation", Math.max(site.getIncarnation(), site.getJoiningIncarnation()));
       federation
           .findReport(site.getName())
-          .ifPresent(
-              report ->
-                  entry
-                      .put("state", formatState(report.getState()))
-                      .put("completedProjects", report.getProgress().getCompletedProjects())
-                      .put("totalProjects", report.getProgress().getTotalProjects()));
+          .ifPresent(report ->
+              entry
+                  .put("state", formatState(report.getState()))
+                  .put("completedProjects", report.getProgress().getCompletedProjects())
+                  .put("totalProjects", report.getProgress().getTotalProjects()));
     }
     return json.put("outdatedProjects", federation.membership().countOutdatedProjects());
   }
@@ -148,8 +146,8 @@ final class SiteRoutes {
       throw HttpError.invalid("each value of addresses must be host:port");
     }
     federation
-            .membership()
-            .addSite(request.principal().toActor(), request.pathParam("site"), addresses);
+        .membership()
+        .addSite(request.principal().toActor(), request.pathParam("site"), addresses);
     request.respond(describeSites());
   }
 
@@ -157,12 +155,10 @@ final class SiteRoutes {
     String site = request.pathParam("site");
     RetireSiteBody body = request.readBody(RetireSiteBody.class);
     if (!site.equals(body.confirm())) {
-      throw HttpError.invalid("retirement stops the site until it rejoins; set confirm to the site's name");
+      throw HttpError.invalid(
+          "retirement stops the site until it rejoins; set confirm to the site's name");
     }
-    federation
-        .membership()
-        .retireSite(
-            request.principal().toActor(), site);
+    federation.membership().retireSite(request.principal().toActor(), site);
     listSites(request);
   }
 
@@ -232,8 +228,6 @@ final class SiteRoutes {
               .formatted(actor.getLogin()));
     }
   }
-
-
 
   private String getProjectName(long projectId) {
     return projectId == CATALOG_ID

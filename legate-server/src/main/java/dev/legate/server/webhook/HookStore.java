@@ -1,7 +1,5 @@
 package dev.legate.server.webhook;
 
-import dev.legate.core.number.UniqueIds;
-
 import dev.legate.cluster.SiteCluster;
 import dev.legate.core.LocalEntries;
 import dev.legate.core.Messages;
@@ -9,6 +7,7 @@ import dev.legate.core.ProjectView;
 import dev.legate.core.RefusedException;
 import dev.legate.core.SiteSettings;
 import dev.legate.core.catalog.CatalogView;
+import dev.legate.core.number.UniqueIds;
 import dev.legate.core.proto.Actor;
 import dev.legate.core.proto.LocalMutation;
 import dev.legate.core.proto.Project;

@@ -1,7 +1,5 @@
 package dev.legate.server.webhook;
 
-import dev.legate.core.stream.Streams;
-
 import static dev.legate.core.ProjectView.CATALOG_ID;
 import static dev.legate.core.RefusedException.requireAccepted;
 
@@ -14,6 +12,7 @@ import dev.legate.core.proto.Command;
 import dev.legate.core.proto.LocalMutation;
 import dev.legate.core.proto.ProjectRecord;
 import dev.legate.core.stream.EarlyRecords;
+import dev.legate.core.stream.Streams;
 import dev.legate.federation.Federation;
 import dev.legate.server.webhook.proto.ActivePeriod;
 import dev.legate.server.webhook.proto.StartPoint;
@@ -71,7 +70,8 @@ public final class StartPoints {
                 && id.timeMillis() <= period.getEndMillis())) {
       return false;
     }
-    return id.sequence() <= point.getSequencesOrDefault(Streams.getName(id.origin(), id.sequence()), -1)
+    return id.sequence()
+            <= point.getSequencesOrDefault(Streams.getName(id.origin(), id.sequence()), -1)
         || point.getEarlyRecordsList().contains(formatId(id));
   }
 

@@ -168,7 +168,7 @@ public final class WebhookService {
             .setCreatedAtMillis(clock.millis())
             .setActivatedAtMillis(clock.millis());
     applySettings(hook, settings);
-    
+
     SiteState site = hooks.getSite();
     hook.setId(hooks.allocateId(site)).setIncarnation(site.getIncarnation());
     // The cursors come first, so that no clock has to decide which records predate the hook.

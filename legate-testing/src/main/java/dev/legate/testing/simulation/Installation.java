@@ -184,9 +184,7 @@ final class Installation {
             receiver,
             Command.newBuilder()
                 .setApplyRecord(
-                    RecordParts.describeDelivery(logged, PART_BYTES)
-                        .setSender(sender.name())
-                        ))
+                    RecordParts.describeDelivery(logged, PART_BYTES).setSender(sender.name())))
         .records()
         .isEmpty();
   }
@@ -245,12 +243,7 @@ final class Installation {
     while (chunk == null || !chunk.getLast()) {
       chunk = ProjectSnapshots.readChunk(sender.view(), receiver.getApplied(), chunk, 4096);
       RefusedException.requireAccepted(
-          execute(
-                  receiver,
-                  Command.newBuilder()
-                      .setInstallSnapshot(
-                          chunk.toBuilder()))
-              .result());
+          execute(receiver, Command.newBuilder().setInstallSnapshot(chunk.toBuilder())).result());
     }
   }
 
@@ -265,11 +258,7 @@ final class Installation {
   }
 
   void acknowledge(SimulatedSite site, SimulatedSite peer, Acknowledge position) {
-    execute(
-        site,
-        Command.newBuilder()
-            .setAcknowledge(
-                position.toBuilder().setPeer(peer.name())));
+    execute(site, Command.newBuilder().setAcknowledge(position.toBuilder().setPeer(peer.name())));
   }
 
   /** Stores at {@code site} all that {@code peer} has received. */
@@ -303,7 +292,7 @@ final class Installation {
     while (progressed) {
       progressed = false;
       for (SimulatedSite site : sites) {
-        
+
         for (SimulatedSite peer : listPeers(site)) {
           while (deliverNextRecord(site, peer)) {
             progressed = true;

@@ -206,7 +206,6 @@ public final class ModelSearch {
               installation.restoreBackup(installation.getSite(site));
               return true;
             }));
-    
   }
 
   private void addLinkSteps(String sender, String receiver) {

@@ -84,10 +84,6 @@ final class SimulatedReceiver implements ReceiverEnvironment {
     return site.getIncarnation(installation.getSite(peer));
   }
 
-
-
-
-
   @Override
   public boolean isPurged(long projectId) {
     return false;

@@ -61,7 +61,6 @@ public final class Simulation {
   private final Map<SimulatedNetwork.Route, SimulatedStream> streams = new HashMap<>();
 
   private final Map<SimulatedSite, List<SimulatedReceiver>> receivers = new LinkedHashMap<>();
-  
 
   private long timeMillis;
   private int restoreCount;
@@ -143,7 +142,7 @@ public final class Simulation {
       long recordCount = installation.recordCount();
       runStep();
       receivers.values().forEach(nodes -> nodes.forEach(node -> node.runStep(timeMillis, random)));
-      
+
       advanceDelegation();
       installation.sites().forEach(this::moveProjectIfDue);
       if (installation.recordCount() != recordCount) {
@@ -208,8 +207,6 @@ public final class Simulation {
     }
   }
 
-
-
   private void startCommand(SimulatedSite site, boolean fromUser) {
     if (site.isRecovering() || !site.view().exists()) {
       return;
@@ -268,7 +265,7 @@ public final class Simulation {
       long recordCount = installation.recordCount();
       active = false;
       for (SimulatedSite site : installation.sites()) {
-        
+
         for (SimulatedSite peer : installation.listPeers(site)) {
           active |= getStream(new SimulatedNetwork.Route(site, peer)).runHealthyStep(step);
         }
@@ -306,7 +303,6 @@ public final class Simulation {
     requests.removeIf(request -> request.entrySite().equals(site));
     streams.keySet().removeIf(route -> route.sender().equals(site));
     receivers.remove(site);
-    
   }
 
   private void advanceDisaster(SimulatedSite site) {
