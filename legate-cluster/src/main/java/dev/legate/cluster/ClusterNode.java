@@ -110,8 +110,7 @@ public final class ClusterNode implements SiteCluster, AutoCloseable {
     tasks.addTask("corruption-check", Duration.ofSeconds(1), this::drainIfCorrupt);
     tasks.addControllerTasks(
         projectDirectory, new LoadCollector(loadReporter::tryFetchReport), foundingTopology);
-    PlacementRepair repair =
-        new PlacementRepair(this, shards, projectDirectory, settings.dataDirectory());
+    PlacementRepair repair = new PlacementRepair(this, shards, projectDirectory);
     repair.register(rpcServer);
     tasks.addPlacementTasks(runningRequests, moves, repair);
     retentionClock =
@@ -142,6 +141,7 @@ public final class ClusterNode implements SiteCluster, AutoCloseable {
                   settings.identity().toDnsName()));
     }
     DataDirectory.claim(settings);
+    DataDirectory.requireNotSalvaged(settings);
     ProjectView localCatalog =
         new ProjectView(
             store.openShard(METADATA_SHARD_ID).reader(), settings.site(), ProjectView.CATALOG_ID);

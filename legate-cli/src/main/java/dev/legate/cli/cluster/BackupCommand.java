@@ -10,6 +10,8 @@ import dev.legate.cluster.backup.BackupDirectory;
 import dev.legate.cluster.backup.BackupSource;
 import dev.legate.cluster.backup.BackupWriter;
 import dev.legate.cluster.proto.BackupManifest;
+import dev.legate.cluster.witness.WitnessDirectory;
+import dev.legate.federation.site.LocalSite;
 import dev.legate.server.config.NodeConfig;
 import dev.legate.server.http.Json;
 import dev.legate.storage.NodeStore;
@@ -29,7 +31,10 @@ import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
 
 /** The {@code legate backup} commands. */
-@Command(name = "backup", description = "Back up a site and restore it.")
+@Command(
+    name = "backup",
+    description = "Back up a site and restore it.",
+    subcommands = SalvageCommand.class)
 public final class BackupCommand {
   @Spec private @Nullable CommandSpec spec;
 
@@ -109,6 +114,11 @@ public final class BackupCommand {
       })
   void restoreBackup(
       @Mixin ConfigOption configOption,
+      @Option(
+              names = "--new-witness",
+              description =
+                  "The site's witness was lost too. Only peers can then exclude the incarnations after the backup.")
+          boolean isNewWitness,
       @Parameters(
               paramLabel = "BACKUP",
               description =
@@ -121,6 +131,7 @@ public final class BackupCommand {
           "The data directory %s is not empty; move its content away first"
               .formatted(config.dataDirectory()));
     }
+    WitnessDirectory witness = openWitness(config);
     try (Backup backup = Backup.open(file)) {
       BackupManifest manifest = backup.manifest();
       if (!manifest.getSite().equals(config.site())) {
@@ -130,14 +141,23 @@ public final class BackupCommand {
       }
       try (NodeStore store = ConfigOption.openStore(config)) {
         List<Integer> shardIds =
-            BackupRestorer.restore(backup, config.toNodeSettings(), store, "federation/restored");
+            BackupRestorer.restore(backup, config.toNodeSettings(), store, LocalSite.RESTORED_KEY);
+        if (!isNewWitness
+            && !witness.isInitialized()
+            && BackupRestorer.wasWitnessed(config.toNodeSettings(), store)) {
+          throw new IOException(
+              "cluster.witnessDirectory=%s has no files of site %s. Mount the site's witness, or add --new-witness if it is lost"
+                  .formatted(config.cluster().witnessDirectory(), config.site()));
+        }
         requireNonNull(spec)
             .commandLine()
             .getOut()
             .printf(
-                "Restored shards %s on %s as of %s.%n",
-                shardIds, config.node(), Instant.ofEpochMilli(manifest.getStartedAtMillis()));
-
+                "Restored shards %1$s on %2$s as of %3$s.%nStart the nodes. Then run `legate site rejoin %4$s` at the primary, or `legate site promote --confirm %4$s` here if no other site can be the primary.%n",
+                shardIds,
+                config.node(),
+                Instant.ofEpochMilli(manifest.getStartedAtMillis()),
+                config.site());
       } catch (IOException e) {
         // Leaves the directory as it was, so that the command can be repeated.
         for (Path path : Disk.listUserFiles(config.dataDirectory())) {
@@ -145,13 +165,17 @@ public final class BackupCommand {
         }
         throw e;
       }
-      if (config.federation().sites().size() <= 1) {
-        requireNonNull(spec)
-            .commandLine()
-            .getOut()
-            .println(
-                "Without a replica, the site stays read-only until you run `legate site recover --restores-since-backup COUNT`.");
-      }
     }
+  }
+
+  private static WitnessDirectory openWitness(NodeConfig config) throws IOException {
+    Path path = config.cluster().witnessDirectory();
+    if (path == null) {
+      throw new CommandException(
+          "A restored site takes its incarnation from a witness; set cluster.witnessDirectory");
+    }
+    WitnessDirectory witness = new WitnessDirectory(path, config.site());
+    witness.requireWritable();
+    return witness;
   }
 }

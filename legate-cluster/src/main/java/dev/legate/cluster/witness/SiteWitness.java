@@ -7,6 +7,7 @@ import dev.legate.cluster.SiteCluster;
 import dev.legate.cluster.proto.DiskIdentity;
 import dev.legate.cluster.shard.NodeContext;
 import dev.legate.cluster.shard.ShardRegistry;
+import dev.legate.cluster.topology.SiteTopology;
 import dev.legate.cluster.witness.DiskStatus.State;
 import dev.legate.core.RefusedException;
 import dev.legate.core.proto.Command;
@@ -126,6 +127,11 @@ public final class SiteWitness implements AutoCloseable {
    */
   public int beginIncarnation(int above, IntFunction<List<LocalMutation>> otherMutations) {
     DiskIdentity identity = DiskIdentities.read(cluster.syncCatalog());
+    if (SiteTopology.read(cluster.staleCatalog()).getPlacementsUnverified()) {
+      throw new RefusedException(
+          Refusal.Code.UNAVAILABLE,
+          cluster.site() + " is still locating the projects of its salvaged backup; try again");
+    }
     int ordinal =
         client.query(witness -> witness.allocateOrdinal(Math.max(above, identity.getOrdinal())));
     Command.Builder update =

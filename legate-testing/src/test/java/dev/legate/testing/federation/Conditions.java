@@ -4,6 +4,8 @@ import static org.awaitility.Awaitility.await;
 
 import dev.legate.cli.CommandException;
 import dev.legate.testing.cluster.ClusterClient;
+import dev.legate.testing.cluster.Endpoint;
+import dev.legate.testing.cluster.TestUser;
 import java.util.concurrent.Callable;
 
 /** Waits that the federation tests share. */
@@ -17,5 +19,9 @@ public final class Conditions {
         .atMost(ClusterClient.TIMEOUT)
         .ignoreExceptionsInstanceOf(CommandException.class)
         .until(condition);
+  }
+
+  static String readState(Endpoint endpoint, TestUser user) {
+    return endpoint.api(user).get(STATUS_PATH).path("state").asText();
   }
 }
