@@ -11,7 +11,6 @@ import dev.legate.cluster.backup.BackupSource;
 import dev.legate.cluster.backup.BackupWriter;
 import dev.legate.cluster.proto.BackupManifest;
 import dev.legate.cluster.witness.WitnessDirectory;
-import dev.legate.federation.site.LocalSite;
 import dev.legate.server.config.NodeConfig;
 import dev.legate.server.http.Json;
 import dev.legate.storage.NodeStore;
@@ -141,7 +140,7 @@ public final class BackupCommand {
       }
       try (NodeStore store = ConfigOption.openStore(config)) {
         List<Integer> shardIds =
-            BackupRestorer.restore(backup, config.toNodeSettings(), store, LocalSite.RESTORED_KEY);
+            BackupRestorer.restore(backup, config.toNodeSettings(), store, "federation/restored");
         if (!isNewWitness
             && !witness.isInitialized()
             && BackupRestorer.wasWitnessed(config.toNodeSettings(), store)) {
