@@ -10,7 +10,6 @@ import java.util.function.Predicate;
 /** Runs the runbook's commands for a whole site, each once its preconditions hold. */
 final class SiteRecoveries {
   private static final String STATUS_PATH = "/api/legate/v1/status";
-  private static final String SITES_PATH = "/api/legate/v1/sites";
 
   private final ClusterClient cluster;
   private volatile TestSite primary;
@@ -33,16 +32,6 @@ final class SiteRecoveries {
   }
 
   void rejoinSite(TestSite site) {
-    ClusterClient.awaitResponse(
-        primary.api(cluster.admin()),
-        SITES_PATH,
-        ClusterClient.TIMEOUT,
-        sites ->
-            sites
-                .path("sites")
-                .valueStream()
-                .anyMatch(entry ->
-                    entry.path("site").asText().equals(site.name()) && entry.hasNonNull("state")));
     runUntilAvailable(primary, "site", "rejoin", site.name(), "--replace");
   }
 
