@@ -94,9 +94,11 @@ final class RecoverAdminCommand implements Callable<Integer> {
       throws InterruptedException {
     PrintWriter errors = requireNonNull(spec).commandLine().getErr();
     String printed = "";
-    for (String progress;
-        !(progress = channel.call(AdminRecovery.PROMOTE_SITE, request, TIMEOUT).getValue())
-            .isEmpty(); ) {
+    while (true) {
+      String progress = channel.call(AdminRecovery.PROMOTE_SITE, request, TIMEOUT).getValue();
+      if (progress.isEmpty()) {
+        break;
+      }
       if (!progress.equals(printed)) {
         errors.println("Promoting: " + progress);
         printed = progress;

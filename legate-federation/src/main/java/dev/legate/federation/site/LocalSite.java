@@ -285,7 +285,9 @@ public final class LocalSite {
     }
     if (disks.state() != DiskStatus.State.CURRENT) {
       throw new RefusedException(
-          Code.UNAVAILABLE, "%s has not confirmed its disks: %s; if that lasts, check that they were not rolled back, and run `legate site confirm-disks`".formatted(name(), disks.reason()));
+          Code.UNAVAILABLE,
+          "%s has not confirmed its disks: %s; if that lasts, check that they were not rolled back, and run `legate site confirm-disks`"
+              .formatted(name(), disks.reason()));
     }
     if (isAwaitingAdmission(catalog)) {
       throw new RefusedException(
