@@ -120,8 +120,9 @@ final class ProjectSweep {
     }
     String waitReason = "";
     try {
-      if (listedIncarnation != identity.getIncarnation() && !listProjects(identity)) {
-        waitReason = "the catalog's records are on their way";
+      if (listedIncarnation != identity.getIncarnation()) {
+        // The catalog's step can change the identity, so the projects wait for the next run.
+        waitReason = listProjects(identity) ? "" : "the catalog's records are on their way";
       } else if (advancePages(identity)) {
         site.writeLocal(
             CATALOG_ID, Identities.replace(identity, identity.toBuilder().clearOperation()));
