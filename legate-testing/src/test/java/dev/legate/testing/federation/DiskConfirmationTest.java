@@ -1,5 +1,10 @@
 package dev.legate.testing.federation;
 
+import static dev.legate.testing.federation.Conditions.STATUS_PATH;
+import static dev.legate.testing.federation.Conditions.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import com.google.common.collect.ObjectArrays;
 import dev.legate.testing.benchmark.federation.TrackedBranch;
 import dev.legate.testing.cluster.TestCluster;
@@ -15,10 +20,6 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static dev.legate.testing.federation.Conditions.STATUS_PATH;
-import static dev.legate.testing.federation.Conditions.waitUntil;
 
 /** A site whose nodes all restart during a cut, so that only its witness can judge its disks. */
 class DiskConfirmationTest {
@@ -86,14 +87,16 @@ class DiskConfirmationTest {
     cluster.healLink();
     cluster.rejoinSite(site);
     delivered.verifyContent(site);
-    assertThat(main.fork("bangalore/later").push(site, "review.create").reviewNumbers()).hasSize(1).doesNotContain(number);
+    assertThat(main.fork("bangalore/later").push(site, "review.create").reviewNumbers())
+        .hasSize(1)
+        .doesNotContain(number);
   }
 
   @Test
-  void siteWithoutItsWitnessWritesUntilItRestartsAndThenNeedsAnOperator()
-      throws IOException {
+  void siteWithoutItsWitnessWritesUntilItRestartsAndThenNeedsAnOperator() throws IOException {
     TrackedBranch topic = main.fork("bangalore/topic");
-    Path witness = cluster.local().getDirectory().witnessDirectory(site.name()).resolve(site.name());
+    Path witness =
+        cluster.local().getDirectory().witnessDirectory(site.name()).resolve(site.name());
     Files.move(witness, witness.resolveSibling("unmounted"));
     topic.push(site);
     waitUntil("the alert", () -> cluster.sumMetric(site, "legate_witness_failing") == 1);
@@ -101,7 +104,9 @@ class DiskConfirmationTest {
 
     cluster.killSite(site);
     cluster.startNode(site.node(0));
-    waitUntil("the check", () -> site.api(admin).get(STATUS_PATH).path("disks").asText().equals("unconfirmed"));
+    waitUntil(
+        "the check",
+        () -> site.api(admin).get(STATUS_PATH).path("disks").asText().equals("unconfirmed"));
     assertThat(site.node(0).isReady()).as("readiness").isFalse();
     assertThatThrownBy(() -> site.smartHttp(admin, main.project()).listRefs())
         .hasMessageContaining("legate site confirm-disks");
@@ -112,7 +117,12 @@ class DiskConfirmationTest {
   }
 
   private void runLocal(String... arguments) {
-    site.runCli(admin, ObjectArrays.concat(new String[] {"local", "--dir=" + cluster.local().getDirectory().root()}, arguments, String.class))
+    site.runCli(
+            admin,
+            ObjectArrays.concat(
+                new String[] {"local", "--dir=" + cluster.local().getDirectory().root()},
+                arguments,
+                String.class))
         .requireSuccess();
   }
 }

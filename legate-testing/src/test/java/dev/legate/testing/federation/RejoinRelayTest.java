@@ -1,5 +1,11 @@
 package dev.legate.testing.federation;
 
+import static dev.legate.testing.federation.Conditions.STATUS_PATH;
+import static dev.legate.testing.federation.Conditions.readState;
+import static dev.legate.testing.federation.Conditions.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.legate.cli.client.RestClient;
 import dev.legate.cli.client.RestResponse;
@@ -26,11 +32,6 @@ import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static dev.legate.testing.federation.Conditions.STATUS_PATH;
-import static dev.legate.testing.federation.Conditions.readState;
-import static dev.legate.testing.federation.Conditions.waitUntil;
 
 /** A site with empty disks, whose rejoin waits for a large project on a slow link. */
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
@@ -52,9 +53,12 @@ class RejoinRelayTest {
     site = cluster.replica();
     user = cluster.createUser("asha");
     project = cluster.createProjectWithMain(user);
-    inSmallProject = new TrackedBranch(user, cluster.createProjectWithMain(user), "bangalore/small");
+    inSmallProject =
+        new TrackedBranch(user, cluster.createProjectWithMain(user), "bangalore/small");
     inSmallProject.push(site);
-    new TrackedBranch(user, project, "frankfurt/large").tryPush(cluster.primary(), 64 << 20).requireAcknowledged();
+    new TrackedBranch(user, project, "frankfurt/large")
+        .tryPush(cluster.primary(), 64 << 20)
+        .requireAcknowledged();
     topic = new TrackedBranch(user, project, "bangalore/topic");
     topic.push(site);
     cluster.awaitConvergence();
@@ -64,7 +68,11 @@ class RejoinRelayTest {
     cluster.startNode(site.node(0));
     waitUntil(
         "the start of the rejoin",
-        () -> cluster.primary().runCli(cluster.admin(), "site", "rejoin", "bangalore", "--no-wait").isSuccessful());
+        () ->
+            cluster
+                .primary()
+                .runCli(cluster.admin(), "site", "rejoin", "bangalore", "--no-wait")
+                .isSuccessful());
     cluster.awaitReady(site.node(0));
   }
 
@@ -109,17 +117,27 @@ class RejoinRelayTest {
     assertThat(api.get(commentsPath).findValuesAsText("body")).contains("Relayed");
     String page = "/" + project.fullName() + "/pull/1";
     assertThat(session.get(page).body()).contains("Relayed");
-    assertThat(session.post(page + "/comments", Map.of("_csrf", session.readCsrfToken(page), "body", "From a form")).statusCode())
+    assertThat(
+            session
+                .post(
+                    page + "/comments",
+                    Map.of("_csrf", session.readCsrfToken(page), "body", "From a form"))
+                .statusCode())
         .isLessThan(400);
     assertThat(api.get(commentsPath).findValuesAsText("body")).contains("From a form");
-    waitUntil("the search", () -> api.get("/api/v3/search/issues?q=is:pr").path("items").size() == 2);
+    waitUntil(
+        "the search", () -> api.get("/api/v3/search/issues?q=is:pr").path("items").size() == 2);
     String query =
         "{repository(owner: \"%s\", name: \"%s\") {pullRequest(number: 1) {number}}}"
             .formatted(project.owner(), project.name());
-    assertThat(api.post("/api/graphql", Map.of("query", query)).at("/data/repository/pullRequest/number").asInt())
+    assertThat(
+            api.post("/api/graphql", Map.of("query", query))
+                .at("/data/repository/pullRequest/number")
+                .asInt())
         .isEqualTo(1);
     assertThat(api.send("GET", project.apiPath("/hooks"), null).status()).isEqualTo(503);
-    assertThat(site.api(cluster.createUser("ben")).send("GET", commentsPath, null).status()).isEqualTo(404);
+    assertThat(site.api(cluster.createUser("ben")).send("GET", commentsPath, null).status())
+        .isEqualTo(404);
   }
 
   @Test
@@ -129,8 +147,16 @@ class RejoinRelayTest {
 
     waitUntil(
         "the progress at the primary",
-        () -> cluster.primary().runCli(cluster.admin(), "site", "status").stdout().contains("rejoining, 1 of 2 projects"));
-    assertThat(WebSession.signIn(cluster.primary().url(), cluster.admin().token()).get("/-/sites").body())
+        () ->
+            cluster
+                .primary()
+                .runCli(cluster.admin(), "site", "status")
+                .stdout()
+                .contains("rejoining, 1 of 2 projects"));
+    assertThat(
+            WebSession.signIn(cluster.primary().url(), cluster.admin().token())
+                .get("/-/sites")
+                .body())
         .contains("rejoining, 1 of 2 projects");
     assertThat(site.api(user).get(STATUS_PATH).at("/peers/0/incomingBytes").isNumber()).isTrue();
   }
@@ -144,7 +170,8 @@ class RejoinRelayTest {
 
       assertThat(response.status()).isEqualTo(503);
       assertThat(response.body()).contains("site_disconnected", "is rejoining");
-      assertThatThrownBy(() -> site.smartHttp(user, project).listRefs()).hasMessageContaining("is rejoining");
+      assertThatThrownBy(() -> site.smartHttp(user, project).listRefs())
+          .hasMessageContaining("is rejoining");
       inSmallProject.push(site);
     } finally {
       cluster.healLink();
