@@ -61,17 +61,39 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "A project has different refs at two sites that applied the same records."
-      - alert: LegateSiteRecovering
-        expr: max by (site) (legate_site_recovering) == 1
-        for: 15m
+      - alert: LegateSiteDetached
+        expr: max by (site) (legate_site_detached) == 1
         labels: {severity: critical}
         annotations:
-          summary: "{{ $labels.site }} refuses reads and writes until it has recovered from its peers."
-      - alert: LegateSiteReplaced
-        expr: max by (site) (legate_site_replaced) == 1
+          summary: "{{ $labels.site }} was restored, rolled back or sealed, and waits for a rejoin or a promotion."
+      - alert: LegateSitesConflict
+        expr: max by (site) (legate_site_conflicts) > 0
         labels: {severity: critical}
         annotations:
-          summary: "Nodes of {{ $labels.site }} serve no users, because a peer knows a later restore of the site."
+          summary: "{{ $labels.site }} and another site were both promoted, and exchange nothing."
+      - alert: LegateDisksUnconfirmed
+        expr: max by (site) (legate_site_disks{state="unconfirmed"}) == 1
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.site }} has restarted, and cannot exclude a rollback of its disks."
+      - alert: LegateWitnessFailing
+        expr: legate_witness_failing == 1
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} cannot write to the witness of its site."
+      - alert: LegateUnreplicatedWrites
+        expr: min by (site) (max by (site, peer) (legate_outbox_lag_seconds)) > 3600
+        labels: {severity: warning}
+        annotations:
+          summary: "Only {{ $labels.site }} has the writes of more than the last hour."
+      - alert: LegateBackupOld
+        expr: min by (site) (legate_backup_age_seconds) > 2 * 24 * 3600
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.site }} has had no backup for two days."
       - alert: LegateDiskLow
         expr: |
           legate_storage_disk_free_bytes < 20 * 2^30

@@ -63,7 +63,7 @@ paths:
       - $ref: "#/components/parameters/site"
     post:
       operationId: retireSite
-      summary: Revoke a replica's leases for good. `confirm` repeats its name
+      summary: Seal a lost replica, and take its leases. `confirm` repeats its name
       tags: [Sites]
       x-access: site_admin
       requestBody:
@@ -74,9 +74,6 @@ paths:
               required: [confirm]
               properties:
                 confirm: {type: string}
-                restoresSinceBackup:
-                  type: integer
-                  description: Earlier restores and recoveries since the backup was taken. A recovering site without peers requires it.
       responses:
         "200":
           description: OK
@@ -184,10 +181,12 @@ paths:
       responses:
         "204": {description: Dismissed}
         default: {$ref: "#/components/responses/Error"}
-  /recovery:
+  /sites/{site}/rejoin:
+    parameters:
+      - $ref: "#/components/parameters/site"
     post:
-      operationId: startRecovery
-      summary: Recover this site's lost records from its peers after a rollback
+      operationId: rejoinSite
+      summary: Seal a site, rescue what only it has, and make it a replica again. Send it to the primary
       tags: [Sites]
       x-access: site_admin
       requestBody:
@@ -196,21 +195,48 @@ paths:
             schema:
               type: object
               properties:
-                usePrimaryCatalog:
-                  type: boolean
-                  description: At a replica whose catalog has another history, replaces it with the primary's.
-                restoresSinceBackup:
-                  type: integer
-                  description: Earlier restores and recoveries since the backup was taken. A recovering site without peers requires it.
+                replace: {type: boolean, description: Also stops a site that is serving.}
       responses:
         "202":
-          description: Started
+          description: Started. The list of sites shows the progress
           content:
             application/json:
-              schema:
-                type: object
-                properties:
-                  recovering: {type: boolean}
+              schema: {$ref: "#/components/schemas/Sites"}
+        default: {$ref: "#/components/responses/Error"}
+  /sites/{site}/promote:
+    parameters:
+      - $ref: "#/components/parameters/site"
+    post:
+      operationId: promoteSite
+      summary: Make a site the primary. Send it to that site
+      tags: [Sites]
+      x-access: site_admin
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              properties:
+                lost: {type: array, items: {type: string}, description: The sites to continue without.}
+      responses:
+        "202":
+          description: Started. The status shows the progress
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Promotion"}
+        default: {$ref: "#/components/responses/Error"}
+  /disks/confirmation:
+    post:
+      operationId: confirmDisks
+      summary: State that the disks of this restarted site were not rolled back
+      tags: [Nodes]
+      x-access: site_admin
+      responses:
+        "202":
+          description: Accepted. The status shows the result
+          content:
+            application/json:
+              schema: {type: object}
         default: {$ref: "#/components/responses/Error"}
   /nodes:
     get:
@@ -309,6 +335,16 @@ paths:
           content:
             application/json: {}
         default: {$ref: "#/components/responses/Error"}
+  /backups/completion:
+    post:
+      operationId: completeBackup
+      summary: Record that a backup has finished, for the status and the metrics
+      tags: [Nodes]
+      x-access: site_admin
+      responses:
+        "204":
+          description: Recorded
+        default: {$ref: "#/components/responses/Error"}
   /backups/shards/{shard}/nodes/{node}/state:
     parameters:
       - {name: shard, in: path, required: true, schema: {type: integer}}
@@ -392,11 +428,6 @@ paths:
       summary: Retry a stopped stream. Needs a site administrator
       tags: [Replication]
       x-access: admin
-      parameters:
-        - name: history
-          in: query
-          description: Rescues this replica's history, which its next recovery replaces with the primary's.
-          schema: {type: string, enum: [primary]}
       responses:
         "200":
           description: OK
@@ -1533,10 +1564,18 @@ components:
       properties:
         site: {type: string}
         role: {enum: [primary, replica]}
-        recovering: {type: boolean}
+        state: {enum: [starting, serving, detached, rejoining, promoting]}
+        incarnation: {type: integer}
+        completedProjects: {type: integer, description: Of a rejoin or promotion in progress}
+        totalProjects: {type: integer}
+        primary: {type: string}
+        disks: {enum: [checking, current, unconfirmed, outdated]}
+        conflictingSites: {type: array, items: {type: string}, description: Sites that were promoted too}
+        unreplicatedMillis: {type: integer, description: The age of the oldest write that only this site has}
         peers: {type: array, items: {$ref: "#/components/schemas/Peer"}}
-        replacementReason: {type: [string, "null"]}
-        recoveryWaitReason: {type: [string, "null"]}
+        reason: {type: [string, "null"], description: Why the site is not serving. Only for site administrators}
+        lastBackup: {type: [string, "null"], format: date-time}
+        witnessFailure: {type: [string, "null"]}
         stoppedStreams: {type: array, items: {$ref: "#/components/schemas/StoppedStream"}}
         stalledStreams: {type: array, items: {$ref: "#/components/schemas/StalledStream"}}
     Peer:
@@ -1554,6 +1593,13 @@ components:
         recordsPerSecond: {type: number}
         bytesPerSecond: {type: integer}
         secondsRemaining: {type: [integer, "null"]}
+        role: {enum: [primary, replica, rejoining, retired]}
+        state: {enum: [starting, serving, detached, rejoining, promoting]}
+        incarnation: {type: integer}
+        completedProjects: {type: integer, description: Of a rejoin or promotion in progress}
+        totalProjects: {type: integer}
+        incomingRecords: {type: integer, description: What that site has yet to deliver to this one}
+        incomingBytes: {type: integer}
     StalledStream:
       type: object
       properties:
@@ -1570,13 +1616,28 @@ components:
       properties:
         sites: {type: array, items: {$ref: "#/components/schemas/Site"}}
         outdatedProjects: {type: integer}
-        recovering: {type: boolean, description: Only after adding a site}
     Site:
       type: object
       properties:
         site: {type: string}
-        role: {enum: [primary, replica, retired]}
+        role: {enum: [primary, replica, rejoining, retired]}
+        state: {enum: [starting, serving, detached, rejoining, promoting]}
         incarnation: {type: integer}
+        completedProjects: {type: integer, description: Of a rejoin or promotion in progress}
+        totalProjects: {type: integer}
+        incomingRecords: {type: integer, description: What that site has yet to deliver to this one}
+        incomingBytes: {type: integer}
+    Promotion:
+      type: object
+      properties:
+        incarnation: {type: integer}
+        lostSites:
+          type: array
+          items:
+            type: object
+            properties:
+              site: {type: string}
+              lastContact: {type: [string, "null"], format: date-time}
     Verification:
       type: object
       properties:

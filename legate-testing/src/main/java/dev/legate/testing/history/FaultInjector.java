@@ -58,10 +58,21 @@ final class FaultInjector {
     schedule
         .drawKind()
         .map(this::replaceIfNoSpareNode)
-        .ifPresentOrElse(this::injectFault, () -> sleepBetween(1_000, 5_000));
+        .ifPresentOrElse(this::injectFaultUnderLock, () -> sleepBetween(1_000, 5_000));
+  }
+
+  private void injectFaultUnderLock(Kind kind) {
+    Lock lock = schedule.getLock(kind);
+    lock.lock();
+    try {
+      injectFault(kind);
+    } finally {
+      lock.unlock();
+    }
   }
 
   private void injectFault(Kind kind) {
+    long requestedNanos = recorder.getElapsedNanos();
     List<TestNode> nodes = shuffle(operator.getMembers().nodes());
     TestNode node = nodes.getFirst();
     Runnable undo =
@@ -86,6 +97,7 @@ final class FaultInjector {
           case STALE_MAJORITY -> startStaleMajority(node, nodes.get(1));
           case ADD_AND_REMOVE_NODE -> addAndRemoveNode(node);
           case REPLACE_NODE -> replaceNode(node);
+          case FAIL_OVER -> failOverAndBack();
           case RESTORE_SITE -> restoreSite();
           case CUT_LINK -> cutLink();
           case CUT_LINK_ONE_WAY -> cutLinkOneWay();
@@ -93,7 +105,7 @@ final class FaultInjector {
           case FLAP_LINK -> flapLink();
           case MOVE_PROJECT -> throw new IllegalArgumentException("ProjectMover injects " + kind);
         };
-    long startNanos = recorder.getElapsedNanos();
+    long startNanos = kind == Kind.FAIL_OVER ? requestedNanos : recorder.getElapsedNanos();
     boolean isSiteFault = SITE_FAULTS.contains(kind);
     switch (kind) {
       // A site needs about five seconds to route around a slow node.
@@ -282,6 +294,15 @@ final class FaultInjector {
       operator.deleteRestoredHook(hookPath);
       schedule.endRestore();
     };
+  }
+
+  /** Ends with the founding primary, which the checks of the final state assume. */
+  private Runnable failOverAndBack() {
+    PrimaryFailover failover = new PrimaryFailover(cluster, workspace);
+    failover.failOverTo(cluster.replica());
+    sleepBetween(4_000, 12_000);
+    failover.failOverTo(cluster.primary());
+    return () -> {};
   }
 
   private Runnable cutLink() {

@@ -1,5 +1,8 @@
 package dev.legate.testing.history;
 
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReadWriteLock;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -12,6 +15,7 @@ final class FaultSchedule {
   private final List<Fault.Kind> remaining = new ArrayList<>();
   private final Set<Fault.Kind> kinds;
   private final RandomGenerator random;
+  private final ReadWriteLock sitesLock = new ReentrantReadWriteLock(/* fair= */ true);
   private boolean isRestoring;
 
   FaultSchedule(Set<Fault.Kind> kinds, RandomGenerator random) {
@@ -34,6 +38,11 @@ final class FaultSchedule {
       isRestoring = true;
     }
     return Optional.of(kind);
+  }
+
+  /** Returns the lock to hold during a fault. A failover operates both sites, and so runs alone. */
+  Lock getLock(Fault.Kind kind) {
+    return kind == Fault.Kind.FAIL_OVER ? sitesLock.writeLock() : sitesLock.readLock();
   }
 
   synchronized void endRestore() {

@@ -91,12 +91,16 @@ final class RefReadCheck extends Check {
     for (Operation<ReadRefHistory> read : historyReadsByRef.get(ref)) {
       if (read.site().equals(site)) {
         observations.add(new Observation(read, read.action().changes().size()));
-      } else if (site.equals(history.primarySite())) {
+      } else if (site.equals(history.primarySite()) && !overlapsFailover(read)) {
         // A replica may call an update final only after the primary has applied it.
         observations.add(new Observation(read, read.action().finalCount()));
       }
     }
     return observations;
+  }
+
+  private boolean overlapsFailover(Operation<?> read) {
+    return history.faults().stream().anyMatch(fault -> fault.kind() == Fault.Kind.FAIL_OVER && fault.overlaps(read));
   }
 
   private boolean wasSentAfter(RefChange change, Operation<?> read) {

@@ -106,9 +106,10 @@ final class SiteOperator {
     awaitCondition("recover", () -> listProblems().isEmpty());
   }
 
-  /** A late recovery is a violation, but the run goes on, so that its history is still checked. */
+  /** Rejoins or promotes the site. A late recovery is a violation, but the run goes on, so that its history is still checked. */
   void awaitRestore() {
     try {
+      cluster.recoverSite(getMembers());
       awaitRecovery();
     } catch (AssertionError e) {
       recorder.addViolation(
@@ -182,8 +183,8 @@ final class SiteOperator {
     nodes.forEach(this::restartIfExited);
     try {
       for (TestNode node : nodes) {
-        if (!node.isReady() || isRecoveringFromBackup(node)) {
-          return List.of(node.name() + " is not ready or is recovering from a backup");
+        if (!node.isReady() || !isServing(node)) {
+          return List.of(node.name() + " is not ready, or its site is not serving");
         }
       }
       return listNodes()
@@ -208,8 +209,8 @@ final class SiteOperator {
     }
   }
 
-  private boolean isRecoveringFromBackup(TestNode node) {
-    return node.api(cluster.admin()).get("/api/legate/v1/status").path("recovering").asBoolean();
+  private boolean isServing(TestNode node) {
+    return node.api(cluster.admin()).get("/api/legate/v1/status").path("state").asText().equals("serving");
   }
 
   private JsonNode listNodes() {

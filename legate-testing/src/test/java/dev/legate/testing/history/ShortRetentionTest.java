@@ -13,10 +13,10 @@ import org.junit.jupiter.api.Test;
 
 class ShortRetentionTest {
   private static final Set<Fault.Kind> FAULT_KINDS =
-      EnumSet.of(Fault.Kind.RESTORE_SITE, Fault.Kind.MOVE_PROJECT);
+      EnumSet.of(Fault.Kind.RESTORE_SITE, Fault.Kind.MOVE_PROJECT, Fault.Kind.CUT_LINK);
 
   @Test
-  void keepsEveryPromiseThroughPruningAndARestore() throws IOException {
+  void keepsEveryPromiseThroughPruningCutsAndARestore() throws IOException {
     try (TestCluster cluster = ShortRetention.configureCluster().start()) {
       Path directory = cluster.local().getDirectory().root();
       HistoryRun.Settings settings =

@@ -25,9 +25,12 @@
 - routes: ^PUT .*/sites/\{site}$
   body: {addresses: {bangalore-1: "127.0.0.1:$replicaPort"}}
   order: 4
-- routes: /recovery$
-  sites: [bangalore]
-  order: 6
+- routes: /promote$
+  parameters: {site: [frankfurt]}
+  sites: [frankfurt]
+- routes: /rejoin$
+  sites: [frankfurt]
+  order: 8
 - routes: /retire$
   body: {confirm: bangalore}
   order: 7

@@ -1,0 +1,42 @@
+package dev.legate.testing.history;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.legate.testing.cluster.TestCluster;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.EnumSet;
+import java.util.Optional;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+
+class FailoverHistoryTest {
+  private static final Set<Fault.Kind> FAULT_KINDS =
+      EnumSet.of(Fault.Kind.FAIL_OVER);
+
+  @Test
+  void keepsEveryPromiseThroughTwoPromotionsAndRejoins() throws IOException {
+    try (TestCluster cluster = HistoryRun.configureCluster().nodesPerSite(1).start()) {
+      Path directory = cluster.local().getDirectory().root();
+      HistoryRun.Settings settings =
+          new HistoryRun.Settings(
+              Duration.ZERO,
+              /* projectCount= */ 3,
+              /* clientCount= */ 12,
+              /* pushClientCount= */ 0,
+              Duration.ofMillis(500),
+              FAULT_KINDS,
+              /* seed= */ 1,
+              Optional.empty(),
+              /* hasShortRetention= */ false);
+
+      Report report = HistoryRun.execute(cluster, settings, directory);
+
+      assertThat(report.violations())
+          .withFailMessage("%s%nThe history and the logs are in %s", report.format(), directory)
+          .isEmpty();
+      assertThat(report.history().faults()).map(Fault::kind).containsAll(FAULT_KINDS);
+    }
+  }
+}
