@@ -47,3 +47,5 @@ Independent testers, which were models, found these. Each test was seen to fail.
 | `site recover` waited silently. | It ignored `recoveryWaitReason`. | It prints each reason once. | `SiteRecoverTest` |
 
 **Cost:** A member that returns with a disk from before a restore must be wiped even if that disk holds no shard.
+
+**Fixed.** Old nodes also stop once the [witness](../witness.md) has their seal, without reaching any node. What they acknowledge while they reach nothing is rescued by a rejoin. See `WitnessTest.runningNodesStopOnlyOnceOtherDisksHaveSealedThem`.

@@ -1,4 +1,4 @@
-# Open: a peer refuses a restored node whose name was once removed
+# A peer refuses a restored node whose name was once removed
 
 **Found by** an independent tester, a model.
 
@@ -14,3 +14,5 @@ removed node, which then stopped the live primary. That was worse. Another attem
 `backup restore` does not refuse the name: it cannot know of a removal after the backup, and a site without peers can use it.
 
 **Tests.** `ReplacedSiteTest.restoreReadmitsRemovedNode`, which is expected to fail. `nodeKeyRecoversReplacedSite` checks the wait reason and the restart.
+
+**Fixed.** A peer accepts a removed name again once that node reports a restore. That is now harmless, because a restored node replaces nothing by itself.

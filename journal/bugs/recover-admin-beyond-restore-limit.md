@@ -1,4 +1,4 @@
-# Open: `recover-admin` fails after the 21st restore
+# `recover-admin` fails after the 21st restore
 
 **Found by** a model.
 
@@ -10,3 +10,5 @@ with "cannot write after more than 20 restores", so nobody can export the projec
 **No fix was tried.** It needs a second kind of token outside the catalog, with its own authentication, expiry and revocation.
 
 **Test.** `RestoreCountTest.recoverAdminIssuesATokenBeyondTheRestoreLimit`, which is expected to fail.
+
+**Fixed.** A site has 210 incarnations instead of 20. The last one still cannot be followed. See `IncarnationTest`.

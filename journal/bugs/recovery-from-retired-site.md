@@ -22,3 +22,5 @@ must work without a peer. A replica that joined after the backup can also call t
 until `legate site list` shows every current replica.
 
 **Test.** `RestoreAfterRetirementTest`. Its `retirementThatReachedNoOtherSiteSurvivesTheRestore` is expected to fail.
+
+**Fixed.** A restored primary takes no records until an operator promotes it, and names the sites to continue without. See `RestoreAfterRetirementTest`.

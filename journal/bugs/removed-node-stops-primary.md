@@ -1,4 +1,4 @@
-# Open: a removed node can stop the live primary
+# A removed node can stop the live primary
 
 - **Found by:** An independent tester, which was a model.
 - **Symptom:** An operator runs `force-recovery --accept-data-loss` on a removed node's old disk, names the live nodes as lost, and starts it.
@@ -10,3 +10,5 @@
   removals and an operator's command that readmits a name.
 - **Mitigation:** Erase a removed node's data directory.
 - **Test:** `ReplacedSiteTest.removedNodeCannotReplacePrimaryAfterReplicaRestart`, which is expected to fail.
+
+**Fixed.** A removed node's data can only become a restored site, which is detached and replaces nothing until an operator promotes it.

@@ -1,4 +1,4 @@
-# A rolled-back site reused numbers, and its project stayed stopped (partly open)
+# A rolled-back site reused numbers, and its project stayed stopped
 
 **Found by** the developers, who are models, and reproduced by an independent tester, a model.
 
@@ -27,3 +27,5 @@ rescue omits.
 
 **Test.** `RollbackTest`, `ReviewRescueTest.divergedHistoryKeepsItsRevisionAndVetoOnce` and
 `RecordStreamTest.discardsOnlyTheHistoryThatWasRescued`.
+
+**Fixed.** The [witness](../witness.md) reveals the rollback during a cut too, and the site serves nothing until it has rejoined. See `DiskConfirmationTest`.

@@ -23,3 +23,5 @@ modification times invalidates earlier reports.
 
 **Test.** `SeveralSurvivorsTest.refusesReportsWrittenBeforeNodeLastRan` and `refusesDirectoryOfEarlierRunWithoutComparingClocks`.
 `refusesStaleReportsFromFastClocksInNewDirectory` shows the first limit, and is expected to fail.
+
+**Fixed.** A [salvage](../salvage.md) has no reports and reads no clock. See `SeveralSurvivorsTest.directoryOfEarlierSalvageIsRefused`.

@@ -20,7 +20,7 @@ the other copies are deleted. Memberships alone cannot decide this, because an o
 
 **Test.** `SeveralSurvivorsTest`.
 
-## Nodes that a survivor does not know (partly open)
+## Nodes that a survivor does not know
 
 **Symptom.** A node was down while another was added and took its shards. After the loss of the other two, it continued its outdated
 copies alone. Its new lineage then had the newest log, so the command on the added node deleted the current copies.
@@ -35,3 +35,5 @@ then it must continue. The runbook therefore has the operator list all survivors
 
 **Test.** `SeveralSurvivorsTest.keepsNewerCopyAfterOutdatedSurvivorContinuedAlone` and `RecoveryPlannerTest`, both seen to fail.
 `requiresReportsOfNodesAddedWhileSurvivorWasStopped` is expected to fail.
+
+**Fixed.** The operator lists the survivors, and one run of a [salvage](../salvage.md) selects the copies. See `SeveralSurvivorsTest`.

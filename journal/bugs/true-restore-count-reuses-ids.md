@@ -13,3 +13,5 @@
 - **Cost:** one local write for each node after a forced recovery. A lost node's entry remains.
 - **Tests:** `RestoreCountTest.forcedRecoveryWithTwoSurvivorsUsesOneIncarnation`, and `exactCountAfterAnExcessiveOneRepeatsNoId`, which
   is expected to fail.
+
+**Fixed.** The [witness](../witness.md) allocates incarnations, so there is no count. See `IncarnationTest`.

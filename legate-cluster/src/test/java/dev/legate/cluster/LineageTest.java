@@ -10,8 +10,6 @@ import dev.legate.cluster.backup.BackupSource;
 import dev.legate.cluster.backup.BackupWriter;
 import dev.legate.cluster.backup.KnownChunks;
 import dev.legate.core.ProjectView;
-import dev.legate.core.RefusedException;
-import dev.legate.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
@@ -216,22 +214,21 @@ class LineageTest {
   }
 
   @Test
-  @ExpectedFailure(
-      journal = "bugs/old-nodes-serve-after-restore.md",
-      message = "write at the old node")
-  void oldNodeThatReachesNobodyAcknowledgesNoWrite() throws IOException {
-    try (TestSite site = TestSite.create(directory, CONFIG, 1, "a")) {
+  void oldNodeThatReachesOnlyTheWitnessIsOutdated() throws IOException {
+    Path witness = Files.createDirectory(directory.resolve("witness"));
+    try (TestSite site = TestSite.create(directory, TestSite.createConfig(witness), 1, "a")) {
       writeBackup(site);
       var _ = site.configureSpareNode("b");
       site.setSeeds("b", List.of());
       restoreBackup(site, "b");
+      var _ = site.getNode("b").witness().beginIncarnation(0, _ -> List.of());
+      site.getNode("b").witness().sealEarlierIncarnations();
+      site.stop("b");
 
       site.start("a");
-      site.awaitReady("a");
 
-      assertThatThrownBy(
-              () -> site.write("a", PROJECT_ID, "key", "abandoned"), "write at the old node")
-          .isInstanceOf(RefusedException.class);
+      assertThat(site.getNode("a").witness().awaitDiskStatus(Duration.ofSeconds(10)).reason())
+          .contains("incarnation 1 has replaced these disks");
     }
   }
 

@@ -1,6 +1,5 @@
 package dev.legate.cluster.witness;
 
-import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.BoolValue;
 import dev.legate.cluster.NodeAddress;
 import dev.legate.cluster.SiteCluster;
@@ -20,7 +19,6 @@ import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.CountDownLatch;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -43,7 +41,6 @@ final class DiskConfirmation {
   private final WitnessClient client;
   private final PositionRecorder recorder;
   private final @Nullable StartPositions startPositions;
-  private final CountDownLatch firstResult = new CountDownLatch(1);
   private volatile DiskStatus status = DiskStatus.CHECKING;
   private volatile boolean confirmedByOperator;
 
@@ -69,10 +66,6 @@ final class DiskConfirmation {
     return status;
   }
 
-  void awaitResult(Duration timeout) {
-    var _ = Uninterruptibles.awaitUninterruptibly(firstResult, timeout);
-  }
-
   void confirmOnAllNodes() {
     var _ = fetchReports(/* isConfirmation= */ true);
   }
@@ -92,7 +85,6 @@ final class DiskConfirmation {
     }
     if (result.isCurrent() || result.state() == State.UNCONFIRMED) {
       status = result;
-      firstResult.countDown();
     }
     return result;
   }

@@ -1,5 +1,7 @@
 package dev.legate.cluster.witness;
 
+import com.google.common.util.concurrent.Uninterruptibles;
+import java.util.concurrent.CountDownLatch;
 import static dev.legate.core.RefusedException.requireAccepted;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
@@ -44,6 +46,7 @@ public final class SiteWitness implements AutoCloseable {
   private final DiskConfirmation confirmation;
   private final PeriodicTask worker;
   private final PeriodicTask ticker;
+  private final CountDownLatch firstResult = new CountDownLatch(1);
   private volatile String failure = "";
 
   /** Must run before the node opens its logs. */
@@ -104,7 +107,7 @@ public final class SiteWitness implements AutoCloseable {
     if (status.state() != State.CHECKING) {
       return status;
     }
-    confirmation.awaitResult(timeout);
+    var _ = Uninterruptibles.awaitUninterruptibly(firstResult, timeout);
     return getDiskStatus();
   }
 
@@ -204,6 +207,9 @@ public final class SiteWitness implements AutoCloseable {
       if (result.state() == State.OUTDATED) {
         markOutdated(identity, result.reason());
       }
+    }
+    if (getDiskStatus().state() != State.CHECKING) {
+      firstResult.countDown();
     }
   }
 

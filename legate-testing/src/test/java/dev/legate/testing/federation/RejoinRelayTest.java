@@ -109,13 +109,14 @@ class RejoinRelayTest {
   void apiPagesAndSearchWorkThroughThePrimary() {
     RestClient api = site.api(user);
     WebSession session = WebSession.signIn(site.url(), user.token());
-    String commentsPath = project.apiPath("/issues/1/comments");
+    int number = api.get(project.apiPath("/pulls")).at("/0/number").asInt();
+    String commentsPath = project.apiPath("/issues/" + number + "/comments");
 
     JsonNode comment = api.post(commentsPath, Map.of("body", "Relayed"));
 
     assertThat(comment.path("url").asText()).startsWith(site.url().toString());
     assertThat(api.get(commentsPath).findValuesAsText("body")).contains("Relayed");
-    String page = "/" + project.fullName() + "/pull/1";
+    String page = "/" + project.fullName() + "/pull/" + number;
     assertThat(session.get(page).body()).contains("Relayed");
     assertThat(
             session
@@ -128,13 +129,13 @@ class RejoinRelayTest {
     waitUntil(
         "the search", () -> api.get("/api/v3/search/issues?q=is:pr").path("items").size() == 2);
     String query =
-        "{repository(owner: \"%s\", name: \"%s\") {pullRequest(number: 1) {number}}}"
-            .formatted(project.owner(), project.name());
+        "{repository(owner: \"%s\", name: \"%s\") {pullRequest(number: %d) {number}}}"
+            .formatted(project.owner(), project.name(), number);
     assertThat(
             api.post("/api/graphql", Map.of("query", query))
                 .at("/data/repository/pullRequest/number")
                 .asInt())
-        .isEqualTo(1);
+        .isEqualTo(number);
     assertThat(api.send("GET", project.apiPath("/hooks"), null).status()).isEqualTo(503);
     assertThat(site.api(cluster.createUser("ben")).send("GET", commentsPath, null).status())
         .isEqualTo(404);

@@ -1,0 +1,58 @@
+# A witness outside the disks
+
+## The problem
+
+A site's incarnation was stored on the disks that a restore or a snapshot replaces. Four open bugs followed from that:
+[rollback-reuses-numbers](bugs/rollback-reuses-numbers.md), [true-restore-count-reuses-ids](bugs/true-restore-count-reuses-ids.md),
+[old-nodes-serve-after-restore](bugs/old-nodes-serve-after-restore.md), and a race in which a cut of 4 s ended a restarted site's comparison
+with its peers. Their files argue that no fix exists, and within their premise that is right: rolled-back disks in a cut look exactly like a
+restart in a cut. The premise had to change. Something outside the disks must remember.
+
+## What the witness stores
+
+| Option | Result |
+|---|---|
+| A counter on each node's disk, copied to the witness every two seconds | The first design, rejected on paper. A counter says that a disk is old, but not whether a shard lost anything. The verdict needed a majority rule, which is wrong in both directions: with one member excluded, one wiped and one current, Raft continues without loss, and only one of three counters matches. It also costs a local `fsync` for each tick. |
+| A counter in each shard's replicated state | Exact and without calls between nodes, but each tick is a Raft entry, and in the metadata shard it wakes every catalog listener. Not built. |
+| The Raft position that each node has applied | Chosen. An applied entry is committed, so a shard is current exactly if some member's log reaches it. It needs no local write and no entry, and an idle site writes nothing. |
+
+Elections extend a rolled-back log too, and a higher term would hide the loss. So a node compares the ends that its logs had before it opened
+them, and keeps those in a file until it is confirmed. `WitnessTest.rollbackIsFoundAfterElectionsWithoutWitness` restarts a rolled-back node
+three times without the witness.
+
+A node writes its positions once before it serves. Its start has raised the term, so every copy from before that start is found, however
+quickly the site then crashes.
+
+## Wrong guesses
+
+- I compared each shard of the topology with the witness. Freshly bootstrapped disks have no topology for their first moments, so the
+  empty list passed, and a wiped site counted as current. Two of the first eight tests found it.
+- I first let any confirmed node vouch for the site. With five nodes, three holders of one shard can be rolled back while two others keep
+  running. Only a holder now vouches for its shard.
+- An empty directory cannot mean a new witness, because an unmounted file system looks the same. The catalog therefore stores that the site has
+  used a witness. Only `confirm-disks` and `restore --new-witness` accept an empty one afterwards.
+
+## The last moments
+
+A record wakes the writer, which pauses 200 ms between writes. After an idle time, the witness therefore has a write about when its client has
+the answer. Under load it lags by up to 200 ms plus one write to the witness. These are properties of the code, not measurements.
+
+A rollback is missed only if all that it loses is in that window: the snapshot is less than 200 ms older than a crash of the whole site. That takes
+continuous replication of the disks, or disks that lose their write cache.
+
+| Way to close it | Why not |
+|---|---|
+| Wait for the witness before acknowledging a review | It puts an NFS server on the path of writes, and its loss would stop them. |
+| Reserve a count ahead, and skip it after a crash of the whole site | A count is safe only if writes stop when it is used up, which is the same dependency. Without that bound it must be large, and every project's review numbers would jump after each power failure. |
+| A new incarnation after each such crash | A replica could not take one in a cut, which is when it must keep writing. |
+
+So the window stays, and docs/witness.md states it. A peer that has one of the lost records still detaches the site.
+
+## Requests during a rejoin
+
+A rejoining site tunnels requests for projects that it lacks to the primary, over the streams that nodes already use inside a site. Sessions are
+local to a site, so the tunnel names the credential, and the primary checks it again.
+
+The admission is a race: a push can commit at the primary just after the admission, and the client's next read is then local. Before the last part
+of each response, the site asks whether it is admitted, and if so receives the primary's records. That costs one more round trip for each relayed
+request. Declining requests at the primary after the admission would not cover those already running.
