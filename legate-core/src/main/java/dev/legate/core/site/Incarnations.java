@@ -1,5 +1,6 @@
 package dev.legate.core.site;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.legate.core.RefusedException;
 import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.proto.Term;
@@ -40,12 +41,14 @@ public final class Incarnations {
   }
 
   /** Refuses a new incarnation for which no review numbers and IDs are left. */
-  public static void requireUsable(String site, int incarnation) {
+  @CanIgnoreReturnValue
+  public static int requireUsable(String site, int incarnation) {
     if (incarnation < FIRST || incarnation > LAST) {
       throw new RefusedException(
           Code.FORBIDDEN,
           "%s cannot take incarnation %d, because only %d to %d have unused review numbers and IDs"
               .formatted(site, incarnation, FIRST, LAST));
     }
+    return incarnation;
   }
 }

@@ -225,7 +225,7 @@ public final class PromotionService {
                 List.of(
                     Identities.put(
                             SiteIdentity.newBuilder()
-                                .setIncarnation(taken)
+                                .setIncarnation(Incarnations.requireUsable(site.name(), taken))
                                 .setFirstIncarnation(
                                     continuesStreams ? self.getFirstIncarnation() : taken)
                                 .setPromotion(Promotion.newBuilder().addAllLostSites(lostSites))

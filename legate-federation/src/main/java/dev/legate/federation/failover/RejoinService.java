@@ -158,7 +158,7 @@ public final class RejoinService {
                         addresses,
                         Identities.put(
                                 SiteIdentity.newBuilder()
-                                    .setIncarnation(taken)
+                                    .setIncarnation(Incarnations.requireUsable(site.name(), taken))
                                     .setFirstIncarnation(taken)
                                     .setRejoin(term)
                                     .build())

@@ -54,7 +54,8 @@ final class SiteRecoveries {
     Deadline deadline = Deadline.after(ClusterClient.TIMEOUT);
     ProcessResult result;
     do {
-      result = site.runCli(cluster.admin(), arguments);
+      result =
+          ProcessResult.run(site.prepareCli(cluster.admin(), arguments), ClusterClient.TIMEOUT);
     } while (!result.isSuccessful()
         && result.stderr().matches("(?s).*error: [^\\n]*\\(HTTP 50[34] from .*")
         && !deadline.isExpired());

@@ -40,9 +40,14 @@ record Fault(Kind kind, String target, long startNanos, long endNanos, List<Stri
     ADD_AND_REMOVE_NODE,
     /** A node is lost with its disk, and another replaces it. */
     REPLACE_NODE,
-    /** The primary is killed and rejoins a promoted replica, and the same then happens in reverse. */
+    /**
+     * The primary is killed and rejoins a promoted replica, and the same then happens in reverse.
+     */
     FAIL_OVER,
-    /** All disks of a site are lost. The fault lasts until the restored site has rejoined or is promoted. */
+    /**
+     * All disks of a site are lost. The fault lasts until the restored site has rejoined or is
+     * promoted.
+     */
     RESTORE_SITE,
     CUT_LINK,
     CUT_LINK_ONE_WAY,

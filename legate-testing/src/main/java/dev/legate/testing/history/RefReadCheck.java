@@ -100,7 +100,8 @@ final class RefReadCheck extends Check {
   }
 
   private boolean overlapsFailover(Operation<?> read) {
-    return history.faults().stream().anyMatch(fault -> fault.kind() == Fault.Kind.FAIL_OVER && fault.overlaps(read));
+    return history.faults().stream()
+        .anyMatch(fault -> fault.kind() == Fault.Kind.FAIL_OVER && fault.overlaps(read));
   }
 
   private boolean wasSentAfter(RefChange change, Operation<?> read) {

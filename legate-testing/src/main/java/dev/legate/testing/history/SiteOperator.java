@@ -106,7 +106,10 @@ final class SiteOperator {
     awaitCondition("recover", () -> listProblems().isEmpty());
   }
 
-  /** Rejoins or promotes the site. A late recovery is a violation, but the run goes on, so that its history is still checked. */
+  /**
+   * Rejoins or promotes the site. A late recovery is a violation, but the run goes on, so that its
+   * history is still checked.
+   */
   void awaitRestore() {
     try {
       cluster.recoverSite(getMembers());
@@ -210,7 +213,11 @@ final class SiteOperator {
   }
 
   private boolean isServing(TestNode node) {
-    return node.api(cluster.admin()).get("/api/legate/v1/status").path("state").asText().equals("serving");
+    return node.api(cluster.admin())
+        .get("/api/legate/v1/status")
+        .path("state")
+        .asText()
+        .equals("serving");
   }
 
   private JsonNode listNodes() {

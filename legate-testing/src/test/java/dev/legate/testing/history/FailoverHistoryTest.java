@@ -12,8 +12,7 @@ import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 class FailoverHistoryTest {
-  private static final Set<Fault.Kind> FAULT_KINDS =
-      EnumSet.of(Fault.Kind.FAIL_OVER);
+  private static final Set<Fault.Kind> FAULT_KINDS = EnumSet.of(Fault.Kind.FAIL_OVER);
 
   @Test
   void keepsEveryPromiseThroughTwoPromotionsAndRejoins() throws IOException {

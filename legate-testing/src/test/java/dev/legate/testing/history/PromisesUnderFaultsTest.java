@@ -16,7 +16,10 @@ class PromisesUnderFaultsTest {
   private static final Set<Fault.Kind> FAULT_KINDS =
       EnumSet.complementOf(
           EnumSet.of(
-              Fault.Kind.ADD_AND_REMOVE_NODE, Fault.Kind.REPLACE_NODE, Fault.Kind.FAIL_OVER, Fault.Kind.RESTORE_SITE));
+              Fault.Kind.ADD_AND_REMOVE_NODE,
+              Fault.Kind.REPLACE_NODE,
+              Fault.Kind.FAIL_OVER,
+              Fault.Kind.RESTORE_SITE));
 
   @Test
   void keepsEveryPromiseThroughFaultsThatNeedNoOperator() throws IOException {
