@@ -21,3 +21,5 @@ gets this setting deletes the hooks that only its backup has. Other sites write 
 like the counter of hook IDs. A marker at every site would add a catalog record to each installation, and a wrong one would end a suspension.
 
 **Test:** `LegacySettingsTest`. Its `restoreOmitsSuspensionThatFormat3Ended` is expected to fail.
+
+**Fixed** for suspensions: `backup restore` names those that only a format 3 entry holds, and refuses the backup without `--confirm-suspensions`.

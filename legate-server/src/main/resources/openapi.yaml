@@ -1637,6 +1637,7 @@ components:
             type: object
             properties:
               site: {type: string}
+              webhooks: {type: array, items: {type: string}, description: The active hooks of that site}
               lastContact: {type: [string, "null"], format: date-time}
     Verification:
       type: object

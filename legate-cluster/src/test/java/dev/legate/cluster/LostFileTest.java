@@ -162,7 +162,7 @@ class LostFileTest {
             new TestSite(directory.resolve("restored"), ClusterConfig.defaults(), "a");
         Backup backup = Backup.open(root)) {
       try (NodeStore store = site.openStore("a")) {
-        var _ = BackupRestorer.restore(backup, site.getSettings("a"), store);
+        var _ = BackupRestorer.restore(backup, site.getSettings("a"), store, _ -> {});
       }
       site.start("a");
       site.awaitReady("a");

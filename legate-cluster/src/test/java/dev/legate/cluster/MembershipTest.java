@@ -235,7 +235,7 @@ class MembershipTest {
         Backup backup = Backup.open(file)) {
       for (String node : nodes) {
         try (NodeStore store = site.openStore(node)) {
-          assertThat(BackupRestorer.restore(backup, site.getSettings(node), store)).isNotEmpty();
+          assertThat(BackupRestorer.restore(backup, site.getSettings(node), store, _ -> {})).isNotEmpty();
         }
       }
       site.start(nodes);
@@ -276,7 +276,7 @@ class MembershipTest {
     try (TestSite site = new TestSite(directory, ClusterConfig.defaults(), "a");
         Backup backup = Backup.open(Path.of("src/test/resources/backup-format-3.zip"))) {
       try (NodeStore store = site.openStore("a")) {
-        var _ = BackupRestorer.restore(backup, site.getSettings("a"), store);
+        var _ = BackupRestorer.restore(backup, site.getSettings("a"), store, _ -> {});
       }
       site.start("a");
       site.awaitReady("a");

@@ -320,7 +320,7 @@ final class TestSite implements AutoCloseable {
     wipeDisk(node);
     try (Backup backup = Backup.open(path);
         NodeStore store = openStore(node)) {
-      var _ = BackupRestorer.restore(backup, getSettings(node), store);
+      var _ = BackupRestorer.restore(backup, getSettings(node), store, _ -> {});
     }
   }
 

@@ -4,21 +4,13 @@ import static java.util.Objects.requireNonNull;
 
 import dev.legate.cli.CommandException;
 import dev.legate.cli.client.ClientOptions;
-import dev.legate.cluster.admin.BackupRestorer;
-import dev.legate.cluster.backup.Backup;
 import dev.legate.cluster.backup.BackupDirectory;
 import dev.legate.cluster.backup.BackupSource;
 import dev.legate.cluster.backup.BackupWriter;
-import dev.legate.cluster.proto.BackupManifest;
-import dev.legate.cluster.witness.WitnessDirectory;
-import dev.legate.server.config.NodeConfig;
 import dev.legate.server.http.Json;
-import dev.legate.storage.NodeStore;
-import dev.legate.storage.io.Disk;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
-import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -33,7 +25,7 @@ import picocli.CommandLine.Spec;
 @Command(
     name = "backup",
     description = "Back up a site and restore it.",
-    subcommands = SalvageCommand.class)
+    subcommands = {RestoreCommand.class, SalvageCommand.class})
 public final class BackupCommand {
   @Spec private @Nullable CommandSpec spec;
 
@@ -109,77 +101,5 @@ public final class BackupCommand {
               + String.join("\n", failedHashes));
     }
     requireNonNull(spec).commandLine().getOut().println("All backups in " + path + " are intact.");
-  }
-
-  @Command(
-      name = "restore",
-      description = {
-        "Fill a node's empty data directory from a backup.",
-        "Run it with the same backup on every node that the configuration lists, then start them."
-      })
-  void restoreBackup(
-      @Mixin ConfigOption configOption,
-      @Option(
-              names = "--new-witness",
-              description =
-                  "The site's witness was lost too. Only peers can then exclude the incarnations after the backup.")
-          boolean isNewWitness,
-      @Parameters(
-              paramLabel = "BACKUP",
-              description =
-                  "A backup directory, for its latest backup, or one of its .manifest files.")
-          Path file)
-      throws IOException {
-    NodeConfig config = configOption.load();
-    if (!Disk.listUserFiles(config.dataDirectory()).isEmpty()) {
-      throw new CommandException(
-          "The data directory %s is not empty; move its content away first"
-              .formatted(config.dataDirectory()));
-    }
-    WitnessDirectory witness = openWitness(config);
-    try (Backup backup = Backup.open(file)) {
-      BackupManifest manifest = backup.manifest();
-      if (!manifest.getSite().equals(config.site())) {
-        throw new CommandException(
-            "The backup is of site %s, but %s belongs to site %s"
-                .formatted(manifest.getSite(), config.node(), config.site()));
-      }
-      try (NodeStore store = ConfigOption.openStore(config)) {
-        List<Integer> shardIds = BackupRestorer.restore(backup, config.toNodeSettings(), store);
-        if (!isNewWitness
-            && !witness.isInitialized()
-            && BackupRestorer.wasWitnessed(config.toNodeSettings(), store)) {
-          throw new IOException(
-              "cluster.witnessDirectory=%s has no files of site %s. Mount the site's witness, or add --new-witness if it is lost"
-                  .formatted(config.cluster().witnessDirectory(), config.site()));
-        }
-        requireNonNull(spec)
-            .commandLine()
-            .getOut()
-            .printf(
-                "Restored shards %1$s on %2$s as of %3$s.%nStart the nodes. Then run `legate site rejoin %4$s` at the primary, or `legate site promote --confirm %4$s` here if no other site can be the primary.%n",
-                shardIds,
-                config.node(),
-                Instant.ofEpochMilli(manifest.getStartedAtMillis()),
-                config.site());
-      } catch (IOException e) {
-        // Leaves the directory as it was, so that the command can be repeated.
-        for (Path path : Disk.listUserFiles(config.dataDirectory())) {
-          Disk.deleteRecursively(path);
-        }
-        throw e;
-      }
-    }
-  }
-
-  private static WitnessDirectory openWitness(NodeConfig config) throws IOException {
-    Path path = config.cluster().witnessDirectory();
-    if (path == null) {
-      throw new CommandException(
-          "A restored site takes its incarnation from a witness; set cluster.witnessDirectory");
-    }
-    WitnessDirectory witness = new WitnessDirectory(path, config.site());
-    witness.requireWritable();
-    return witness;
   }
 }

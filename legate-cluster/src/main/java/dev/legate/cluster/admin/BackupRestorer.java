@@ -1,5 +1,7 @@
 package dev.legate.cluster.admin;
 
+import dev.legate.core.ProjectView;
+import java.util.function.Consumer;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.protobuf.ByteString;
@@ -32,16 +34,17 @@ public final class BackupRestorer {
   /**
    * Restores the shards that belong on this node in a site made of the nodes in {@code settings}.
    *
+   * @param catalogCheck can refuse the backup before the large shards are read
    * @return the IDs of the restored shards
    */
-  public static List<Integer> restore(Backup backup, NodeSettings settings, NodeStore store)
-      throws IOException {
+  public static List<Integer> restore(Backup backup, NodeSettings settings, NodeStore store, Consumer<ProjectView> catalogCheck) throws IOException {
     checkArgument(
         backup.manifest().getSite().equals(settings.site()),
         "The backup is not of site %s",
         settings.site());
     OfflineNode node = new OfflineNode(settings, store);
     importShard(backup, store, SiteCluster.METADATA_SHARD_ID);
+    catalogCheck.accept(node.readCatalog());
     Topology previous = node.readTopology();
     DiskIdentity identity = DiskIdentities.read(node.readCatalog());
     Topology topology = planTopology(backup, previous, settings);
@@ -78,11 +81,6 @@ public final class BackupRestorer {
           .createRestored(backup.manifest().getBackupId(), node.getAppliedPosition(shard.getId()));
     }
     return shardIds;
-  }
-
-  /** Returns whether the restored site had written to a witness before its backup. */
-  public static boolean wasWitnessed(NodeSettings settings, NodeStore store) throws IOException {
-    return DiskIdentities.read(new OfflineNode(settings, store).readCatalog()).getWitnessed();
   }
 
   private static void importShard(Backup backup, NodeStore store, int shardId) throws IOException {

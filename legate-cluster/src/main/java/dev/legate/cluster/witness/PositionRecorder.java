@@ -13,10 +13,8 @@ final class PositionRecorder {
   private final NodeContext context;
   private final ShardRegistry shards;
   private final WitnessClient client;
-  private volatile int reservedOrdinal;
 
   // Only the thread of the client uses these.
-  private int writtenReservedOrdinal;
   private int writtenOrdinal;
   private ShardPositions writtenPositions = ShardPositions.getDefaultInstance();
 
@@ -24,10 +22,6 @@ final class PositionRecorder {
     this.context = context;
     this.shards = shards;
     this.client = client;
-  }
-
-  void reserveOrdinal(int ordinal) {
-    reservedOrdinal = ordinal;
   }
 
   /** Returns the ordinal below which the witness has sealed all incarnations. */
@@ -44,13 +38,7 @@ final class PositionRecorder {
         writtenOrdinal = ordinal;
         writtenPositions = positions;
       }
-      int admittedOrdinal = witness.readAdmittedOrdinal();
-      int reserved = reservedOrdinal;
-      if (reserved != writtenReservedOrdinal) {
-        witness.initialize(reserved);
-        writtenReservedOrdinal = reserved;
-      }
-      return admittedOrdinal;
+      return witness.readAdmittedOrdinal();
     });
   }
 

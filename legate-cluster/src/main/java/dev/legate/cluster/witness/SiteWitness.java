@@ -117,11 +117,6 @@ public final class SiteWitness implements AutoCloseable {
     return identity.hasOrdinal() ? OptionalInt.of(identity.getOrdinal()) : OptionalInt.empty();
   }
 
-  /** Keeps the witness from allocating an ordinal that the site took before it had a witness. */
-  public void reserveOrdinal(int ordinal) {
-    recorder.reserveOrdinal(ordinal);
-  }
-
   /**
    * Gives these disks an unused ordinal above {@code above}, which ends {@link State#OUTDATED}. The
    * earlier incarnation keeps running until {@link #sealEarlierIncarnations}.

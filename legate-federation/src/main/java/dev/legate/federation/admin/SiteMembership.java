@@ -74,6 +74,11 @@ public final class SiteMembership {
           Code.ALREADY_EXISTS, "%s names the primary; choose another name".formatted(name));
     }
     site.requireWritable();
+    if (!cluster.witness().isConfigured()) {
+      throw new RefusedException(
+          Code.INVALID,
+          "a site with peers needs a witness; set cluster.witnessDirectory on all nodes of %s".formatted(site.name()));
+    }
     SiteAddresses addresses =
         SiteAddresses.newBuilder().putAllAddressesByNode(addressesByNode).build();
     site.writeLocal(CATALOG_ID, LocalEntries.putMessage(Links.ADDRESSES_PREFIX + name, addresses));

@@ -1,5 +1,6 @@
 package dev.legate.server.auth;
 
+import dev.legate.core.ProjectView;
 import static dev.legate.core.ProjectView.CATALOG_ID;
 
 import com.google.protobuf.BoolValue;
@@ -62,6 +63,15 @@ public final class LocalSuspensions {
 
   static boolean isSuspended(SiteSettings settings, long userId) {
     return settings.find(KEY_PREFIX + userId).isPresent();
+  }
+
+  /** Returns the logins that format 3 had suspended, which kept no record of a suspension's end. */
+  public static List<String> listLegacyLogins(ProjectView catalog) {
+    SiteSettings settings = new SiteSettings(catalog);
+    return catalog.local().list(KEY_PREFIX).entrySet().stream()
+        .filter(entry -> settings.findRow(catalog.site(), entry.getKey()).isEmpty())
+        .map(entry -> entry.getValue().toStringUtf8())
+        .toList();
   }
 
   public List<String> listLogins(Principal caller) {

@@ -1,5 +1,6 @@
 package dev.legate.server.graphql;
 
+import dev.legate.federation.Federation;
 import dev.legate.cluster.SiteCluster;
 import dev.legate.server.auth.Authorizer;
 import dev.legate.server.auth.Catalog;
@@ -13,6 +14,7 @@ import dev.legate.server.search.ReviewSearch;
 /** The services on which queries and mutations run. */
 public record GraphServices(
     SiteCluster cluster,
+    Federation federation,
     Catalog catalog,
     Authorizer authorizer,
     OrganizationService organizations,

@@ -139,7 +139,7 @@ final class QueryContext implements AutoCloseable {
 
   private void requireLocal(ProjectAccess access) {
     boolean local =
-        handles.containsKey(access.projectId()) || services.cluster().isLocal(access.projectId());
+        handles.containsKey(access.projectId()) || (services.cluster().isLocal(access.projectId()) && services.federation().servesProject(access.projectId()));
     if (firstProject == null) {
       firstProject = access;
       needsOtherNode = !local;

@@ -115,6 +115,11 @@ public final class LegateNode implements AutoCloseable {
     ClusterNode cluster =
         closeOnStop(
             ClusterNode.open(config.toNodeSettings(), config.cluster(), store, scheduler, meters));
+    // A primary's configuration need not name the replicas that were added later.
+    if (!cluster.witness().isConfigured() && cluster.staleCatalog().state().getSitesCount() > 1) {
+      throw new IOException(
+          "Site %s has peers, and so needs cluster.witnessDirectory".formatted(config.site()));
+    }
     FederationNode federation =
         closeOnStop(
             new FederationNode(

@@ -122,7 +122,7 @@ public final class ReviewModule implements AutoCloseable {
     renderers = new PullRenderers(services, mergeChecker, catalog.catalog());
     graphServices =
         new GraphServices(
-            cluster,
+            cluster, federation,
             catalog.catalog(),
             catalog.authorizer(),
             catalog.organizations(),

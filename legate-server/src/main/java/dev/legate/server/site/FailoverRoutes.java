@@ -1,5 +1,7 @@
 package dev.legate.server.site;
 
+import dev.legate.server.auth.Catalog;
+import dev.legate.server.webhook.HookStore;
 import static dev.legate.server.site.SiteModule.API_PATH;
 import static java.util.Objects.requireNonNullElse;
 
@@ -25,9 +27,11 @@ final class FailoverRoutes {
   private record PromoteBody(@Nullable List<String> lost) {}
 
   private final FederationNode federation;
+  private final Catalog catalog;
   private final SiteRoutes sites;
 
-  FailoverRoutes(FederationNode federation, SiteRoutes sites) {
+  FailoverRoutes(FederationNode federation, Catalog catalog, SiteRoutes sites) {
+    this.catalog = catalog;
     this.federation = federation;
     this.sites = sites;
   }
@@ -62,6 +66,7 @@ final class FailoverRoutes {
       contacts
           .addObject()
           .put("site", site)
+          .putPOJO("webhooks", HookStore.describeHooksOf(catalog.settings(), site))
           .put(
               "lastContact",
               federation.promotions().findLastContact(site).map(Instant::toString).orElse(null));

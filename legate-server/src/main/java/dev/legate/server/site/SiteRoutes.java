@@ -59,7 +59,7 @@ final class SiteRoutes {
     routes.post(API_PATH + "/sites/{site}/verify", AccessRule.SITE_ADMIN, this::verifyProjects);
     routes.post(
         API_PATH + "/sites/{site}/verify-content", AccessRule.SITE_ADMIN, this::verifyContent);
-    new FailoverRoutes(federation, this).register(routes);
+    new FailoverRoutes(federation, catalog, this).register(routes);
   }
 
   private void getStatus(RequestContext request) {

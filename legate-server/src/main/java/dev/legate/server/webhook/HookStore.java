@@ -1,5 +1,6 @@
 package dev.legate.server.webhook;
 
+import java.net.URI;
 import dev.legate.cluster.SiteCluster;
 import dev.legate.core.LocalEntries;
 import dev.legate.core.Messages;
@@ -21,7 +22,7 @@ import java.util.Optional;
 import java.util.stream.Stream;
 
 /** The site's hooks. They are stored with the catalog, so every node has all of them. */
-final class HookStore {
+public final class HookStore {
   private static final String KEY_PREFIX = "webhook/";
   private static final String COUNTER_KEY = SiteSettings.HOOK_COUNTER_KEY;
   private static final int COUNTER_BITS = 16;
@@ -52,6 +53,16 @@ final class HookStore {
         .findProject(projectId)
         .map(project -> !listObservers(new SiteSettings(copy), project).isEmpty())
         .orElse(true);
+  }
+
+  /** Returns the host and the ID of each active hook that {@code site} delivers. */
+  public static List<String> describeHooksOf(SiteSettings settings, String site) {
+    return settings.listRowsOfAllSites().stream()
+        .filter(row -> row.getSite().equals(site) && row.getKey().startsWith(KEY_PREFIX))
+        .map(row -> Messages.parse(Webhook.parser(), row.getValue()))
+        .filter(Webhook::getActive)
+        .map(hook -> "%s (ID %d)".formatted(URI.create(hook.getUrl()).getHost(), hook.getId()))
+        .toList();
   }
 
   private static List<Webhook> listObservers(SiteSettings settings, Project project) {

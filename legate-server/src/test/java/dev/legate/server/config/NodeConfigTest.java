@@ -41,6 +41,17 @@ class NodeConfigTest {
   }
 
   @Test
+  void siteWithPeersNeedsAWitnessOutsideItsDataDirectory() throws IOException {
+    String withPeer = MINIMAL + "federation: {sites: [frankfurt, bangalore]}\n";
+
+    assertThatThrownBy(() -> load(withPeer)).hasMessageContaining("needs cluster.witnessDirectory");
+    assertThatThrownBy(() -> load(withPeer + "cluster: {witnessDirectory: data/witness}"))
+        .hasMessageContaining("must be outside dataDirectory");
+    assertThat(load(withPeer + "cluster: {witnessDirectory: witness}").cluster().witnessDirectory())
+        .isEqualTo(directory.resolve("witness"));
+  }
+
+  @Test
   void ignoresAByteOrderMarkAndCarriageReturns() throws IOException {
     assertThat(load("\uFEFF" + MINIMAL.replace("\n", "\r\n\r\n"))).isEqualTo(load(MINIMAL));
   }

@@ -1,5 +1,6 @@
 package dev.legate.testing.catalog;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 import static org.awaitility.Awaitility.await;
@@ -33,7 +34,7 @@ class RestoreBySnapshotTest {
   @TempDir Path directory;
 
   @Test
-  void rebuildsWebhookEventsAndResumesMergeWhenReady() throws IOException {
+  void rebuildsWebhookEventsAndEndsMergeWhenReady() throws IOException {
     try (WebhookReceiver receiver = new WebhookReceiver();
         TestCluster cluster =
             TestCluster.builder()
@@ -125,6 +126,10 @@ class RestoreBySnapshotTest {
           .contains("refs/heads/bangalore/restored")
           .doesNotContain("\"rebuilt\"");
 
+      // The lost disks may have had a cancellation of the request.
+      JsonNode review = replica.get(other.apiPath("/pulls")).path(0);
+      assertThat(review.hasNonNull("auto_merge")).as("request after the restore").isFalse();
+      replica.put(other.legateApiPath("/reviews/" + review.path("number") + "/auto-merge"), Map.of());
       replica.post(statusPath, Map.of("state", "success", "context", "ci"));
       await()
           .atMost(TestCluster.TIMEOUT)

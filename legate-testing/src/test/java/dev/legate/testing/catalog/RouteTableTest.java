@@ -174,7 +174,7 @@ class RouteTableTest {
     assertThat(methods)
         .filteredOn(RpcMethod::otherSitesAllowed)
         .map(RpcMethod::name)
-        .containsExactlyInAnyOrder("Federation/Heartbeat", "Federation/Send");
+        .containsExactlyInAnyOrder("Federation/Heartbeat", "Federation/Send", "legate.Http/ExchangeForReplica", "legate.Ssh/RelayForReplica");
   }
 
   @Test

@@ -1,5 +1,6 @@
 package dev.legate.testing.compatibility;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -126,26 +127,25 @@ class LegacySettingsTest {
   }
 
   @Test
-  @ExpectedFailure(journal = "bugs/restore-loses-legacy-settings.md", message = "unsuspended user")
-  void restoreOmitsSuspensionThatFormat3Ended(@TempDir Path backup) throws IOException {
-    try (TestCluster cluster = TestCluster.builder().nodesPerSite(1).start()) {
+  void restoreRefusesSuspensionThatFormat3MayHaveEndedUntilItIsConfirmed(@TempDir Path backup) throws IOException {
+    try (TestCluster cluster = TestCluster.builder().sites("frankfurt").nodesPerSite(1).start()) {
       TestSite site = cluster.primary();
+      TestUser admin = cluster.admin();
       TestUser user = cluster.createUser("asha");
       long userId = site.api(user).get("/api/v3/user").path("id").asLong();
-      cluster.awaitConvergence();
-      site.runCli(cluster.admin(), "backup", "create", backup.toString()).requireSuccess();
-
-      cluster.restoreSite(site, backup);
-      // This entry stands for a suspension in the backup that format 3 ended afterwards.
+      String config = "--config=" + cluster.local().getDirectory().configFile("frankfurt-1");
+      cluster.killSite(site);
       writeLocalEntries(
-          cluster,
-          site.node(0),
-          Map.of("suspension/" + userId, ByteString.copyFromUtf8(user.login())));
-      cluster.recoverSite(site);
+          cluster, site.node(0), Map.of("suspension/" + userId, ByteString.copyFromUtf8(user.login())));
+      // A running site would first replicate the entry, unlike one of format 3.
+      site.runCli(admin, "backup", "salvage", config, "--survivors=frankfurt-1", backup.toString()).requireSuccess();
 
-      assertThat(site.api(user).send("GET", "/api/v3/user", null).status())
-          .as("status for the unsuspended user")
-          .isEqualTo(200);
+      assertThatThrownBy(() -> cluster.restoreSite(site, backup))
+          .hasMessageContainingAll(user.login(), "--confirm-suspensions");
+      site.runCli(admin, "backup", "restore", config, "--confirm-suspensions", backup.toString()).requireSuccess();
+      cluster.promoteSite(site);
+
+      assertThat(site.api(user).send("GET", "/api/v3/user", null).status()).isEqualTo(401);
     }
   }
 
