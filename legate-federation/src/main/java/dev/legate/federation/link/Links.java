@@ -325,7 +325,13 @@ public final class Links {
         heartbeat.getNode().isEmpty()
             ? caller
             : new NodeIdentity(caller.site(), heartbeat.getNode());
-    site.recordReport(caller.site(), heartbeat.getReport());
+    if (heartbeat.getReport().getIncarnation() >= site.topology().getIncarnation(caller.site())) {
+      site.recordReport(caller.site(), heartbeat.getReport());
+    }
+    // A sealed site that has returned gets a link, so that its state is known before its rejoin.
+    if (site.topology().listRetiredSites().contains(caller.site())) {
+      requestedSites.put(caller.site(), true);
+    }
     HeartbeatReply.Builder reply =
         HeartbeatReply.newBuilder()
             .setReport(site.getReport(caller.site()))

@@ -178,15 +178,19 @@ public final class LocalSite {
 
   /** Notes what a node of {@code peer} has last reported. It never blocks. */
   public void recordReport(String peer, SiteReport report) {
-    // Nodes that a later incarnation has replaced do not speak for their site.
-    if (report.getIncarnation() >= topology.getIncarnation(peer)) {
+    if (isCredible(peer, report)) {
       reportsByPeer.put(peer, report);
     }
   }
 
   public Optional<SiteReport> findReport(String peer) {
     return Optional.ofNullable(reportsByPeer.get(peer))
-        .filter(report -> report.getIncarnation() >= topology.getIncarnation(peer));
+        .filter(report -> isCredible(peer, report));
+  }
+
+  /** Replaced nodes must not pass for their site. Restored or empty disks claim no admission. */
+  private boolean isCredible(String peer, SiteReport report) {
+    return report.getIncarnation() >= topology.getIncarnation(peer) || !report.getAdmitted();
   }
 
   /** Stops this site once another reports its seal, unless this site has sealed that one too. */
