@@ -2,6 +2,7 @@ package dev.legate.cluster.witness;
 
 import static dev.legate.core.RefusedException.requireAccepted;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.legate.cluster.SiteCluster;
 import dev.legate.cluster.proto.DiskIdentity;
@@ -21,6 +22,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.concurrent.CountDownLatch;
 import java.util.function.IntFunction;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -44,6 +46,7 @@ public final class SiteWitness implements AutoCloseable {
   private final DiskConfirmation confirmation;
   private final PeriodicTask worker;
   private final PeriodicTask ticker;
+  private final CountDownLatch firstResult = new CountDownLatch(1);
   private volatile String failure = "";
 
   /** Must run before the node opens its logs. */
@@ -104,7 +107,7 @@ public final class SiteWitness implements AutoCloseable {
     if (status.state() != State.CHECKING) {
       return status;
     }
-    confirmation.awaitResult(timeout);
+    var _ = Uninterruptibles.awaitUninterruptibly(firstResult, timeout);
     return getDiskStatus();
   }
 
@@ -204,6 +207,9 @@ public final class SiteWitness implements AutoCloseable {
       if (result.state() == State.OUTDATED) {
         markOutdated(identity, result.reason());
       }
+    }
+    if (getDiskStatus().state() != State.CHECKING) {
+      firstResult.countDown();
     }
   }
 
