@@ -235,7 +235,8 @@ class MembershipTest {
         Backup backup = Backup.open(file)) {
       for (String node : nodes) {
         try (NodeStore store = site.openStore(node)) {
-          assertThat(BackupRestorer.restore(backup, site.getSettings(node), store, _ -> {})).isNotEmpty();
+          assertThat(BackupRestorer.restore(backup, site.getSettings(node), store, _ -> {}))
+              .isNotEmpty();
         }
       }
       site.start(nodes);

@@ -1,7 +1,5 @@
 package dev.legate.cluster.admin;
 
-import dev.legate.core.ProjectView;
-import java.util.function.Consumer;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.protobuf.ByteString;
@@ -17,11 +15,13 @@ import dev.legate.cluster.proto.Topology;
 import dev.legate.cluster.topology.PlacementPlanner;
 import dev.legate.cluster.topology.SiteTopology;
 import dev.legate.cluster.witness.DiskIdentities;
+import dev.legate.core.ProjectView;
 import dev.legate.storage.NodeStore;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.List;
 import java.util.concurrent.Semaphore;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /**
@@ -37,7 +37,9 @@ public final class BackupRestorer {
    * @param catalogCheck can refuse the backup before the large shards are read
    * @return the IDs of the restored shards
    */
-  public static List<Integer> restore(Backup backup, NodeSettings settings, NodeStore store, Consumer<ProjectView> catalogCheck) throws IOException {
+  public static List<Integer> restore(
+      Backup backup, NodeSettings settings, NodeStore store, Consumer<ProjectView> catalogCheck)
+      throws IOException {
     checkArgument(
         backup.manifest().getSite().equals(settings.site()),
         "The backup is not of site %s",

@@ -1,10 +1,10 @@
 package dev.legate.federation.admin;
 
+import dev.legate.cluster.SiteCluster;
 import static com.google.common.base.Preconditions.checkArgument;
 import static dev.legate.core.ProjectView.CATALOG_ID;
 import static dev.legate.core.RefusedException.requireAccepted;
 
-import dev.legate.cluster.SiteLog;
 import dev.legate.cluster.tls.NodeIdentity;
 import dev.legate.core.LocalEntries;
 import dev.legate.core.RefusedException;
@@ -30,7 +30,7 @@ import java.util.Map;
  */
 public final class SiteMembership {
   private final LocalSite site;
-  private final SiteLog cluster;
+  private final SiteCluster cluster;
   private final FederationConfig config;
   private final Scheduler scheduler;
   private final Links links;
@@ -39,7 +39,7 @@ public final class SiteMembership {
 
   public SiteMembership(
       LocalSite site,
-      SiteLog cluster,
+      SiteCluster cluster,
       FederationConfig config,
       Scheduler scheduler,
       Links links,
@@ -77,7 +77,8 @@ public final class SiteMembership {
     if (!cluster.witness().isConfigured()) {
       throw new RefusedException(
           Code.INVALID,
-          "a site with peers needs a witness; set cluster.witnessDirectory on all nodes of %s".formatted(site.name()));
+          "a site with peers needs a witness; set cluster.witnessDirectory on all nodes of %s"
+              .formatted(site.name()));
     }
     SiteAddresses addresses =
         SiteAddresses.newBuilder().putAllAddressesByNode(addressesByNode).build();
