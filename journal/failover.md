@@ -35,6 +35,20 @@ value that is keyed by the incarnation (fences of delegations, applied specifica
 - Replicas still trim what only the primary has acknowledged. The simulator found that a candidate and a survivor can then each need the other's snapshot.
   That needs two sites to lag by more than the retention, and it stops the promotion without losing anything.
 
+## Measurements
+
+One run each, with 14,000 projects of which 100 have a commit, one node a site, and both sites on four cores of a busy machine (load average about 30).
+The rejoins replaced a running replica, so no project needed a transfer. The earlier figures are of a restore with three nodes a site.
+
+| Case | Result |
+|---|---|
+| Rejoin on a stable link | A requested project was served locally after 0.8 s, and all after 27 s. Before: 72 s for any project. |
+| Rejoin on a link that is up for 6 s and down for 8 s | All after 33 s. Before: no progress. |
+| Promotion with two sites | The last project took a push to `main` after 0.6 s, and all were promoted after 3.9 s. |
+| Rejoin of the former primary | All after 21 s |
+
+Not measured: 140,000 projects, large transfers, a promotion with three sites, and pushes during either operation.
+
 ## What failed
 
 - The first run with three sites promoted every project without its survivor. The step for the catalog stores the survivors in the site's identity, and the

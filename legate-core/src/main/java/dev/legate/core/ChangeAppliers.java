@@ -11,7 +11,7 @@ import dev.legate.core.ref.Refs;
 import dev.legate.core.rescue.RescueMarkers;
 import dev.legate.core.review.Drafts;
 import dev.legate.core.review.ReviewStateMachine;
-import dev.legate.core.site.Membership;
+import dev.legate.core.site.SiteChanges;
 import dev.legate.core.stream.EarlyRecords;
 
 /** Passes each kind of change to the code that applies it. */
@@ -25,7 +25,7 @@ public final class ChangeAppliers {
       case LEASE_RECALLED -> context.checkFromPrimary("a recall");
       case DELEGATION -> Delegations.apply(context, change.getDelegation());
       case PIN -> LeaseRows.applyPin(context, change.getPin());
-      case SITE -> Membership.apply(context, change.getSite());
+      case SITE -> SiteChanges.apply(context, change.getSite());
       case NUMBERS -> ReviewNumbers.apply(context, change.getNumbers());
       case PROTECTION -> Protection.apply(context, change.getProtection());
       case REVIEW -> ReviewStateMachine.apply(context, change.getReview());

@@ -1,18 +1,12 @@
 package dev.legate.core.site;
 
-import static dev.legate.core.InvariantViolationException.checkInvariant;
-
-import com.google.errorprone.annotations.CanIgnoreReturnValue;
-import dev.legate.core.ChangeContext;
 import dev.legate.core.CommandContext;
-import dev.legate.core.InvariantViolationException;
 import dev.legate.core.ProjectView;
 import dev.legate.core.RefusedException;
 import dev.legate.core.lease.Leases;
 import dev.legate.core.lease.Placement;
 import dev.legate.core.lease.ScopeQueries;
 import dev.legate.core.lease.Scopes;
-import dev.legate.core.number.NumberSpan;
 import dev.legate.core.number.ReviewNumbers;
 import dev.legate.core.number.UniqueIds;
 import dev.legate.core.proto.Change;
@@ -176,96 +170,8 @@ public final class Membership {
     }
   }
 
-  public static void apply(ChangeContext context, SiteChange change) {
-    String name = change.getSite();
-    if (context.view().state().getSitesCount() == 0) {
-      context.updateState(state ->
-          state
-              .setPrimary(context.record().getOrigin())
-              .setNumberCursor(
-                  ReviewNumbers.restartCursor(state.getNumberCursor(), NumberSpan.ofFounder(0))));
-    }
-    boolean concernsOrigin =
-        name.equals(context.record().getOrigin())
-            && (change.hasIncarnation() || change.getClosed() || change.hasPromoted());
-    if (!concernsOrigin) {
-      context.checkFromPrimary("a change of site " + name);
-    }
-    switch (change.getKindCase()) {
-      case JOINED_WITH_INDEX ->
-          context.updateState(state ->
-              state.addSites(
-                  SiteState.newBuilder()
-                      .setName(name)
-                      .setIndex(change.getJoinedWithIndex())
-                      .setIncarnation(change.getJoinedIncarnation())));
-      case INCARNATION -> applyFormat5Restore(context, name, change.getIncarnation());
-      case CLOSED -> context.updateSite(name, site -> site.setClosed(change.getClosed()));
-      case RETIRED, SEALED -> {
-        checkStreamEnded(context, name);
-        context.updateSite(
-            name,
-            site ->
-                clearBlocks(site)
-                    .setRetired(true)
-                    .setJoiningIncarnation(change.getSealed().getJoiningIncarnation()));
-      }
-      case ADMITTED -> startIncarnation(context, name, change.getAdmitted());
-      case PROMOTED -> Promotions.apply(context, change);
-      case RESCUED_SEQUENCE ->
-          context.updateSite(name, site -> site.setRescuedSequence(change.getRescuedSequence()));
-      case KIND_NOT_SET -> throw new InvariantViolationException("unknown kind of site change");
-    }
-  }
-
   static void emit(CommandContext context, String site, SiteChange.Builder change) {
     context.emit(Change.newBuilder().setSite(change.setSite(site)));
-  }
-
-  /** Makes {@code incarnation} current. It has nothing to confirm in a project that is closed. */
-  static void startIncarnation(ChangeContext context, String name, int incarnation) {
-    checkStreamEnded(context, name);
-    boolean closed = context.view().isClosed();
-    context.updateSite(
-        name,
-        site ->
-            clearBlocks(site)
-                .setIncarnation(incarnation)
-                .setClosed(closed)
-                .clearRetired()
-                .clearJoiningIncarnation()
-                .clearRescuedSequence());
-  }
-
-  /** Keeps a site that has applied orphans from continuing with the history that excludes them. */
-  private static void checkStreamEnded(ChangeContext context, String name) {
-    String stream =
-        Streams.getNameOfIncarnation(
-            name, context.view().findSite(name).map(SiteState::getIncarnation).orElse(0));
-    long end = context.record().getDependenciesOrDefault(stream, Streams.getBase(stream));
-    checkInvariant(
-        context.view().log().getAppliedSequence(stream) <= end,
-        "the primary has sealed the stream %s at record %d, but this site has applied more; run `legate site rejoin %s --replace` at the primary",
-        stream,
-        end,
-        context.view().site());
-  }
-
-  /** The ended incarnation may have used any number in its blocks. */
-  @CanIgnoreReturnValue
-  private static SiteState.Builder clearBlocks(SiteState.Builder site) {
-    return site.clearReservedNumbers().clearOverflowNumbers().clearSuccessors();
-  }
-
-  private static void applyFormat5Restore(ChangeContext context, String name, int incarnation) {
-    context.updateSite(
-        name, site -> ReviewNumbers.activateBlocks(site.setIncarnation(incarnation)));
-    if (name.equals(context.view().state().getPrimary())) {
-      context.updateState(state ->
-          state.setNumberCursor(
-              ReviewNumbers.restartCursor(
-                  state.getNumberCursor(), NumberSpan.ofFounder(incarnation))));
-    }
   }
 
   /** Format 5 gave a restored replica its blocks in a new project only with its first write. */

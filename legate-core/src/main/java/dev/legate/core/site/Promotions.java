@@ -1,14 +1,10 @@
 package dev.legate.core.site;
 
-import static dev.legate.core.InvariantViolationException.checkInvariant;
-
-import dev.legate.core.ChangeContext;
 import dev.legate.core.CommandContext;
 import dev.legate.core.ProjectView;
 import dev.legate.core.RefusedException;
 import dev.legate.core.kv.MutableTables;
 import dev.legate.core.number.NumberSpan;
-import dev.legate.core.number.ReviewNumbers;
 import dev.legate.core.proto.Command;
 import dev.legate.core.proto.Fence;
 import dev.legate.core.proto.Promote;
@@ -98,28 +94,6 @@ public final class Promotions {
           "only the first %d sites that joined can be promoted, and %s is number %d"
               .formatted(NumberSpan.PROMOTABLE_SITE_COUNT, site.getName(), site.getIndex() + 1));
     }
-  }
-
-  static void apply(ChangeContext context, SiteChange change) {
-    String name = change.getSite();
-    int incarnation = change.getPromoted();
-    checkInvariant(
-        Incarnations.isAfter(incarnation, context.view().getTerm().getIncarnation())
-            && Streams.getName(context.record())
-                .equals(Streams.getNameOfIncarnation(name, incarnation)),
-        "the promotion of %s to incarnation %d starts no later term",
-        name,
-        incarnation);
-    if (context.view().findSite(name).isEmpty()) {
-      context.updateState(state ->
-          state.addSites(SiteState.newBuilder().setName(name).setIndex(change.getPromotedIndex())));
-    }
-    Membership.startIncarnation(context, name, incarnation);
-    NumberSpan span = NumberSpan.ofPromotion(change.getPromotedIndex(), incarnation);
-    context.updateState(state ->
-        state
-            .setPrimary(name)
-            .setNumberCursor(ReviewNumbers.restartCursor(state.getNumberCursor(), span)));
   }
 
   private static void requireUncontested(ProjectView view, Term term) {

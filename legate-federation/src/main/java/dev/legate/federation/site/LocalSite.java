@@ -184,8 +184,7 @@ public final class LocalSite {
   }
 
   public Optional<SiteReport> findReport(String peer) {
-    return Optional.ofNullable(reportsByPeer.get(peer))
-        .filter(report -> isCredible(peer, report));
+    return Optional.ofNullable(reportsByPeer.get(peer)).filter(report -> isCredible(peer, report));
   }
 
   /** Replaced nodes must not pass for their site. Restored or empty disks claim no admission. */
