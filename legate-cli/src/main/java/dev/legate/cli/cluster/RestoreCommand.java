@@ -1,16 +1,15 @@
 package dev.legate.cli.cluster;
 
-import dev.legate.cluster.witness.DiskIdentities;
-import dev.legate.core.ProjectView;
-import dev.legate.server.auth.LocalSuspensions;
-import java.util.concurrent.Callable;
 import static java.util.Objects.requireNonNull;
 
 import dev.legate.cli.CommandException;
 import dev.legate.cluster.admin.BackupRestorer;
 import dev.legate.cluster.backup.Backup;
 import dev.legate.cluster.proto.BackupManifest;
+import dev.legate.cluster.witness.DiskIdentities;
 import dev.legate.cluster.witness.WitnessDirectory;
+import dev.legate.core.ProjectView;
+import dev.legate.server.auth.LocalSuspensions;
 import dev.legate.server.config.NodeConfig;
 import dev.legate.storage.NodeStore;
 import dev.legate.storage.io.Disk;
@@ -18,6 +17,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
+import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -39,12 +39,14 @@ final class RestoreCommand implements Callable<Integer> {
 
   @Option(
       names = "--new-witness",
-      description = "The site's witness was lost too. Only peers can then exclude the incarnations after the backup.")
+      description =
+          "The site's witness was lost too. Only peers can then exclude the incarnations after the backup.")
   private boolean isNewWitness;
 
   @Option(
       names = "--confirm-suspensions",
-      description = "Restore the local suspensions of a backup of format 3, which may have ended since.")
+      description =
+          "Restore the local suspensions of a backup of format 3, which may have ended since.")
   private boolean confirmsSuspensions;
 
   @Parameters(
@@ -73,7 +75,10 @@ final class RestoreCommand implements Callable<Integer> {
           .getOut()
           .printf(
               "Restored shards %1$s on %2$s as of %3$s.%nStart the nodes. Then run `legate site rejoin %4$s` at the primary, or `legate site promote --confirm %4$s` here if no other site can be the primary.%n",
-              shardIds, config.node(), Instant.ofEpochMilli(manifest.getStartedAtMillis()), config.site());
+              shardIds,
+              config.node(),
+              Instant.ofEpochMilli(manifest.getStartedAtMillis()),
+              config.site());
     }
     return 0;
   }
@@ -82,7 +87,10 @@ final class RestoreCommand implements Callable<Integer> {
       throws IOException {
     try (NodeStore store = ConfigOption.openStore(config)) {
       return BackupRestorer.restore(
-          backup, config.toNodeSettings(), store, catalog -> requireConfirmations(catalog, config, witness));
+          backup,
+          config.toNodeSettings(),
+          store,
+          catalog -> requireConfirmations(catalog, config, witness));
     } catch (IOException | CommandException e) {
       // Leaves the directory as it was, so that the command can be repeated.
       for (Path path : Disk.listUserFiles(config.dataDirectory())) {
@@ -92,7 +100,8 @@ final class RestoreCommand implements Callable<Integer> {
     }
   }
 
-  private void requireConfirmations(ProjectView catalog, NodeConfig config, WitnessDirectory witness) {
+  private void requireConfirmations(
+      ProjectView catalog, NodeConfig config, WitnessDirectory witness) {
     if (!isNewWitness && !witness.isInitialized() && DiskIdentities.read(catalog).getWitnessed()) {
       throw new CommandException(
           "cluster.witnessDirectory=%s has no files of site %s. Mount the site's witness, or add --new-witness if it is lost"

@@ -1,10 +1,10 @@
 package dev.legate.federation.admin;
 
-import dev.legate.cluster.SiteCluster;
 import static com.google.common.base.Preconditions.checkArgument;
 import static dev.legate.core.ProjectView.CATALOG_ID;
 import static dev.legate.core.RefusedException.requireAccepted;
 
+import dev.legate.cluster.SiteCluster;
 import dev.legate.cluster.tls.NodeIdentity;
 import dev.legate.core.LocalEntries;
 import dev.legate.core.RefusedException;

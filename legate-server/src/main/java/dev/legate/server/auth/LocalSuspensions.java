@@ -1,12 +1,12 @@
 package dev.legate.server.auth;
 
-import dev.legate.core.ProjectView;
 import static dev.legate.core.ProjectView.CATALOG_ID;
 
 import com.google.protobuf.BoolValue;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Int64Value;
 import dev.legate.core.OutcomeUnknownException;
+import dev.legate.core.ProjectView;
 import dev.legate.core.RefusedException;
 import dev.legate.core.SiteSettings;
 import dev.legate.core.proto.Account;

@@ -1,7 +1,7 @@
 package dev.legate.server.graphql;
 
-import dev.legate.federation.Federation;
 import dev.legate.cluster.SiteCluster;
+import dev.legate.federation.Federation;
 import dev.legate.server.auth.Authorizer;
 import dev.legate.server.auth.Catalog;
 import dev.legate.server.catalog.OrganizationService;

@@ -122,7 +122,8 @@ public final class ReviewModule implements AutoCloseable {
     renderers = new PullRenderers(services, mergeChecker, catalog.catalog());
     graphServices =
         new GraphServices(
-            cluster, federation,
+            cluster,
+            federation,
             catalog.catalog(),
             catalog.authorizer(),
             catalog.organizations(),

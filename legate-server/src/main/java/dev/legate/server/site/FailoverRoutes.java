@@ -1,18 +1,18 @@
 package dev.legate.server.site;
 
-import dev.legate.server.auth.Catalog;
-import dev.legate.server.webhook.HookStore;
 import static dev.legate.server.site.SiteModule.API_PATH;
 import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.legate.federation.FederationNode;
+import dev.legate.server.auth.Catalog;
 import dev.legate.server.http.AccessRule;
 import dev.legate.server.http.HttpError;
 import dev.legate.server.http.Json;
 import dev.legate.server.http.RequestContext;
 import dev.legate.server.http.Routes;
+import dev.legate.server.webhook.HookStore;
 import java.time.Instant;
 import java.util.List;
 import java.util.Objects;

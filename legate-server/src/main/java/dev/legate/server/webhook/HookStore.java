@@ -1,6 +1,5 @@
 package dev.legate.server.webhook;
 
-import java.net.URI;
 import dev.legate.cluster.SiteCluster;
 import dev.legate.core.LocalEntries;
 import dev.legate.core.Messages;
@@ -16,6 +15,7 @@ import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.proto.SiteState;
 import dev.legate.server.auth.Catalog;
 import dev.legate.server.webhook.proto.Webhook;
+import java.net.URI;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;

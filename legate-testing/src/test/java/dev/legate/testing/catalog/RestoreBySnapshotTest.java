@@ -1,10 +1,10 @@
 package dev.legate.testing.catalog;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 import static org.awaitility.Awaitility.await;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import dev.legate.cli.client.RestClient;
 import dev.legate.testing.benchmark.federation.TrackedBranch;
 import dev.legate.testing.catalog.WebhookReceiver.Received;
@@ -129,7 +129,8 @@ class RestoreBySnapshotTest {
       // The lost disks may have had a cancellation of the request.
       JsonNode review = replica.get(other.apiPath("/pulls")).path(0);
       assertThat(review.hasNonNull("auto_merge")).as("request after the restore").isFalse();
-      replica.put(other.legateApiPath("/reviews/" + review.path("number") + "/auto-merge"), Map.of());
+      replica.put(
+          other.legateApiPath("/reviews/" + review.path("number") + "/auto-merge"), Map.of());
       replica.post(statusPath, Map.of("state", "success", "context", "ci"));
       await()
           .atMost(TestCluster.TIMEOUT)

@@ -1,7 +1,7 @@
 package dev.legate.testing.compatibility;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import com.google.protobuf.ByteString;
@@ -127,7 +127,8 @@ class LegacySettingsTest {
   }
 
   @Test
-  void restoreRefusesSuspensionThatFormat3MayHaveEndedUntilItIsConfirmed(@TempDir Path backup) throws IOException {
+  void restoreRefusesSuspensionThatFormat3MayHaveEndedUntilItIsConfirmed(@TempDir Path backup)
+      throws IOException {
     try (TestCluster cluster = TestCluster.builder().sites("frankfurt").nodesPerSite(1).start()) {
       TestSite site = cluster.primary();
       TestUser admin = cluster.admin();
@@ -136,13 +137,17 @@ class LegacySettingsTest {
       String config = "--config=" + cluster.local().getDirectory().configFile("frankfurt-1");
       cluster.killSite(site);
       writeLocalEntries(
-          cluster, site.node(0), Map.of("suspension/" + userId, ByteString.copyFromUtf8(user.login())));
+          cluster,
+          site.node(0),
+          Map.of("suspension/" + userId, ByteString.copyFromUtf8(user.login())));
       // A running site would first replicate the entry, unlike one of format 3.
-      site.runCli(admin, "backup", "salvage", config, "--survivors=frankfurt-1", backup.toString()).requireSuccess();
+      site.runCli(admin, "backup", "salvage", config, "--survivors=frankfurt-1", backup.toString())
+          .requireSuccess();
 
       assertThatThrownBy(() -> cluster.restoreSite(site, backup))
           .hasMessageContainingAll(user.login(), "--confirm-suspensions");
-      site.runCli(admin, "backup", "restore", config, "--confirm-suspensions", backup.toString()).requireSuccess();
+      site.runCli(admin, "backup", "restore", config, "--confirm-suspensions", backup.toString())
+          .requireSuccess();
       cluster.promoteSite(site);
 
       assertThat(site.api(user).send("GET", "/api/v3/user", null).status()).isEqualTo(401);
