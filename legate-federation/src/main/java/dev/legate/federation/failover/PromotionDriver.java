@@ -159,6 +159,18 @@ public final class PromotionDriver implements ProjectSweep.Operation {
   /** The catalog's collection can name further sites, and its promotion decides who survives. */
   private void advanceCatalog(SiteIdentity identity, ProjectCopy copy, Set<Long> doneIds) {
     Set<String> participants = listCatalogParticipants(identity);
+    List<String> unknownReplicas =
+        participants.stream()
+            .filter(name -> site.topology().findMember(name).isEmpty())
+            .filter(name -> !identity.getPromotion().getSourcesList().contains(name))
+            .toList();
+    if (!unknownReplicas.isEmpty()) {
+      // A replica that joined after the backup is no peer until its own records say so.
+      SiteIdentity.Builder next = identity.toBuilder();
+      next.getPromotionBuilder().addAllSources(unknownReplicas);
+      site.writeLocal(CATALOG_ID, Identities.replace(identity, next));
+      return;
+    }
     Map<String, CopyList> answers;
     try {
       answers = fenceProjects(identity, participants, List.of(copy));

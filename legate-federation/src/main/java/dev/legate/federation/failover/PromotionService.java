@@ -69,6 +69,7 @@ public final class PromotionService {
   private final SiteTransport transport;
   private final StreamScheduler streams;
   private final Copies copies;
+  private final Deadline firstCallDeadline;
 
   public PromotionService(
       LocalSite site,
@@ -85,6 +86,7 @@ public final class PromotionService {
     this.transport = transport;
     this.streams = streams;
     this.copies = copies;
+    firstCallDeadline = Deadline.after(config.linkTimeout());
     transport.register(DESCRIBE, Callers.ANY_SITE, (caller, _, _) -> site.syncReport(caller));
     transport.register(
         FENCE, Callers.ANY_SITE, (candidate, _, request) -> fenceProjects(candidate, request));
@@ -104,6 +106,10 @@ public final class PromotionService {
     }
     if (self.getState() == SiteReport.State.STARTING) {
       site.requireWritable();
+    }
+    if (self.getState() == SiteReport.State.DETACHED) {
+      // Only its heartbeats reveal a replica that joined after this site's backup.
+      Blocking.sleep(firstCallDeadline.getRemaining());
     }
     Topology topology = site.topology();
     Set<String> others = new TreeSet<>(topology.listActiveSites());

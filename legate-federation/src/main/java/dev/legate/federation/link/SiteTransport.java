@@ -168,7 +168,8 @@ public final class SiteTransport {
 
   private SiteResponse runHandler(SiteRequest request) {
     return SiteResponse.newBuilder()
-        .setNode(cluster.locate(request.getProjectId()).nodes().getFirst())
+        .setNode(
+            cluster.locate(request.getProjectId()).nodes().stream().findFirst().orElse(cluster.nodeName()))
         .setBody(
             methods.dispatch(
                 request.getMethod(),
