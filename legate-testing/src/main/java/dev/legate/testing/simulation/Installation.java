@@ -25,7 +25,10 @@ import java.util.List;
 
 /** The sites of one project, and the steps that the simulator and the model search share. */
 final class Installation {
-  static final List<String> SITE_NAMES = List.of("frankfurt", "bangalore", "austin");
+  static final List<String> SITE_NAMES = List.of("frankfurt", "bangalore", "austin", "sydney", "lima");
+
+/** The catalog starts with these tokens, which a run can only revoke. */
+static final int TOKEN_COUNT = 8;
 
   private static final int MAX_PLACEMENT_ROUND_COUNT = 12;
 
@@ -39,6 +42,7 @@ final class Installation {
   private SimulatedDelegation delegation =
       new SimulatedDelegation(SimulatedDelegation.DEFAULT_SCOPE);
   private long recordCount;
+private boolean failedOver;
 
   private Installation(List<SimulatedSite> sites, Ledger ledger, LeaseLedger leaseLedger) {
     this.sites = new ArrayList<>(sites);
@@ -69,11 +73,34 @@ final class Installation {
     Installation installation = new Installation(List.of(), new Ledger(), new LeaseLedger());
     for (int index = 0; index < siteCount; index++) {
       installation.addSite();
-    }
-    return installation;
+}
+installation.createTokens();
+return installation;
   }
 
-  private void drainAndBackUp() {
+  private void createTokens() {
+Command.Builder command = Command.newBuilder();
+command.getCatalogBuilder().getCreateUserBuilder().setLogin("user");
+long userId = execute(primary(), CATALOG_ID, command).result().getCatalog().getId();
+for (int index = 0; index < TOKEN_COUNT; index++) {
+command.getCatalogBuilder().getCreateTokenBuilder().setUserId(userId).setHash("token" + index);
+execute(primary(), CATALOG_ID, command);
+}
+}
+
+/** Returns whether {@code site} still had the token. */
+@CanIgnoreReturnValue
+boolean revokeToken(SimulatedSite site, int index, long timeMillis) {
+Optional<AccessToken> token = new CatalogView(site.catalog()).findToken("token" + index);
+token.ifPresent(present -> {
+Command.Builder command = Command.newBuilder().setTimeMillis(timeMillis).setRequestId("revoke/%d/%s".formatted(index, site.catalog().getOwnStream()));
+command.getCatalogBuilder().getDeleteTokenBuilder().setUserId(present.getUserId()).setId(present.getId());
+execute(site, CATALOG_ID, command);
+});
+return token.isPresent();
+}
+
+private void drainAndBackUp() {
     drainStreams();
     sites.forEach(SimulatedSite::createBackup);
   }
@@ -83,6 +110,7 @@ final class Installation {
         new Installation(
             sites.stream().map(SimulatedSite::copy).toList(), ledger.copy(), leaseLedger.copy());
     copy.delegation = delegation.copy();
+copy.failedOver = failedOver;
     return copy;
   }
 
@@ -99,9 +127,28 @@ final class Installation {
     return sites;
   }
 
-  SimulatedSite primary() {
-    return sites.getFirst();
-  }
+  /** Returns the primary with the latest term, or else the founding site. */
+SimulatedSite primary() {
+return failedOver ? findPrimary().orElse(sites.getFirst()) : sites.getFirst();
+}
+
+Optional<SimulatedSite> findPrimary() {
+return sites.stream().filter(SimulatedSite::isPrimary).max(Comparator.comparing(site -> site.topology().term(), Incarnations.TERM_ORDER));
+}
+
+/** Returns whether any site has lost its disks, or has taken a new incarnation. */
+boolean hasFailedOver() {
+return failedOver;
+}
+
+void recordFailover() {
+failedOver = true;
+delegation.cancelTransfer();
+}
+
+long countChanges() {
+return sites.stream().mapToLong(SimulatedSite::changeCount).sum();
+}
 
   Ledger ledger() {
     return ledger;
@@ -120,33 +167,51 @@ final class Installation {
     return sites.get(SITE_NAMES.indexOf(name));
   }
 
-  List<SimulatedSite> listPeers(SimulatedSite site) {
-    return site.equals(primary()) ? sites.subList(1, sites.size()) : List.of(primary());
-  }
+  /** Includes the sites that the primary has sealed, which refuse its requests or detach. */
+List<SimulatedSite> listPeers(SimulatedSite site) {
+return site.topology().isPrimary() ? sites.stream().filter(other -> !other.equals(site)).toList() : List.of(getSite(site.topology().getPrimary()));
+}
 
-  boolean isRetired(SimulatedSite site) {
-    return primary().view().findSite(site.name()).filter(SiteState::getRetired).isPresent();
-  }
+/** Returns whether a stream from {@code sender} runs, and {@code receiver} accepts its requests. */
+boolean isConnected(SimulatedSite sender, SimulatedSite receiver) {
+return sender.topology().listPeers().contains(receiver.name()) && receiver.acceptsRequests(sender);
+}
 
-  List<SimulatedSite> listActiveSites() {
-    return sites.stream().filter(site -> !isRetired(site)).toList();
-  }
+boolean isRetired(SimulatedSite site) {
+return !primary().view().isCurrent(site.name());
+}
 
-  void addSite() {
-    sites.add(new SimulatedSite(SITE_NAMES.get(sites.size())));
-    execute(
-        primary(),
-        Command.newBuilder()
-            .setJoinSites(JoinSites.newBuilder().addAllSites(SITE_NAMES.subList(0, sites.size()))));
-  }
+List<SimulatedSite> listActiveSites() {
+return sites.stream().filter(site -> !isRetired(site)).toList();
+}
 
-  @CanIgnoreReturnValue
-  Outcome execute(SimulatedSite site, Command.Builder command) {
-    if (delegation.blocksCommand(site, command)) {
+void addSite() {
+SimulatedSite site = new SimulatedSite(SITE_NAMES.get(sites.size()));
+sites.add(site);
+JoinSites.Builder join = JoinSites.newBuilder().addAllSites(SITE_NAMES.subList(0, sites.size()));
+execute(primary(), CATALOG_ID, Command.newBuilder().setJoinSites(join));
+execute(primary(), Command.newBuilder().setJoinSites(join));
+while (deliverNextRecord(primary(), site, CATALOG_ID)) {}
+}
+
+/** Gives the project the sites, incarnations and seals of the catalog of {@code primary}. */
+void reconcileProject(SimulatedSite primary) {
+JoinSites.Builder join = primary.topology().toJoinSites().toBuilder().setPromoting(primary.identity().hasPromotion());
+execute(primary, Command.newBuilder().setJoinSites(join));
+}
+
+@CanIgnoreReturnValue
+Outcome execute(SimulatedSite site, Command.Builder command) {
+return execute(site, SimulatedSite.PROJECT_ID, command);
+}
+
+@CanIgnoreReturnValue
+Outcome execute(SimulatedSite site, long projectId, Command.Builder command) {
+if (projectId != CATALOG_ID && delegation.blocksCommand(site, command)) {
       // An empty command yields a refusal.
       return site.apply(Command.newBuilder());
     }
-    Outcome outcome = site.apply(command);
+    Outcome outcome = site.apply(projectId, command);
     Refusal refusal = outcome.result().getRefusal();
     Violation.check(
         refusal.getCode() != Code.STREAM_FAULT
@@ -163,59 +228,69 @@ final class Installation {
     LeaseLedger.checkLoanIsUseful(site.view(), command, refusal);
     recordCount += outcome.records().size();
     for (LoggedRecord logged : outcome.records()) {
-      if (logged.record().getOrigin().equals(site.name()) && !site.isRecovering()) {
-        ledger.addRecord(logged.record());
-        leaseLedger.addRecord(site.view(), command, logged.record());
-      } else {
-        leaseLedger.addReceivedRecord(logged.record());
-      }
-    }
-    return outcome;
+      boolean received = command.hasApplyRecord() && logged.equals(outcome.records().getFirst());
+if (!received) {
+ledger.addRecord(logged.record(), failedOver);
+leaseLedger.addRecord(site.view(), command, logged.record());
+}
+if (command.hasRescueOrphans()) {
+KeptWrites.checkRescue(site.view(projectId), logged.record());
+}
+}
+return outcome;
   }
 
   /** Returns whether {@code receiver} applied the record. */
   @CanIgnoreReturnValue
   boolean deliverRecord(SimulatedSite sender, SimulatedSite receiver, LoggedRecord logged) {
-    for (RecordPart part : RecordParts.split(logged, PART_BYTES)) {
-      submitDelivery(receiver, Command.newBuilder().setStoreRecordPart(part));
-    }
+    long projectId = logged.record().getProjectId();
+for (RecordPart part : RecordParts.split(logged, PART_BYTES)) {
+submitDelivery(receiver, createDelivery(sender, receiver, projectId).setStoreRecordPart(part));
+}
+return !submitDelivery(receiver, createDelivery(sender, receiver, projectId).setApplyRecord(RecordParts.describeDelivery(logged, PART_BYTES).setSender(sender.name()))).records().isEmpty();
+}
 
-    return !submitDelivery(
-            receiver,
-            Command.newBuilder()
-                .setApplyRecord(
-                    RecordParts.describeDelivery(logged, PART_BYTES)
-                        .setSender(sender.name())
-                        .setRecovering(receiver.isRecovering())))
-        .records()
-        .isEmpty();
-  }
+private static Command.Builder createDelivery(SimulatedSite sender, SimulatedSite receiver, long projectId) {
+return Command.newBuilder().setProjectId(projectId).setIncarnation(receiver.getWritingIncarnation())
+.setSender(Term.newBuilder().setSite(sender.name()).setIncarnation(receiver.topology().getIncarnation(sender.name())));
+}
 
-  @CanIgnoreReturnValue
+@CanIgnoreReturnValue
   Outcome submitDelivery(SimulatedSite receiver, Command.Builder command) {
     int byteCount = command.clone().clearObjects().build().getSerializedSize();
     Violation.check(
         command.hasApplyEarly() || byteCount <= MAX_DELIVERY_COMMAND_BYTES,
         "P1: a delivery needs a command of %d bytes, which no log accepts",
         byteCount);
-    return execute(receiver, command);
-  }
+    return execute(receiver, command.getProjectId(), command);
+}
 
-  /** Delivers the first record that {@code receiver} lacks; returns whether it was applied. */
-  @CanIgnoreReturnValue
-  boolean deliverNextRecord(SimulatedSite sender, SimulatedSite receiver) {
-    if (isRetired(receiver)) {
-      return false;
-    }
-    if (sender.view().log().needsSnapshot(receiver.getReceived())) {
-      installSnapshot(sender, receiver);
-      return true;
-    }
-    return listMissingRecords(sender, receiver.getReceived(), 1).stream()
-        .anyMatch(logged -> deliverRecord(sender, receiver, logged));
-  }
+/** Delivers the first record that {@code receiver} lacks; returns whether it was applied. */
+@CanIgnoreReturnValue
+boolean deliverNextRecord(SimulatedSite sender, SimulatedSite receiver) {
+return deliverNextRecord(sender, receiver, SimulatedSite.PROJECT_ID);
+}
 
-  static ApplyEarly selectEarlyRecords(
+@CanIgnoreReturnValue
+boolean deliverNextRecord(SimulatedSite sender, SimulatedSite receiver, long projectId) {
+if (!hasStream(sender, receiver, projectId)) {
+return false;
+}
+LogView log = sender.view(projectId).log();
+VersionVector applied = receiver.view(projectId).log().getApplied();
+if (log.needsSnapshot(applied)) {
+return installSnapshot(sender, receiver, projectId);
+}
+return log.findOldestMissing(applied).filter(logged -> deliverRecord(sender, receiver, logged)).isPresent();
+}
+
+/** A stream runs from an outbox, and only between copies that have no orphans. */
+boolean hasStream(SimulatedSite sender, SimulatedSite receiver, long projectId) {
+LogView log = sender.view(projectId).log();
+return log.state().containsOutboxes(receiver.name()) && isConnected(sender, receiver) && log.isAdopted(sender.identity().getFirstIncarnation()) && receiver.view(projectId).log().isAdopted(receiver.getWritingIncarnation());
+}
+
+static ApplyEarly selectEarlyRecords(
       SimulatedSite sender, SimulatedSite receiver, String subject) {
     ApplyEarly.Builder early =
         ApplyEarly.newBuilder()
@@ -232,29 +307,28 @@ final class Installation {
   @CanIgnoreReturnValue
   boolean applyEarly(
       SimulatedSite sender, SimulatedSite receiver, ApplyEarly early, long timeMillis) {
-    return !receiver.isRecovering()
-        && !sender.isRecovering()
-        && !isRetired(receiver)
+    return receiver.isServing() && sender.isServing() && isConnected(sender, receiver)
         && !execute(receiver, Commands.createEarlyDelivery(sender.name(), early, timeMillis))
             .records()
             .isEmpty();
   }
 
-  private void installSnapshot(SimulatedSite sender, SimulatedSite receiver) {
-    ProjectSnapshotChunk chunk = null;
-    while (chunk == null || !chunk.getLast()) {
-      chunk = ProjectSnapshots.readChunk(sender.view(), receiver.getApplied(), chunk, 4096);
-      RefusedException.requireAccepted(
-          execute(
-                  receiver,
-                  Command.newBuilder()
-                      .setInstallSnapshot(
-                          chunk.toBuilder().setMayRespond(!receiver.isRecovering())))
-              .result());
-    }
-  }
+  /** Returns whether {@code receiver} accepted the snapshot. */
+boolean installSnapshot(SimulatedSite sender, SimulatedSite receiver, long projectId) {
+VersionVector applied = receiver.view(projectId).log().getApplied();
+ProjectSnapshotChunk chunk = null;
+while (chunk == null || !chunk.getLast()) {
+chunk = ProjectSnapshots.readChunk(sender.view(projectId), applied, chunk, 4096);
+CommandResult result = execute(receiver, projectId, createDelivery(sender, receiver, projectId).setInstallSnapshot(chunk)).result();
+if (result.hasRefusal()) {
+Violation.check(failedOver && chunk.getIndex() == 0, "%s refused a snapshot: %s", receiver.name(), result.getRefusal().getMessage());
+return false;
+}
+}
+return true;
+}
 
-  static List<LoggedRecord> listMissingRecords(
+static List<LoggedRecord> listMissingRecords(
       SimulatedSite sender, VersionVector received, int limit) {
     List<LoggedRecord> records = new ArrayList<>();
     sender
@@ -269,22 +343,33 @@ final class Installation {
         site,
         Command.newBuilder()
             .setAcknowledge(
-                position.toBuilder().setPeer(peer.name()).setRecovering(site.isRecovering())));
+                position.toBuilder().setPeer(peer.name())));
   }
 
   /** Stores at {@code site} all that {@code peer} has received. */
   void acknowledge(SimulatedSite site, SimulatedSite peer) {
-    acknowledge(site, peer, Acknowledge.newBuilder().setApplied(peer.getReceived()).build());
-  }
+    if (hasStream(site, peer, SimulatedSite.PROJECT_ID)) {
+acknowledge(site, peer, Acknowledge.newBuilder().setApplied(peer.getApplied()).build());
+}
+}
 
-  /** Destroys every disk of {@code site}, and restores its backup. */
-  void restoreBackup(SimulatedSite site) {
-    site.restoreBackup();
-    ledger.removeDestroyedRecords(sites);
-    leaseLedger.removeDestroyedRows(sites);
-  }
+/** Destroys every disk of {@code site}, and restores its backup. */
+void restoreBackup(SimulatedSite site) {
+destroyDisks(site, site::restoreBackup);
+}
 
-  /** Runs healthy links and the primary's reconciler until neither has work left. */
+void wipeSite(SimulatedSite site) {
+destroyDisks(site, site::wipeDisks);
+}
+
+private void destroyDisks(SimulatedSite site, Runnable replacement) {
+SimulatedSite destroyed = site.copy();
+replacement.run();
+recordFailover();
+ledger.removeDestroyedRecords(destroyed, sites);
+}
+
+/** Runs healthy links and the primary's reconciler until neither has work left. */
   void runUntilIdle() {
     drainStreams();
     delegation.settle(this);
@@ -297,18 +382,18 @@ final class Installation {
     Violation.check(false, "leases keep moving: %s", Placement.planMoves(primary().view()));
   }
 
-  /** Runs healthy links until nothing is left to send. */
+  /** Runs healthy links, rejoins and promotions until none of them has anything left to do. */
   void drainStreams() {
     boolean progressed = true;
     while (progressed) {
       progressed = false;
       for (SimulatedSite site : sites) {
-        progressed |= SimulatedRecovery.runUntilBlocked(this, site);
+        progressed |= failedOver && SimulatedOperator.withHealthyLinks(this).advanceSite(site);
         for (SimulatedSite peer : listPeers(site)) {
-          while (deliverNextRecord(site, peer)) {
-            progressed = true;
-          }
-          acknowledge(site, peer);
+          long changeCount = countChanges();
+while (deliverNextRecord(site, peer, CATALOG_ID) || deliverNextRecord(site, peer)) {}
+acknowledge(site, peer);
+progressed |= countChanges() > changeCount;
         }
       }
     }

@@ -32,16 +32,13 @@ final class LeaseLedger {
 
   private final Map<RowVersion, String> expectedOwners = new HashMap<>();
 
-  /** A receiver may still hold one of these rows in a delivery that it has yet to apply. */
-  private final Map<RowVersion, String> destroyedOwners = new HashMap<>();
-
   /** The scopes for which an accepted request, rather than a loan, has set a row. */
   private final Set<String> permanentScopes = new HashSet<>();
 
   LeaseLedger copy() {
     LeaseLedger copy = new LeaseLedger();
     copy.expectedOwners.putAll(expectedOwners);
-    copy.destroyedOwners.putAll(destroyedOwners);
+    
     copy.permanentScopes.addAll(permanentScopes);
     return copy;
   }
@@ -85,26 +82,6 @@ final class LeaseLedger {
     }
   }
 
-  /** Notes that the rows of another site's {@code record} were not destroyed after all. */
-  void addReceivedRecord(ProjectRecord record) {
-    Records.flatten(record)
-        .flatMap(inner -> inner.getChangesList().stream())
-        .map(Change::getLease)
-        .map(row -> new RowVersion(row.getScope(), row.getEpoch(), row.getSite()))
-        .forEach(version -> expectedOwners.computeIfAbsent(version, destroyedOwners::get));
-  }
-
-  /** Forgets the rows whose every copy was destroyed, because their epochs will be reused. */
-  void removeDestroyedRows(List<SimulatedSite> sites) {
-    destroyedOwners.putAll(expectedOwners);
-    expectedOwners
-        .keySet()
-        .removeIf(version ->
-            sites.stream()
-                .flatMap(site -> site.view().leases().findRow(version.scope()).stream())
-                .noneMatch(row -> row.getEpoch() >= version.epoch()));
-  }
-
   /** Checks the primary's state once no request and no record is in flight. */
   void checkPlacement(ProjectView view) {
     Map<String, String> ownersByScope = new HashMap<>();
@@ -130,7 +107,10 @@ final class LeaseLedger {
             scope,
             view.leases().getOwner(scope),
             expected));
-    ReviewView reviews = new ReviewView(view);
+}
+
+static void checkReviewsFollowBranches(ProjectView view) {
+ReviewView reviews = new ReviewView(view);
     reviews.listNumbers().stream()
         .map(reviews::getReview)
         .filter(Reviews::followsBranch)

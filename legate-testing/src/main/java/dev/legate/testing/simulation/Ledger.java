@@ -16,7 +16,7 @@ import java.util.Set;
 final class Ledger {
   private final Map<String, ProjectRecord> recordsByRequestId = new HashMap<>();
   private final Set<String> refusedRequestIds = new HashSet<>();
-  private final Set<String> earlyRequestIds = new HashSet<>();
+  private final List<ProjectRecord> repeatedRecords = new ArrayList<>();
   private final Set<Integer> reviewNumbers = new HashSet<>();
   private final Set<Long> uniqueIds = new HashSet<>();
 
@@ -24,26 +24,24 @@ final class Ledger {
     Ledger copy = new Ledger();
     copy.recordsByRequestId.putAll(recordsByRequestId);
     copy.refusedRequestIds.addAll(refusedRequestIds);
-    copy.earlyRequestIds.addAll(earlyRequestIds);
+    copy.repeatedRecords.addAll(repeatedRecords);
     copy.reviewNumbers.addAll(reviewNumbers);
     copy.uniqueIds.addAll(uniqueIds);
     return copy;
   }
 
-  /** Notes a record at its origin. */
-  void addRecord(ProjectRecord record) {
-    Records.flatten(record)
-        .skip(1)
-        .forEach(embedded -> earlyRequestIds.add(embedded.getRequestId()));
-    String requestId = record.getRequestId();
-    if (!requestId.isEmpty()) {
-      ProjectRecord earlier = recordsByRequestId.put(requestId, record);
-      Violation.check(
-          earlier == null, "P1: a request took effect twice: %s and %s", earlier, record);
-      Violation.check(
-          !refusedRequestIds.contains(requestId), "P6: refused request %s took effect", requestId);
-    }
-    for (Change change : record.getChangesList()) {
+  /** Notes a record at its origin. After a failover, its request can have another in another history. */
+void addRecord(ProjectRecord record, boolean failedOver) {
+String requestId = record.getRequestId();
+if (!requestId.isEmpty()) {
+ProjectRecord earlier = recordsByRequestId.put(requestId, record);
+Violation.check(earlier == null || failedOver, "P1: a request took effect twice: %s and %s", earlier, record);
+if (earlier != null) {
+repeatedRecords.add(earlier);
+}
+Violation.check(!refusedRequestIds.contains(requestId) || failedOver, "P6: refused request %s took effect", requestId);
+}
+for (Change change : record.getChangesList()) {
       if (change.getNumbers().hasConsumed()) {
         int number = change.getNumbers().getConsumed();
         Violation.check(
@@ -60,29 +58,37 @@ final class Ledger {
   }
 
   /** Notes that a client was told that its request has no effect. */
-  void addRefusal(String requestId) {
-    Violation.check(
-        !recordsByRequestId.containsKey(requestId),
+  void addRefusal(String requestId, boolean failedOver) {
+Violation.check(!recordsByRequestId.containsKey(requestId) || failedOver,
         "P6: refused request %s had taken effect",
         requestId);
     refusedRequestIds.add(requestId);
   }
 
-  /** Excuses the records whose every copy was destroyed. Their numbers and IDs stay used. */
-  void removeDestroyedRecords(Collection<SimulatedSite> sites) {
-    recordsByRequestId
-        .values()
-        .removeIf(record ->
-            sites.stream().noneMatch(site -> VersionVectors.covers(site.getApplied(), record)));
-  }
+  /** Excuses the records whose content only {@code destroyed} had. Their numbers and IDs stay used. */
+void removeDestroyedRecords(SimulatedSite destroyed, Collection<SimulatedSite> sites) {
+Predicate<ProjectRecord> isDestroyed = record -> KeptWrites.findLostChange(destroyed, record).isEmpty() && sites.stream().allMatch(site -> KeptWrites.findLostChange(site, record).isPresent());
+recordsByRequestId.values().removeIf(isDestroyed);
+repeatedRecords.removeIf(isDestroyed);
+}
 
-  /** Returns the numbers ever issued, sorted. */
+/** Checks that the history of {@code primary} has each request once at most, and no refused one. */
+void checkHistory(SimulatedSite primary) {
+Set<String> requestIds = new HashSet<>();
+for (ProjectRecord record : Iterables.concat(repeatedRecords, getRecords())) {
+String requestId = record.getRequestId();
+if (VersionVectors.covers(primary.view(record.getProjectId()).log().getApplied(), record)) {
+Violation.check(requestIds.add(requestId), "P1: request %s took effect twice", requestId);
+Violation.check(!refusedRequestIds.contains(requestId), "P6: refused request %s took effect", requestId);
+}
+Optional<Change> lost = KeptWrites.findLostChange(primary, record);
+Violation.check(lost.isEmpty(), "P1: the primary lacks a change of request %s, in record %d of %s: %s", requestId, record.getSequence(), record.getOrigin(), lost.orElse(null));
+}
+}
+
+/** Returns the numbers ever issued, sorted. */
   List<Integer> listReviewNumbers() {
     return reviewNumbers.stream().sorted().toList();
-  }
-
-  boolean wasAppliedEarly(ProjectRecord record) {
-    return earlyRequestIds.contains(record.getRequestId());
   }
 
   Collection<ProjectRecord> getRecords() {

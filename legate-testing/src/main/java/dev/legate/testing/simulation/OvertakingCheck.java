@@ -36,10 +36,8 @@ final class OvertakingCheck {
   }
 
   void checkRandomCommand(Installation original, long timeMillis) {
-    if (original.sites().stream()
-        .anyMatch(
-            site -> site.isRecovering() || original.isRetired(site) || !site.view().exists())) {
-      return;
+    if (original.sites().stream().anyMatch(site -> !site.isServing() || site.view().isFenced() || original.isRetired(site) || !site.view().getTerm().equals(original.primary().topology().term()) || !original.listPeers(site).stream().allMatch(peer -> original.isConnected(site, peer)))) {
+return;
     }
     Installation overtaking = original.copy();
     SimulatedSite caller = workload.choose(overtaking.sites());

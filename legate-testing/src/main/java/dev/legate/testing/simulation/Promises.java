@@ -9,7 +9,6 @@ import dev.legate.core.proto.RefChange;
 import dev.legate.core.proto.RefState;
 import dev.legate.core.ref.RefNames;
 import dev.legate.core.ref.RefView;
-import dev.legate.core.site.Retirement;
 import dev.legate.core.stream.VersionVectors;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -21,13 +20,36 @@ final class Promises {
 
   /** Checks what must hold after every step, for the given ref names. */
   static void checkSafety(Installation installation, List<String> refNames) {
-    List<SimulatedSite> sites = installation.listActiveSites();
+    for (SimulatedSite primary : installation.sites()) {
+ProjectView view = primary.view();
+if (view.isPrimary() && !view.isFenced() && primary.isServing()) {
+List<SimulatedSite> sites = installation.sites().stream().filter(site -> sharesHistory(site, view)).toList();
+sites.forEach(site -> checkHasNoOrphan(site, view));
+checkRefs(installation, view, sites, refNames);
+}
+}
+}
 
-    List<String> existingNames = new ArrayList<>();
+/** Returns whether {@code site} follows {@code primary}, which names its incarnation as current. */
+private static boolean sharesHistory(SimulatedSite site, ProjectView primary) {
+ProjectView view = site.view();
+return site.isServing() && view.getEffectiveTerm().equals(primary.getTerm())
+&& primary.findSite(site.name()).filter(member -> !member.getRetired()).filter(member -> member.getIncarnation() == view.findSite(site.name()).orElseThrow().getIncarnation()).isPresent();
+}
+
+private static void checkHasNoOrphan(SimulatedSite site, ProjectView primary) {
+site.getApplied().getHeadsMap().forEach((stream, head) -> Violation.check(
+stream.equals(site.view().getOwnStream()) || head.getSequence() <= primary.log().getAppliedSequence(stream),
+"the survivor %s has records of %s that its primary lacks", site.name(), stream));
+}
+
+/** Checks the {@code sites} that share the history of {@code primary}. */
+private static void checkRefs(Installation installation, ProjectView primary, List<SimulatedSite> sites, List<String> refNames) {
+List<String> existingNames = new ArrayList<>();
     for (String name : refNames) {
       List<ProjectView> owners =
           sites.stream()
-              .filter(site -> !site.isRecovering())
+              
               .filter(site ->
                   !installation.delegation().blocksCommand(site, Commands.createRecall(name)))
               .map(SimulatedSite::view)
@@ -48,9 +70,7 @@ final class Promises {
             owner.site(),
             name);
         Violation.check(
-            owner.isPrimary()
-                || installation.primary().isRecovering()
-                || !installation.primary().view().isProtected(name),
+            owner.isPrimary() || !primary.isProtected(name),
             "P5: replica %s owns protected %s",
             owner.site(),
             name);
@@ -68,17 +88,16 @@ final class Promises {
   }
 
   /** Checks what must hold once the streams are drained. */
-  static void checkConvergence(Installation installation) {
+  private static void checkConvergence(Installation installation) {
     checkNoStreamIsStalled(installation);
     ProjectView primary = installation.primary().view();
-    HashCode expectedHash = installation.primary().hashSharedTables();
     for (SimulatedSite site : installation.listActiveSites()) {
-      Violation.check(!site.isRecovering(), "%s never finished its recovery", site.name());
-      Violation.check(
-          site.hashSharedTables().equals(expectedHash),
-          "%s did not converge with the primary",
-          site.name());
-      site.view()
+Violation.check(site.isServing() && !Identities.hasOperation(site.identity()), "a rejoin or promotion never ended: %s", installation.sites());
+for (long projectId : List.of(CATALOG_ID, SimulatedSite.PROJECT_ID)) {
+Violation.check(site.hashSharedTables(projectId).equals(installation.primary().hashSharedTables(projectId)), "%s did not converge with the primary in project %d", site.name(), projectId);
+}
+Violation.check(site.view().isPrimary() || !installation.hasFailedOver() || site.view().findSite(site.name()).filter(ReviewNumbers::hasNumbers).isPresent(), "%s rejoined without review numbers", site.name());
+site.view()
           .log()
           .state()
           .getOutboxesMap()
@@ -96,37 +115,38 @@ final class Promises {
     }
     // The leases of an archived project are placed when it is reopened.
     if (!primary.isClosed()) {
-      installation.leaseLedger().checkPlacement(primary);
-    }
-    for (ProjectRecord record : installation.ledger().getRecords()) {
-      boolean rescued =
-          installation.isRetired(installation.getSite(record.getOrigin()))
-              && !VersionVectors.covers(primary.log().getApplied(), record)
-              && !installation.ledger().wasAppliedEarly(record);
-      Violation.check(
-          VersionVectors.covers(Retirement.getReceived(primary), record),
-          "P1: request %s never reached the primary",
-          record.getRequestId());
-      for (Change change : record.getChangesList()) {
-        if (change.hasRef()) {
-          Violation.check(
-              rescued ? isRescued(primary, change.getRef()) : isInHistory(primary, change.getRef()),
-              "P1: version %d of %s is missing at the primary",
-              change.getRef().getVersion(),
-              change.getRef().getName());
-        }
-      }
-    }
-  }
+LeaseLedger.checkReviewsFollowBranches(primary);
+}
+// A failover drops the lease changes among its orphans.
+if (!primary.isClosed() && !installation.hasFailedOver()) {
+installation.leaseLedger().checkPlacement(primary);
+}
+if (installation.listActiveSites().size() == installation.sites().size()) {
+installation.ledger().checkHistory(installation.primary());
+}
+}
 
-  private static void checkNoStreamIsStalled(Installation installation) {
+/** Heals every fault and disaster, and checks the state before and after the rejoins. */
+static void checkRecovery(Installation installation, List<String> refNames) {
+if (!installation.hasFailedOver()) {
+installation.runUntilIdle();
+checkSafety(installation, refNames);
+checkConvergence(installation);
+}
+if (installation.hasFailedOver() || installation.sites().stream().anyMatch(installation::isRetired)) {
+SimulatedOperator.withHealthyLinks(installation).recoverAllSites();
+installation.runUntilIdle();
+checkSafety(installation, refNames);
+Violation.check(installation.sites().stream().noneMatch(installation::isRetired), "a site was never admitted: %s", installation.sites());
+checkConvergence(installation);
+}
+}
+
+private static void checkNoStreamIsStalled(Installation installation) {
     for (SimulatedSite receiver : installation.listActiveSites()) {
       for (SimulatedSite sender : installation.listPeers(receiver)) {
         Violation.check(
-            VersionVectors.covers(receiver.getReceived(), sender.getApplied()),
-            "P1: the stream from %s to %s is stalled",
-            sender.name(),
-            receiver.name());
+            installation.isRetired(sender) || VersionVectors.covers(receiver.getApplied(), sender.getApplied()), "P1: the stream from %s to %s is stalled: %s", sender.name(), receiver.name(), installation.sites());
       }
     }
   }
@@ -153,17 +173,4 @@ final class Promises {
     return longest.getState(name);
   }
 
-  private static boolean isInHistory(ProjectView view, RefChange change) {
-    return view.refs().listHistory(change.getName(), change.getVersion(), 1).stream()
-        .anyMatch(entry ->
-            entry.getOldId().equals(change.getOldId())
-                && entry.getNewId().equals(change.getNewId()));
-  }
-
-  private static boolean isRescued(ProjectView view, RefChange change) {
-    return change.getNewId().isEmpty()
-        || view.refs().list(RefNames.RESCUE_PREFIX).stream()
-            .flatMap(ref -> view.refs().listHistory(ref.getName(), 1, Integer.MAX_VALUE).stream())
-            .anyMatch(entry -> entry.getNewId().equals(change.getNewId()));
-  }
 }

@@ -50,7 +50,7 @@ final class SimulatedDelegation {
 
   @CanIgnoreReturnValue
   boolean beginTransfer(Installation installation, String nextSite) {
-    if (latest.hasTransfer() || latest.getSite().equals(nextSite)) {
+    if (installation.hasFailedOver() || latest.hasTransfer() || latest.getSite().equals(nextSite)) {
       return false;
     }
     fencedRecords = VersionVector.getDefaultInstance();
@@ -63,7 +63,7 @@ final class SimulatedDelegation {
   /** Takes the next step of the transfer at {@code site}, and returns whether there was one. */
   @CanIgnoreReturnValue
   boolean advanceTransfer(Installation installation, SimulatedSite site) {
-    if (site.isRecovering()) {
+    if (installation.hasFailedOver()) {
       return false;
     }
     if (outdatedEntries.containsKey(site.name())) {
@@ -98,7 +98,13 @@ final class SimulatedDelegation {
     return passed;
   }
 
-  /** Ends any transfer and claims the scope. The streams must be drained. */
+  /** Restores the previous entry, as the primary does if the barrier fails. */
+void cancelTransfer() {
+latest = latest.toBuilder().clearTransfer().build();
+outdatedEntries.clear();
+}
+
+/** Ends any transfer and claims the scope. The streams must be drained. */
   void settle(Installation installation) {
     if (latest.hasTransfer()) {
       completeTransfer(installation);
@@ -113,7 +119,7 @@ final class SimulatedDelegation {
     Delegation entry = getEntry(site);
     return !entry.hasTransfer()
         && !entry.getSite().isEmpty()
-        && !site.isRecovering()
+        && site.isServing()
         && !installation
             .execute(
                 site,

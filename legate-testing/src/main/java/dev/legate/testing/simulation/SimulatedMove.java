@@ -106,7 +106,7 @@ record SimulatedMove(Shard source, Shard target, long epoch) {
   }
 
   private static void checkRefusesWrites(Shard shard) {
-    CommandResult result = shard.applyCommand(Command.newBuilder().setAdoptIncarnation(true));
+    CommandResult result = shard.applyCommand(Command.newBuilder().setPlaceScopes(ScopeList.getDefaultInstance()));
     Violation.check(
         result.getRefusal().getCode() == Code.PROJECT_MOVED, "P2: two shards take writes");
   }

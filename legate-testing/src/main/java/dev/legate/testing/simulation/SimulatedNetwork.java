@@ -15,7 +15,14 @@ final class SimulatedNetwork {
       return new Route(receiver, sender);
     }
 
-    boolean touches(SimulatedSite site) {
+    /** Returns whether the receiver accepts, on its arrival, a request that is sent now. */
+BooleanSupplier captureIncarnations() {
+int senderIncarnation = sender.identity().getIncarnation();
+int receiverIncarnation = sender.topology().getIncarnation(receiver.name());
+return () -> receiver.acceptsRequests(sender, senderIncarnation, receiverIncarnation);
+}
+
+boolean touches(SimulatedSite site) {
       return sender.equals(site) || receiver.equals(site);
     }
   }
@@ -29,6 +36,7 @@ final class SimulatedNetwork {
   private final List<Message> messages = new ArrayList<>();
   private @Nullable Message stalledMessage;
   private final Set<Route> cutRoutes = new HashSet<>();
+private final Set<SimulatedSite> isolatedSites = new HashSet<>();
 
   SimulatedNetwork(Random random) {
     this.random = random;
@@ -67,8 +75,16 @@ final class SimulatedNetwork {
   }
 
   boolean isCut(Route route) {
-    return cutRoutes.contains(route);
-  }
+    return cutRoutes.contains(route) || isolatedSites.contains(route.sender()) || isolatedSites.contains(route.receiver());
+}
+
+void setIsolated(SimulatedSite site, boolean isolated) {
+if (isolated) {
+isolatedSites.add(site);
+} else {
+isolatedSites.remove(site);
+}
+}
 
   void setCut(Route route, boolean cut) {
     if (cut) {
@@ -82,7 +98,7 @@ final class SimulatedNetwork {
     cutRoutes.clear();
   }
 
-  /** Drops the messages of an incarnation that the handshake has fenced. */
+  
   void dropMessages(SimulatedSite site) {
     messages.removeIf(message -> message.route().touches(site));
   }

@@ -75,23 +75,13 @@ final class SimulatedReceiver implements ReceiverEnvironment {
   public Command.Builder newCommand(long projectId) {
     return Command.newBuilder()
         .setProjectId(projectId)
-        .setTimeMillis(step)
+        .setTimeMillis(step).setIncarnation(site.getWritingIncarnation())
         .setCatalogVersion(Long.MAX_VALUE);
   }
 
   @Override
   public int getIncarnation(String peer) {
-    return site.getIncarnation(installation.getSite(peer));
-  }
-
-  @Override
-  public boolean isRecovering() {
-    return site.isRecovering();
-  }
-
-  @Override
-  public boolean isRetired(String peer) {
-    return installation.isRetired(installation.getSite(peer));
+    return site.topology().getIncarnation(peer);
   }
 
   @Override

@@ -65,7 +65,7 @@ final class SimulatedRequest {
 
   /** Continues the request, or repeats it. Earlier attempts may still be in flight. */
   void startAttempt() {
-    if (finished || entrySite.isRecovering() || context.resumeWaiters()) {
+    if (finished || !entrySite.isServing() || context.resumeWaiters()) {
       idleTurnCount = 0;
       return;
     }
@@ -106,7 +106,7 @@ final class SimulatedRequest {
     finished = true;
     answer = result;
     if (result.hasRefusal()) {
-      installation.ledger().addRefusal(command.getRequestId());
+      installation.ledger().addRefusal(command.getRequestId(), installation.hasFailedOver());
     }
   }
 }

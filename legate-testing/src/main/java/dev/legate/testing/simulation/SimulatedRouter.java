@@ -52,7 +52,7 @@ final class SimulatedRouter implements Routing.Environment {
 
   private record Waiter(SimulatedSite site, VersionVector records, Runnable continuation) {
     boolean isReady() {
-      return !site.isRecovering() && VersionVectors.covers(site.getApplied(), records);
+      return site.isServing() && VersionVectors.covers(site.getApplied(), records);
     }
   }
 
@@ -76,7 +76,7 @@ final class SimulatedRouter implements Routing.Environment {
 
   @Override
   public String getPrimary() {
-    return context.installation.primary().name();
+    return site.topology().getPrimary();
   }
 
   @Override
@@ -204,13 +204,12 @@ final class SimulatedRouter implements Routing.Environment {
       Consumer<CommandResult> next) {
     SimulatedSite callee = context.installation.getSite(name);
     var route = new SimulatedNetwork.Route(site, callee);
+BooleanSupplier isAccepted = route.captureIncarnations();
     context.network.sendCallMessage(
         route,
         () -> {
-          if (!callee.isRecovering()
-              && !context.installation.isRetired(site)
-              && !context.installation.isRetired(callee)) {
-            SimulatedRouter router = new SimulatedRouter(context, callee);
+          if (callee.isServing() && isAccepted.getAsBoolean()) {
+SimulatedRouter router = new SimulatedRouter(context, callee);
             router.runFrom(
                 handler.apply(new Routing(router, command)),
                 command,

@@ -1,5 +1,7 @@
 package dev.legate.testing.simulation;
 
+import dev.legate.federation.failover.Copies;
+import dev.legate.federation.site.Topology;
 import com.google.common.hash.HashCode;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
@@ -20,81 +22,80 @@ import java.util.Objects;
 import java.util.Random;
 import java.util.TreeMap;
 
-/** One site as the protocol sees it: the real state machine over an in-memory store. */
+/** One site as the protocol sees it: the real state machine over the catalog and one project. */
 final class SimulatedSite {
-  enum RecoveryState {
-    NONE,
-    RESTORED,
-    /** The operator has stated the restore count. */
-    COUNTED,
-    /** The new incarnation is stored. */
-    ADOPTED
-  }
-
   /**
    * The state machine of the project's shard, and the site's other shard, which is never mutated.
    */
   private record Shards(ShardStateMachine stateMachine, SimulatedMove.Shard other, long epoch) {}
 
-  static final long PROJECT_ID = 1;
+  /** What a backup or a destruction replaces. Its stores are never mutated. */
+private record Disks(Shards shards, MemoryStore store, MemoryStore catalogStore, SiteIdentity identity) {}
 
-  private final String name;
-  private Shards shards;
-  private Shards backupShards;
-  private MemoryStore store = new MemoryStore();
-  private MemoryStore backup = new MemoryStore();
+static final long PROJECT_ID = 1;
 
-  /** By site name, the highest that this site knows of. */
-  private Map<String, Integer> incarnations = Map.of();
+private final String name;
+private final ShardStateMachine catalogStateMachine;
+private Shards shards;
+private MemoryStore store = new MemoryStore();
+private MemoryStore catalogStore = new MemoryStore();
+private SiteIdentity identity = SiteIdentity.getDefaultInstance();
+private Disks backup;
+private Topology topology;
 
-  private Map<String, Integer> backupIncarnations = Map.of();
-  private RecoveryState recoveryState = RecoveryState.NONE;
-  private int restoreCount;
-  private int highestUsedIncarnation;
-  private int traceHash;
+/** The witness says that the disks may continue no stream. */
+private boolean detached;
 
-  /** The store is also referenced by a copy or a backup, and must be copied before a write. */
-  private boolean storeShared;
+/** The highest that the witness has allocated. */
+private int witnessIncarnation = Incarnations.FIRST - 1;
 
-  SimulatedSite(String name) {
-    this.name = name;
-    shards =
-        new Shards(
-            new ShardStateMachine(name, 1),
-            new SimulatedMove.Shard(new ShardStateMachine(name, 2), new MemoryStore()),
-            0);
-    backupShards = shards;
-  }
+private int restoreCount;
+private int changeCount;
+private int traceHash;
 
-  SimulatedSite copy() {
-    SimulatedSite copy = new SimulatedSite(name);
-    copy.shards = shards;
-    copy.backupShards = backupShards;
-    copy.store = store;
-    copy.backup = backup;
-    copy.incarnations = incarnations;
-    copy.backupIncarnations = backupIncarnations;
-    copy.recoveryState = recoveryState;
-    copy.restoreCount = restoreCount;
-    copy.highestUsedIncarnation = highestUsedIncarnation;
-    copy.storeShared = true;
-    storeShared = true;
-    return copy;
-  }
+/** The store is also referenced by a copy or a backup, and must be copied before a write. */
+private boolean storeShared;
 
-  String name() {
+SimulatedSite(String name) {
+this.name = name;
+catalogStateMachine = new ShardStateMachine(name, 0);
+shards = createShards(name);
+backup = new Disks(shards, new MemoryStore(), catalogStore, identity);
+topology = new Topology(name, Term.newBuilder().setSite(Installation.SITE_NAMES.getFirst()).build(), List.of());
+}
+
+private static Shards createShards(String name) {
+return new Shards(new ShardStateMachine(name, 1), new SimulatedMove.Shard(new ShardStateMachine(name, 2), new MemoryStore()), 0);
+}
+
+SimulatedSite copy() {
+SimulatedSite copy = new SimulatedSite(name);
+copy.topology = topology;
+copy.installDisks(shareDisks());
+copy.backup = backup;
+copy.detached = detached;
+copy.witnessIncarnation = witnessIncarnation;
+copy.restoreCount = restoreCount;
+return copy;
+}
+
+String name() {
     return name;
   }
 
   ProjectView view() {
-    return new ProjectView(store, name, PROJECT_ID);
-  }
+return view(PROJECT_ID);
+}
 
-  VersionVector getReceived() {
-    return Retirement.getReceived(view());
-  }
+ProjectView catalog() {
+return view(CATALOG_ID);
+}
 
-  VersionVector getApplied() {
+ProjectView view(long projectId) {
+return new ProjectView(projectId == CATALOG_ID ? catalogStore : store, name, projectId);
+}
+
+VersionVector getApplied() {
     return view().log().getApplied();
   }
 
@@ -106,59 +107,118 @@ final class SimulatedSite {
     return restoreCount;
   }
 
-  int getIncarnation(SimulatedSite site) {
-    return Math.max(
-        incarnations.getOrDefault(site.name, 0),
-        view().findSite(site.name).map(SiteState::getIncarnation).orElse(0));
-  }
+  /** Counts the changes of the site's disks and of its witness. */
+int changeCount() {
+return changeCount;
+}
 
-  void raiseIncarnation(SimulatedSite site, int incarnation) {
-    incarnations = new TreeMap<>(incarnations);
-    incarnations.merge(site.name, incarnation, Math::max);
-  }
+Topology topology() {
+return topology;
+}
 
-  RecoveryState getRecoveryState() {
-    return recoveryState;
-  }
+SiteIdentity identity() {
+return identity;
+}
 
-  void setRecoveryState(RecoveryState state) {
-    recoveryState = state;
-  }
+void setIdentity(SiteIdentity.Builder next) {
+changeCount += next.build().equals(identity) ? 0 : 1;
+identity = next.build();
+loadTopology();
+}
 
-  boolean isRecovering() {
-    return recoveryState != RecoveryState.NONE;
-  }
+/** Allocates an incarnation in the witness, which makes the disks current. */
+int takeIncarnation(int above) {
+detached = false;
+witnessIncarnation = Math.max(witnessIncarnation, above) + 1;
+return witnessIncarnation;
+}
 
-  Outcome apply(Command.Builder command) {
-    WriteBuffer buffer = new WriteBuffer(store);
-    Outcome outcome = evaluate(buffer, command);
-    if (storeShared && !buffer.isEmpty()) {
-      store = store.copy();
-      storeShared = false;
-    }
-    buffer.writeTo(store);
-    traceHash = Objects.hash(traceHash, command.build(), outcome.result());
-    return outcome;
-  }
+void detach() {
+detached = true;
+changeCount++;
+}
 
-  /** Evaluates {@code command} without effect. */
-  boolean accepts(Command.Builder command) {
-    return !evaluate(new WriteBuffer(store), command).records().isEmpty();
-  }
+boolean isDetached() {
+return detached;
+}
 
-  private Outcome evaluate(WriteBuffer buffer, Command.Builder command) {
-    return shards
-        .stateMachine()
-        .apply(
-            buffer,
-            command
-                .setProjectId(PROJECT_ID)
-                .setFormatVersion(FormatVersion.CURRENT)
-                .setIncarnation(getIncarnation(this))
-                .build());
-  }
+int getWritingIncarnation() {
+return detached ? Incarnations.NONE : identity.getFirstIncarnation();
+}
 
-  void moveProject(Random random) {
+/** Returns whether the catalog has admitted these disks. */
+boolean isWritable() {
+return catalog().isAdmitted(getWritingIncarnation());
+}
+
+boolean isServing() {
+return isWritable() && view().isAdmitted(getWritingIncarnation());
+}
+
+/** Returns whether the site acts as the primary of the catalog. */
+boolean isPrimary() {
+return topology.isPrimary() && isWritable() && catalog().isPrimary() && !catalog().isFenced();
+}
+
+/** Like {@code SiteTransport}, for a request that {@code sender} makes now. */
+boolean acceptsRequests(SimulatedSite sender) {
+return acceptsRequests(sender, sender.identity.getIncarnation(), sender.topology.getIncarnation(name));
+}
+
+boolean acceptsRequests(SimulatedSite sender, int senderIncarnation, int receiverIncarnation) {
+return !detached && (identity.getPromotion().getSourcesList().contains(sender.name)
+|| (topology.listPeers().contains(sender.name) && senderIncarnation >= topology.getIncarnation(sender.name) && receiverIncarnation <= identity.getIncarnation()));
+}
+
+/** Returns what a heartbeat tells {@code peer}. */
+SiteReport getReport(SimulatedSite peer) {
+SiteReport.Builder report = SiteReport.newBuilder()
+.setState(LocalSite.selectState(detached ? DiskStatus.State.OUTDATED : DiskStatus.State.CURRENT, identity))
+.setIncarnation(identity.getIncarnation()).setFirstIncarnation(identity.getFirstIncarnation()).setAdmitted(isWritable()).setTerm(topology.term());
+topology.findMember(peer.name).ifPresent(report::setReceiver);
+return report.build();
+}
+
+Outcome apply(Command.Builder command) {
+return apply(PROJECT_ID, command);
+}
+
+Outcome apply(long projectId, Command.Builder command) {
+WriteBuffer buffer = new WriteBuffer(projectId == CATALOG_ID ? catalogStore : store);
+LogState previous = view(projectId).log().state();
+Outcome outcome = evaluate(buffer, projectId, command);
+if (!buffer.isEmpty() && projectId == CATALOG_ID) {
+catalogStore = catalogStore.copy();
+buffer.writeTo(catalogStore);
+loadTopology();
+} else if (!buffer.isEmpty()) {
+store = storeShared ? store.copy() : store;
+storeShared = false;
+buffer.writeTo(store);
+}
+changeCount += view(projectId).log().state().equals(previous) ? 0 : 1;
+traceHash = Objects.hash(traceHash, command.build(), outcome.result());
+return outcome;
+}
+
+/** Evaluates {@code command} without effect. */
+boolean accepts(Command.Builder command) {
+return !evaluate(new WriteBuffer(store), PROJECT_ID, command).records().isEmpty();
+}
+
+private Outcome evaluate(WriteBuffer buffer, long projectId, Command.Builder command) {
+// A delivery keeps the incarnation under which it was planned.
+if (!command.hasSender()) {
+command.setIncarnation(getWritingIncarnation());
+}
+return (projectId == CATALOG_ID ? catalogStateMachine : shards.stateMachine()).apply(buffer, command.setProjectId(projectId).setFormatVersion(FormatVersion.CURRENT).build());
+}
+
+private void loadTopology() {
+topology = topology.update(catalog(), identity);
+}
+
+void moveProject(Random random) {
     var source = new SimulatedMove.Shard(shards.stateMachine(), store.copy());
     var target =
         new SimulatedMove.Shard(shards.other().stateMachine(), shards.other().store().copy());
@@ -171,36 +231,53 @@ final class SimulatedSite {
   }
 
   void createBackup() {
-    backupShards = shards;
-    backup = store;
-    backupIncarnations = incarnations;
-    storeShared = true;
-  }
+if (isServing() && !Identities.hasOperation(identity)) {
+backup = shareDisks();
+}
+}
 
-  /** What {@code legate site recover --restores-since-backup} does. */
-  void declareRestoreCount() {
-    if (recoveryState == RecoveryState.RESTORED) {
-      raiseIncarnation(this, highestUsedIncarnation);
-      recoveryState = RecoveryState.COUNTED;
-    }
-  }
+void restoreBackup() {
+replaceDisks(backup);
+}
 
-  void restoreBackup() {
-    highestUsedIncarnation = Math.max(highestUsedIncarnation, getIncarnation(this));
-    store = backup;
-    shards = backupShards;
-    storeShared = true;
-    incarnations = backupIncarnations;
-    recoveryState = RecoveryState.RESTORED;
-    restoreCount++;
-  }
+void wipeDisks() {
+replaceDisks(new Disks(createShards(name), new MemoryStore(), new MemoryStore(), SiteIdentity.getDefaultInstance()));
+}
 
-  /** Hashes the tables that all sites must agree on. */
-  HashCode hashSharedTables() {
+private void replaceDisks(Disks disks) {
+topology = new SimulatedSite(name).topology;
+installDisks(disks);
+detach();
+restoreCount++;
+}
+
+private Disks shareDisks() {
+storeShared = true;
+return new Disks(shards, store, catalogStore, identity);
+}
+
+private void installDisks(Disks disks) {
+shards = disks.shards();
+store = disks.store();
+storeShared = true;
+catalogStore = disks.catalogStore();
+identity = disks.identity();
+loadTopology();
+}
+
+@Override
+public String toString() {
+return "%s(%s; %s; catalog: %s; project: %s)".formatted(name, getReport(this).getState(), identity, describeCopy(catalog()), describeCopy(view())).replaceAll("\\s+", " ");
+}
+
+private String describeCopy(ProjectView view) {
+return Copies.describeCopy(view, getWritingIncarnation()).toString().replaceAll("(hash|ref_checksum): .*", "");
+}
+
+/** Hashes the tables that all sites must agree on. */
+  HashCode hashSharedTables(long projectId) {
     Hasher hasher = Hashing.murmur3_128().newHasher();
-    store.scan(
-        Table.encodeBound(PROJECT_ID, 0),
-        Table.encodeBound(PROJECT_ID, Table.FIRST_LOCAL_ID),
+    view(projectId).tables().reader().scan(Table.encodeBound(projectId, 0), Table.encodeBound(projectId, Table.FIRST_LOCAL_ID),
         ScanOrder.ASCENDING,
         (key, value) -> {
           hasher.putBytes(key).putInt(value.length).putBytes(value);
@@ -211,14 +288,17 @@ final class SimulatedSite {
 
   /** Adds all that decides this site's future: its state is a function of its log's order. */
   void addFingerprint(Hasher hasher) {
-    hasher.putUnencodedChars(incarnations + recoveryState.name());
-    view()
-        .log()
-        .scan(
-            1,
-            logged -> {
-              hasher.putBytes(logged.encoded().asReadOnlyByteBuffer());
-              return true;
+    hasher.putBoolean(detached).putInt(witnessIncarnation).putBytes(identity.toByteArray());
+addFingerprint(hasher, catalog().log());
+addFingerprint(hasher, view().log());
+}
+
+private static void addFingerprint(Hasher hasher, LogView log) {
+LogState state = log.state();
+hasher.putInt(state.getIncarnation()).putInt(state.getFence().hashCode()).putInt(state.getFencedVector().hashCode()).putInt(state.getOutboxesMap().keySet().hashCode());
+log.scan(1, logged -> {
+hasher.putBytes(logged.encoded().asReadOnlyByteBuffer());
+return true;
             });
   }
 }

@@ -34,7 +34,8 @@ final class SimulatedStream implements Replicator.Environment {
   private final Supplier<Receiver> nodes;
   private final Replicator replicator;
   private final Map<Request, Long> deadlinesByRequest = new LinkedHashMap<>();
-  private long announcedPosition;
+  private final List<Integer> incarnations;
+private long announcedPosition;
 
   /** {@code nodes} chooses the node of the receiving site that takes each request. */
   SimulatedStream(
@@ -43,7 +44,8 @@ final class SimulatedStream implements Replicator.Environment {
     this.installation = installation;
     this.sender = route.sender();
     this.receiver = route.receiver();
-    this.announcedPosition = sender.view().log().state().getPosition();
+    this.incarnations = listIncarnations();
+this.announcedPosition = sender.view().log().state().getPosition();
     this.replicator =
         new Replicator(
             new Replicator.Settings(
@@ -60,14 +62,13 @@ final class SimulatedStream implements Replicator.Environment {
       if (request.effect() instanceof Effect.StoreAcknowledgements) {
         runEffect(request.effect(), reply -> complete(request, reply));
       } else {
-        network.sendDatagram(
-            route,
-            () ->
-                runEffect(
-                    request.effect(),
-                    reply ->
-                        network.sendDatagram(route.reverse(), () -> complete(request, reply))));
-      }
+BooleanSupplier isAccepted = route.captureIncarnations();
+network.sendDatagram(route, () -> {
+if (isAccepted.getAsBoolean() && isCurrent()) {
+runEffect(request.effect(), reply -> network.sendDatagram(route.reverse(), () -> complete(request, reply)));
+}
+});
+}
     }
   }
 
@@ -79,13 +80,20 @@ final class SimulatedStream implements Replicator.Environment {
         || sender.view().log().getOutbox(receiver.name()).getPendingRecords() > 0;
   }
 
-  void recordDisconnection() {
-    replicator.recordDisconnection();
-  }
+  /** A site restarts its streams when its link, or the incarnation of either end, changes. */
+boolean isCurrent() {
+return incarnations.equals(listIncarnations());
+}
+
+private List<Integer> listIncarnations() {
+return List.of(sender.restoreCount(), sender.identity().getIncarnation(), sender.topology().getIncarnation(receiver.name()));
+}
 
   @Override
   public void readLog(long projectId, Consumer<LogView> reader) {
-    reader.accept(sender.view().log());
+    if (sender.view().log().isAdopted(sender.identity().getFirstIncarnation())) {
+reader.accept(sender.view().log());
+}
   }
 
   @Override
@@ -95,7 +103,7 @@ final class SimulatedStream implements Replicator.Environment {
 
   @Override
   public boolean isPeerPrimary() {
-    return receiver.equals(installation.primary());
+    return !sender.topology().isPrimary();
   }
 
   @Override
@@ -149,8 +157,7 @@ final class SimulatedStream implements Replicator.Environment {
                   _ -> new Reply.Stored(RecordParts.findNextMissingIndex(receiver.view(), part)));
       case Effect.SendSnapshot _ -> {
         installation.deliverNextRecord(sender, receiver);
-        yield CompletableFuture.completedFuture(
-            new Reply.Delivered(ReceiverEffect.ReadPosition.describePosition(receiver.view())));
+yield receiver.view().log().isAdopted(receiver.getWritingIncarnation()) ? CompletableFuture.completedFuture(new Reply.Delivered(ReceiverEffect.ReadPosition.describePosition(receiver.view()))) : new CompletableFuture<>();
       }
       case Effect.StoreAcknowledgements store -> {
         store

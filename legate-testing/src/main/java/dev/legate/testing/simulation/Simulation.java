@@ -18,7 +18,7 @@ import java.util.SplittableRandom;
 import java.util.stream.Stream;
 
 /**
- * One seeded run of the real state machine at two or three sites under network faults, crashes and
+ * One seeded run of the real state machine at several sites under network faults, crashes and
  * one kind of disaster. Safety is checked after every step, and convergence after healing.
  */
 public final class Simulation {
@@ -26,8 +26,10 @@ public final class Simulation {
     NONE,
     RESTORE,
     RETIREMENT,
-    LATE_JOIN
-  }
+    LATE_JOIN,
+/** Promotions, rejoins, retirements, restores and empty disks, at two to five sites. */
+FAILOVERS
+}
 
   private static final int STEP_COUNT = 1000;
   private static final int MAX_DRAIN_STEP_COUNT = 1000;
@@ -52,6 +54,7 @@ public final class Simulation {
   private final Installation installation;
   private final SimulatedNetwork network;
   private final Workload workload;
+private final Failovers failovers;
   private final OvertakingCheck overtaking;
   private final HandoffPolicy.Mode handoffMode;
   private final double earlyProbability;
@@ -61,12 +64,12 @@ public final class Simulation {
   private final Map<SimulatedNetwork.Route, SimulatedStream> streams = new HashMap<>();
 
   private final Map<SimulatedSite, List<SimulatedReceiver>> receivers = new LinkedHashMap<>();
-  private final Map<SimulatedSite, SimulatedRecovery> recoveries = new HashMap<>();
+  
 
   private long timeMillis;
   private int restoreCount;
 
-  private Simulation(long seed, boolean changesSettings) {
+  private Simulation(long seed, boolean changesSettings, boolean failsOver) {
     this.changesSettings = changesSettings;
     refNames = changesSettings ? Workload.REF_NAMES_WITH_QUEUE : Workload.REF_NAMES;
     // Consecutive seeds would otherwise start with nearly equal draws.
@@ -75,20 +78,21 @@ public final class Simulation {
     workload = new Workload(random, refNames);
     overtaking = new OvertakingCheck(seed);
     network = new SimulatedNetwork(random);
-    disaster = workload.choose(List.of(Disaster.values()));
+    disaster = failsOver ? Disaster.FAILOVERS : workload.choose(List.of(Disaster.NONE, Disaster.RESTORE, Disaster.RETIREMENT, Disaster.LATE_JOIN));
     handoffMode =
         workload.choose(
             List.of(
                 HandoffPolicy.Mode.NEVER, HandoffPolicy.Mode.ADAPTIVE, HandoffPolicy.Mode.ALWAYS));
     earlyProbability = workload.choose(List.of(0.0, 0.5, 0.9));
-    int siteCount = disaster == Disaster.LATE_JOIN ? 2 : 2 + random.nextInt(2);
+    int siteCount = disaster == Disaster.LATE_JOIN ? 2 : 2 + random.nextInt(failsOver ? 4 : 2);
     // Only a project without branches accepts a default branch that has no lease row.
     installation =
         changesSettings && random.nextBoolean()
             ? Installation.createEmpty(siteCount)
             : Installation.create(siteCount);
-    if (changesSettings) {
-      installation.setDelegatedScope(workload.choose(Workload.DELEGATED_SCOPES));
+    failovers = new Failovers(installation, network, seed, this::destroyNodes);
+if (changesSettings) {
+installation.setDelegatedScope(workload.choose(Workload.DELEGATED_SCOPES));
       installation.delegation().assignTo(workload.choose(installation.sites()).name());
     }
   }
@@ -99,7 +103,7 @@ public final class Simulation {
    * @throws Violation naming the seed and the step at which a promise was broken
    */
   public static int run(long seed) {
-    return simulate(seed, /* changesSettings= */ false).installation.ledger().getRecords().size();
+    return simulate(seed, /* changesSettings= */ false, /* failsOver= */ false).installation.ledger().getRecords().size();
   }
 
   /**
@@ -107,18 +111,23 @@ public final class Simulation {
    * branch in and around the delegated scope.
    */
   public static int runWithSettingsChanges(long seed) {
-    return simulate(seed, /* changesSettings= */ true).installation.ledger().getRecords().size();
+    return simulate(seed, /* changesSettings= */ true, /* failsOver= */ false).installation.ledger().getRecords().size();
   }
 
-  /** Runs one seed, and returns for each site a hash of every command and result, in order. */
+  /** Like {@link #run}, with a series of promotions, rejoins and restores. Odd seeds change settings. */
+public static int runWithFailovers(long seed) {
+return simulate(seed, /* changesSettings= */ seed % 2 == 1, /* failsOver= */ true).installation.ledger().getRecords().size();
+}
+
+/** Runs one seed, and returns for each site a hash of every command and result, in order. */
   static List<Integer> hashTraces(long seed) {
-    return simulate(seed, /* changesSettings= */ false).installation.sites().stream()
+    return simulate(seed, /* changesSettings= */ false, /* failsOver= */ false).installation.sites().stream()
         .map(SimulatedSite::traceHash)
         .toList();
   }
 
-  private static Simulation simulate(long seed, boolean changesSettings) {
-    Simulation simulation = new Simulation(seed, changesSettings);
+  private static Simulation simulate(long seed, boolean changesSettings, boolean failsOver) {
+    Simulation simulation = new Simulation(seed, changesSettings, failsOver);
     try {
       simulation.runSteps();
     } catch (Violation | RuntimeException e) {
@@ -143,7 +152,9 @@ public final class Simulation {
       long recordCount = installation.recordCount();
       runStep();
       receivers.values().forEach(nodes -> nodes.forEach(node -> node.runStep(timeMillis, random)));
-      installation.sites().forEach(this::advanceRecovery);
+      if (disaster == Disaster.FAILOVERS || installation.hasFailedOver()) {
+failovers.runStep(disaster == Disaster.FAILOVERS, timeMillis);
+}
       advanceDelegation();
       installation.sites().forEach(this::moveProjectIfDue);
       if (installation.recordCount() != recordCount) {
@@ -151,10 +162,8 @@ public final class Simulation {
       }
     }
     drainReplicators();
-    installation.runUntilIdle();
-    Promises.checkSafety(installation, Workload.REF_NAMES);
-    Promises.checkConvergence(installation);
-  }
+    Promises.checkRecovery(installation, Workload.REF_NAMES);
+}
 
   private void runStep() {
     requests.removeIf(request ->
@@ -208,16 +217,8 @@ public final class Simulation {
     }
   }
 
-  private void advanceRecovery(SimulatedSite site) {
-    if (site.isRecovering() && random.nextBoolean()) {
-      recoveries
-          .computeIfAbsent(site, _ -> new SimulatedRecovery(installation, site))
-          .runEffect(route -> !network.isCut(route) && random.nextInt(32) > 0);
-    }
-  }
-
   private void startCommand(SimulatedSite site, boolean fromUser) {
-    if (site.isRecovering() || !site.view().exists()) {
+    if (!site.isServing()) {
       return;
     }
     if (!fromUser) {
@@ -249,7 +250,8 @@ public final class Simulation {
   }
 
   private SimulatedStream getStream(SimulatedNetwork.Route route) {
-    return streams.computeIfAbsent(
+    streams.values().removeIf(stream -> !stream.isCurrent());
+return streams.computeIfAbsent(
         route, _ -> new SimulatedStream(installation, route, () -> chooseNode(route.receiver())));
   }
 
@@ -270,14 +272,15 @@ public final class Simulation {
     boolean active = true;
     for (long step = timeMillis; active; step++) {
       Violation.check(
-          step < timeMillis + MAX_DRAIN_STEP_COUNT, "P1: a stream is stalled on a healthy link");
+          step < timeMillis + MAX_DRAIN_STEP_COUNT, "P1: a stream is stalled on a healthy link: %s", installation.sites());
       long recordCount = installation.recordCount();
       active = false;
       for (SimulatedSite site : installation.sites()) {
-        active |= SimulatedRecovery.runUntilBlocked(installation, site);
-        for (SimulatedSite peer : installation.listPeers(site)) {
-          active |= getStream(new SimulatedNetwork.Route(site, peer)).runHealthyStep(step);
-        }
+        active |= installation.hasFailedOver() && SimulatedOperator.withHealthyLinks(installation).advanceSite(site);
+for (SimulatedSite peer : installation.listPeers(site)) {
+active |= installation.deliverNextRecord(site, peer, CATALOG_ID);
+active |= installation.hasStream(site, peer, SimulatedSite.PROJECT_ID) && getStream(new SimulatedNetwork.Route(site, peer)).runHealthyStep(step);
+}
       }
       for (SimulatedReceiver node : Iterables.concat(receivers.values())) {
         node.runHealthyStep(step);
@@ -288,7 +291,7 @@ public final class Simulation {
 
   /** Sends what one name depends on in two parts, either of which may be lost or delayed. */
   private void sendEarlyRecords(SimulatedNetwork.Route route) {
-    if (route.sender().isRecovering() || installation.isRetired(route.receiver())) {
+    if (!route.sender().isServing() || installation.isRetired(route.receiver())) {
       return;
     }
     ApplyEarly whole =
@@ -312,8 +315,13 @@ public final class Simulation {
     requests.removeIf(request -> request.entrySite().equals(site));
     streams.keySet().removeIf(route -> route.sender().equals(site));
     receivers.remove(site);
-    recoveries.remove(site);
-  }
+    }
+
+/** Messages from and to the destroyed nodes end with their connections. */
+private void destroyNodes(SimulatedSite site) {
+crash(site);
+network.dropMessages(site);
+}
 
   private void advanceDisaster(SimulatedSite site) {
     boolean due = timeMillis > STEP_COUNT / 2 && random.nextBoolean();
@@ -323,9 +331,8 @@ public final class Simulation {
       // An operator retires a site long after the last request to it has ended.
       requests.clear();
       installation.sites().forEach(network::dropMessages);
-      installation.execute(
-          installation.primary(),
-          Command.newBuilder().setRetireSite(Installation.SITE_NAMES.get(1)));
+      SimulatedOperator.withHealthyLinks(installation).retireSite(installation.primary(), installation.sites().get(1));
+installation.reconcileProject(installation.primary());
     } else if (due && disaster == Disaster.LATE_JOIN && installation.sites().size() == 2) {
       installation.addSite();
     } else {
@@ -342,16 +349,9 @@ public final class Simulation {
 
   private void backUpOrRestore(SimulatedSite site) {
     if (random.nextInt(3) == 0 && restoreCount++ < MAX_RESTORE_COUNT) {
-      crash(site);
-      network.dropMessages(site);
-      // A restore takes far longer than the peers need to notice that the link is down.
-      installation
-          .listPeers(site)
-          .forEach(peer -> getStream(new SimulatedNetwork.Route(peer, site)).recordDisconnection());
-      installation.restoreBackup(site);
-
-    } else if (!site.isRecovering()) {
-      site.createBackup();
+      failovers.restoreSite(site);
+} else {
+site.createBackup();
     }
   }
 }

@@ -31,7 +31,8 @@ public final class SimulationCommand {
             writeCount.add(
                 Simulation.run(seed)
                     + Simulation.runWithSettingsChanges(seed)
-                    + RepeatSimulation.run(seed));
+                    + Simulation.runWithFailovers(seed)
++ RepeatSimulation.run(seed));
           } catch (Violation e) {
             failureCount.increment();
             System.out.println(e.getMessage());
@@ -51,9 +52,9 @@ public final class SimulationCommand {
       @Option(names = "--sites", defaultValue = "2", description = "2 or 3") int siteCount,
       @Option(names = "--operations", defaultValue = "4") int operationCount,
       @Option(names = "--merge", description = "Start with a review, and add the steps of a merge.")
-          boolean merge) {
-    int stateCount =
-        merge
+          boolean merge,
+@Option(names = "--failovers", description = "Search promotions, rejoins and restores.") boolean failovers) {
+int stateCount = failovers ? ModelSearch.searchFailovers(siteCount, operationCount) : merge
             ? ModelSearch.searchWithReview(siteCount, operationCount)
             : ModelSearch.search(siteCount, operationCount);
     System.out.printf("%d states, no violation%n", stateCount);

@@ -24,7 +24,18 @@ class SimulationTest {
   }
 
   @Test
-  void appliesEachPushAtMostOnceWhateverCopiesArrive() {
+void keepsPromisesThroughPromotionsAndRejoins() {
+assertThat(LongStream.range(0, 200).parallel().mapToInt(Simulation::runWithFailovers).sum()).isGreaterThan(5_000);
+}
+
+@Test
+void keepsPromisesInAllShortSchedulesOfFailovers() {
+assertThat(ModelSearch.searchFailovers(2, 3)).isGreaterThan(1000);
+assertThat(ModelSearch.searchFailovers(3, 2)).isGreaterThan(1000);
+}
+
+@Test
+void appliesEachPushAtMostOnceWhateverCopiesArrive() {
     assertThat(LongStream.range(0, 200).parallel().mapToInt(RepeatSimulation::run).sum())
         .isGreaterThan(5_000);
   }

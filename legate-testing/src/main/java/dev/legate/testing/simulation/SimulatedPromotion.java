@@ -1,0 +1,203 @@
+package dev.legate.testing.simulation;
+
+import static dev.legate.testing.simulation.SimulatedSite.PROJECT_ID;
+
+/**
+ * Sends the commands of {@code PromotionService} and {@code PromotionDriver}. It keeps no state, and
+ * {@code isDelivered} decides the fate of each message, so a step can end after any of them.
+ */
+record SimulatedPromotion(
+    Installation installation, SimulatedSite site, Predicate<SimulatedNetwork.Route> isDelivered) {
+
+  /** Does what {@code legate site promote} does, and returns whether the site accepted it. */
+  @CanIgnoreReturnValue
+  boolean start(Set<String> lostSites) {
+    SiteReport self = site.getReport(site);
+    if (!site.catalog().exists()) {
+      return false;
+    }
+    if (site.isPrimary()) {
+      return site.identity().hasPromotion() && continueWithout(lostSites);
+    }
+    int above = Math.max(self.getIncarnation(), getHighestIncarnation(self));
+    for (SimulatedSite other : listActiveSites(lostSites)) {
+      if (!callSite(other) || !isAnswered(other) || isObstacle(other)) {
+        return false;
+      }
+      above = Math.max(above, getHighestIncarnation(other.getReport(site)));
+    }
+    boolean continuesStreams = self.getAdmitted() && self.getState() != SiteReport.State.REJOINING;
+    int incarnation = site.takeIncarnation(above);
+    site.setIdentity(
+        SiteIdentity.newBuilder()
+            .setIncarnation(incarnation)
+            .setFirstIncarnation(continuesStreams ? self.getFirstIncarnation() : incarnation)
+            .setPromotion(Promotion.newBuilder().addAllLostSites(lostSites)));
+    installation.recordFailover();
+    return true;
+  }
+
+  /** Returns whether the promotion is refused unless {@code other} is named as lost. */
+  boolean isObstacle(SimulatedSite other) {
+    return PromotionService.findObstacle(site.name(), site.getReport(site), other.name(), other.getReport(site))
+        .isPresent();
+  }
+
+  /** Takes the next step in the catalog, or else in the project. */
+  void advance() {
+    if (!site.catalog().getTerm().equals(getTerm())) {
+      advanceCatalog();
+      return;
+    }
+    if (!site.view().getTerm().equals(getTerm())) {
+      Promotion promotion = site.identity().getPromotion();
+      Set<String> names = new TreeSet<>(promotion.getSurvivorsList());
+      names.retainAll(site.topology().listActiveSites());
+      names.addAll(promotion.getSourcesList());
+      promotion.getLostSitesList().forEach(names::remove);
+      if (collectRecords(PROJECT_ID, names.stream().map(installation::getSite).toList()).isEmpty()
+          || promote(PROJECT_ID, site.topology().toJoinSites().getMembersList()).hasRefusal()) {
+        return;
+      }
+    }
+    site.setIdentity(site.identity().toBuilder().clearOperation());
+  }
+
+  private boolean continueWithout(Set<String> lostSites) {
+    lostSites.forEach(
+        name -> installation.execute(site, CATALOG_ID, Command.newBuilder().setRetireSite(name)));
+    SiteIdentity.Builder identity = site.identity().toBuilder();
+    identity.getPromotionBuilder().addAllLostSites(lostSites);
+    site.setIdentity(identity);
+    return true;
+  }
+
+  private void advanceCatalog() {
+    Set<String> lostSites = Set.copyOf(site.identity().getPromotion().getLostSitesList());
+    List<SimulatedSite> participants = listActiveSites(lostSites);
+    if (collectRecords(CATALOG_ID, participants).isEmpty()) {
+      return;
+    }
+    SiteIdentity.Builder identity = site.identity().toBuilder();
+    Promotion.Builder promotion = identity.getPromotionBuilder().clearSurvivors().clearSources();
+    for (SimulatedSite other : participants) {
+      SiteReport report = other.getReport(site);
+      boolean continues =
+          report.getState() == SiteReport.State.SERVING
+              || (report.getState() == SiteReport.State.PROMOTING && report.getAdmitted());
+      if (continues && !other.name().equals(site.catalog().state().getPrimary())) {
+        promotion.addSurvivors(other.name());
+      } else if (suppliesRecords(other)) {
+        promotion.addSources(other.name());
+      }
+    }
+    site.setIdentity(identity);
+    var _ =
+        promote(
+            CATALOG_ID,
+            site.topology().members().stream()
+                .map(member ->
+                    promotion.getSurvivorsList().contains(member.getName())
+                        ? member
+                        : member.toBuilder()
+                            .setRetired(true)
+                            .setIncarnation(site.topology().getIncarnation(member.getName()))
+                            .build())
+                .toList());
+  }
+
+  /** Fences all copies, and returns what they had if this site has all of it. */
+  private Optional<VersionVector> collectRecords(long projectId, List<SimulatedSite> participants) {
+    Fence.Builder ownFence = Fence.newBuilder().setTerm(getTerm());
+    VersionVector target = VersionVector.getDefaultInstance();
+    for (SimulatedSite other : participants) {
+      if (!callSite(other)
+          || (suppliesRecords(other) && !fenceParticipant(projectId, other))
+          || !isAnswered(other)) {
+        return Optional.empty();
+      }
+      if (suppliesRecords(other)) {
+        LogState log = other.view(projectId).log().state();
+        ownFence.putPositions(other.name(), log.getApplied());
+        target = VersionVectors.merge(target, log.getFencedVector());
+      }
+    }
+    if ((projectId == CATALOG_ID || !site.view().getEffectiveTerm().equals(getTerm()))
+        && !storeFence(site, projectId, ownFence)) {
+      return Optional.empty();
+    }
+    LogView log = site.view(projectId).log();
+    return Optional.of(target)
+        .filter(records ->
+            !log.isInstallingSnapshot() && VersionVectors.covers(log.getApplied(), records));
+  }
+
+  private boolean fenceParticipant(long projectId, SimulatedSite other) {
+    SiteReport report = other.getReport(site);
+    if (report.getAdmitted()
+        && report.getReceiver().getRetired()
+        && !report.getTerm().equals(getTerm())) {
+      return false;
+    }
+    return other.view(projectId).getEffectiveTerm().equals(getTerm())
+        || storeFence(
+            other,
+            projectId,
+            Fence.newBuilder()
+                .setTerm(getTerm())
+                .putPositions(site.name(), site.view(projectId).log().getApplied()));
+  }
+
+  /** A higher fence in the catalog cancels this promotion. */
+  private boolean storeFence(SimulatedSite holder, long projectId, Fence.Builder fence) {
+    CommandResult result =
+        installation.execute(holder, projectId, Command.newBuilder().setFence(fence)).result();
+    if (result.getRefusal().getCode() == Code.CONFLICT && projectId == CATALOG_ID) {
+      if (site.identity().getFirstIncarnation() == site.identity().getIncarnation()) {
+        site.detach();
+      } else {
+        site.setIdentity(site.identity().toBuilder().clearOperation());
+      }
+    }
+    return !result.hasRefusal();
+  }
+
+  private CommandResult promote(long projectId, List<SiteState> members) {
+    Promote.Builder promote = Promote.newBuilder().setTerm(getTerm()).addAllMembers(members);
+    return installation.execute(site, projectId, Command.newBuilder().setPromote(promote)).result();
+  }
+
+  private boolean suppliesRecords(SimulatedSite other) {
+    return other.getReport(site).getState() != SiteReport.State.REJOINING
+        && other.catalog().exists();
+  }
+
+  private List<SimulatedSite> listActiveSites(Set<String> lostSites) {
+    return site.topology().listActiveSites().stream()
+        .filter(name -> !name.equals(site.name()) && !lostSites.contains(name))
+        .map(installation::getSite)
+        .toList();
+  }
+
+  private static int getHighestIncarnation(SiteReport report) {
+    return Ints.max(
+        report.getTerm().getIncarnation(),
+        report.getReceiver().getIncarnation(),
+        report.getReceiver().getJoiningIncarnation());
+  }
+
+  private boolean callSite(SimulatedSite other) {
+    return isDelivered.test(new SimulatedNetwork.Route(site, other));
+  }
+
+  private boolean isAnswered(SimulatedSite other) {
+    return isDelivered.test(new SimulatedNetwork.Route(other, site));
+  }
+
+  private Term getTerm() {
+    return Term.newBuilder()
+        .setSite(site.name())
+        .setIncarnation(site.identity().getIncarnation())
+        .build();
+  }
+}

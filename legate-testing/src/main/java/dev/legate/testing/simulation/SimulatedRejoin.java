@@ -1,0 +1,145 @@
+package dev.legate.testing.simulation;
+
+import static dev.legate.testing.simulation.SimulatedSite.PROJECT_ID;
+
+/**
+ * Sends the commands of a rejoin, as the real {@link RejoinSteps} selects them, and runs the real
+ * rescue. It keeps no state, and {@code isDelivered} decides the fate of each message.
+ */
+record SimulatedRejoin(
+    Installation installation, SimulatedSite site, Predicate<SimulatedNetwork.Route> isDelivered) {
+  private static final int ORPHANS_PER_BATCH = 3;
+
+  /** Does what {@code legate site rejoin --replace} does, and returns whether it succeeded. */
+  @CanIgnoreReturnValue
+  boolean start(SimulatedSite primary) {
+    var route = new SimulatedNetwork.Route(primary, site);
+    if (!primary.isPrimary() || primary.equals(site) || !isDelivered.test(route)) {
+      return false;
+    }
+    SiteState member = primary.topology().findMember(site.name()).orElseThrow();
+    Term term = primary.topology().term();
+    SiteReport self = site.getReport(primary);
+    boolean sealed = SealReports.isEnded(member, self);
+    boolean rejoining = self.getState() == SiteReport.State.REJOINING;
+    if (!rejoining || !self.getTerm().equals(term) || sealed) {
+      if (self.getAdmitted() && !rejoining && RejoinService.followsOtherPrimary(self, term, sealed)) {
+        return false;
+      }
+      int incarnation =
+          site.takeIncarnation(
+              Ints.max(self.getIncarnation(), member.getIncarnation(), member.getJoiningIncarnation()));
+      site.setIdentity(
+          SiteIdentity.newBuilder()
+              .setIncarnation(incarnation)
+              .setFirstIncarnation(incarnation)
+              .setRejoin(term));
+      installation.recordFailover();
+    }
+    if (!isDelivered.test(route.reverse())) {
+      return false;
+    }
+    seal(primary, CATALOG_ID);
+    return true;
+  }
+
+  /** Takes the next step in the catalog, or else in the project. */
+  void advance() {
+    int incarnation = site.identity().getIncarnation();
+    long projectId = site.catalog().isAdmitted(incarnation) ? PROJECT_ID : CATALOG_ID;
+    ProjectCopy copy = Copies.describeCopy(site.view(projectId), incarnation);
+    SimulatedSite primary = installation.getSite(site.identity().getRejoin().getSite());
+    if (copy.getAdmitted()) {
+      site.setIdentity(site.identity().toBuilder().clearOperation());
+    } else if (callPrimary(primary)) {
+      RejoinStep step = takePrimarySteps(primary, copy);
+      if (!isDelivered.test(new SimulatedNetwork.Route(primary, site))) {
+        return;
+      }
+      if (step == RejoinStep.ADOPT) {
+        installation.execute(site, projectId, Command.newBuilder().setAdoptHistory(copy.getApplied()));
+      } else if (step == RejoinStep.RESCUE && rescueOrphans(primary, projectId)) {
+        Command.Builder discard = Command.newBuilder().setDiscardHistory(copy.getApplied());
+        while (!installation.execute(site, projectId, discard).result().hasRefusal()) {}
+      }
+    }
+  }
+
+  private RejoinStep takePrimarySteps(SimulatedSite primary, ProjectCopy copy) {
+    long projectId = copy.getProjectId();
+    int incarnation = site.identity().getIncarnation();
+    Term requester = Term.newBuilder().setSite(site.name()).setIncarnation(incarnation).build();
+    if (RejoinSteps.selectStep(primary.view(projectId), requester, copy) == RejoinStep.SEAL) {
+      seal(primary, projectId);
+    }
+    RejoinStep step = RejoinSteps.selectStep(primary.view(projectId), requester, copy);
+    if (step == RejoinStep.ADMIT) {
+      AdmitSite.Builder admit =
+          AdmitSite.newBuilder()
+              .setSite(site.name())
+              .setIncarnation(incarnation)
+              .setApplied(copy.getApplied());
+      installation.execute(primary, projectId, Command.newBuilder().setAdmitSite(admit));
+    }
+    return step;
+  }
+
+  private void seal(SimulatedSite primary, long projectId) {
+    if (projectId == PROJECT_ID) {
+      installation.reconcileProject(primary);
+      return;
+    }
+    SiteState.Builder request =
+        SiteState.newBuilder()
+            .setName(site.name())
+            .setJoiningIncarnation(site.identity().getIncarnation());
+    installation.execute(primary, CATALOG_ID, Command.newBuilder().setSealSite(request));
+  }
+
+  /** Returns whether the primary has confirmed the rescue of all orphans. */
+  private boolean rescueOrphans(SimulatedSite primary, long projectId) {
+    ProjectView history = primary.view(projectId);
+    Fork fork =
+        Fork.find(
+            site.view(projectId).log(),
+            Fork.getReceived(history),
+            (stream, head) -> Fork.hasRecord(history, stream, head));
+    List<Orphan> orphans = new ArrayList<>();
+    new Orphans(site.view(projectId), fork, _ -> true)
+        .forEachOrphan(orphan -> orphans.add(orphan.toBuilder().setWritePermitted(true).build()));
+    for (List<Orphan> batch : Lists.partition(orphans, ORPHANS_PER_BATCH)) {
+      if (batch.stream().anyMatch(orphan -> Rescue.isMissing(primary.view(projectId), orphan.getId()))
+          && !(callPrimary(primary) && commitBatch(primary, projectId, batch))) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Starts what the router would wait for, if the primary lacks a lease or a claim. */
+  private boolean commitBatch(SimulatedSite primary, long projectId, List<Orphan> batch) {
+    Command.Builder rescue =
+        Command.newBuilder().setRescueOrphans(OrphanBatch.newBuilder().addAllOrphans(batch));
+    if (projectId == PROJECT_ID && installation.delegation().blocksCommand(primary, rescue)) {
+      installation.sites().forEach(other -> installation.delegation().tryClaim(installation, other));
+      return false;
+    }
+    CommandResult result = installation.execute(primary, projectId, rescue).result();
+    result
+        .getRefusal()
+        .getRequiredScopesList()
+        .forEach(scope -> installation.execute(primary, Commands.createRecall(scope)));
+    // An undelivered notice would prevent every later move of the project.
+    new ShardView(primary.view(projectId).tables().reader())
+        .listQueuedRescueNotices(Integer.MAX_VALUE)
+        .forEach(notice ->
+            installation.execute(primary, projectId, Command.newBuilder().setDequeueRescueNotice(notice)));
+    return !result.hasRefusal();
+  }
+
+  private boolean callPrimary(SimulatedSite primary) {
+    return isDelivered.test(new SimulatedNetwork.Route(site, primary))
+        && primary.acceptsRequests(site)
+        && primary.isWritable();
+  }
+}
