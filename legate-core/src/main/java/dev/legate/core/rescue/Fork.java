@@ -88,6 +88,6 @@ public record Fork(VersionVector shared, VersionVector primary) {
     StreamHead head = VersionVectors.getHead(log.getApplied(), stream);
     return head.getSequence() == sequence && !head.getHash().isEmpty()
         ? Optional.of(head.getHash())
-        : log.findIndexEntry(stream, sequence).map(StreamIndexEntry::getHash);
+        : log.findIndexEntry(Streams.getSite(stream), sequence).map(StreamIndexEntry::getHash);
   }
 }

@@ -22,7 +22,12 @@ public final class ProjectRescue {
     return RescueMarkers.findCopyId(catalog, formatMarkerId(site, projectId));
   }
 
-  static void recreateProject(RescueContext rescue, NewProject late) {
+  /** Returns the IDs for which {@link #findCopyId} has a result. */
+public static List<Long> listRenumberedIds(ProjectView catalog, String site) {
+return RescueMarkers.listCopyIds(catalog, "renumbered/%s/".formatted(site));
+}
+
+static void recreateProject(RescueContext rescue, NewProject late) {
     Project lost = late.getProject();
     CommandContext context = rescue.context();
     CatalogView catalog = new CatalogView(context.view());
@@ -37,6 +42,7 @@ public final class ProjectRescue {
       }
       id = context.allocateId();
       RescueMarkers.emit(context, formatMarkerId(rescue.orphan().getSite(), lost.getId()), id);
+RescueMarkers.emit(context, "renumbered/%s/%d".formatted(rescue.orphan().getSite(), id), lost.getId());
     }
     long ownerId =
         CatalogEntities.getCreationMillis(catalog, lost.getOwnerId())

@@ -24,7 +24,11 @@ public final class RescueMarkers {
     return view.tables().find(MARKERS, Key.of(id));
   }
 
-  public static void emit(CommandContext context, String id, long copyId) {
+  static List<Long> listCopyIds(ProjectView view, String idPrefix) {
+return view.tables().list(MARKERS, Key.ofPrefix(idPrefix));
+}
+
+public static void emit(CommandContext context, String id, long copyId) {
     context.emit(
         Change.newBuilder().setRescueMarker(RescueMarker.newBuilder().setId(id).setCopyId(copyId)));
   }

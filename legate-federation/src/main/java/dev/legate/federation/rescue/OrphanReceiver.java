@@ -85,7 +85,7 @@ public final class OrphanReceiver {
             && new CatalogView(catalog).findProject(projectId).map(Project::getPurged).orElse(true);
     return PrimaryHistory.newBuilder()
         .setApplied(cluster.read(projectId, Fork::getReceived))
-        .setCopyId(copyId)
+        .setCopyId(copyId).addAllRenumberedIds(projectId == CATALOG_ID ? ProjectRescue.listRenumberedIds(catalog, sender) : List.of())
         .setErased(erased)
         .build();
   }

@@ -38,7 +38,10 @@ import org.eclipse.jgit.lib.ObjectReader;
 
 /** Sends the primary the orphans in this site's copy of a project, with their objects. */
 public final class OrphanUploader {
-  private static final int MAX_BATCH_ORPHAN_COUNT = 200;
+  /** Takes the name of the primary. */
+private static final SiteMethod<StringValue, Empty> RESCUE_RENUMBERED = new SiteMethod<>("RescueRenumberedProject", StringValue.parser(), Empty.parser());
+
+private static final int MAX_BATCH_ORPHAN_COUNT = 200;
   private static final int MAX_BATCH_BYTES = 256 << 10;
 
   private final SiteLog cluster;
@@ -49,6 +52,10 @@ public final class OrphanUploader {
     this.cluster = cluster;
     this.scheduler = scheduler;
     this.transport = transport;
+transport.register(RESCUE_RENUMBERED, Callers.LOCAL_NODES, (_, projectId, primary) -> {
+var _ = rescueProject(projectId, primary.getValue());
+return Empty.getDefaultInstance();
+});
   }
 
   /**
@@ -79,10 +86,14 @@ public final class OrphanUploader {
         uploadOrphans(project, Fork.AT_START, transport.openRoute(primary, history.getCopyId()));
       } else {
         uploadOrphans(project, fork, route);
-      }
-      return log.getApplied();
-    }
-  }
+}
+if (projectId == CATALOG_ID) {
+// The rejoin visits only the IDs that are projects in the primary's catalog.
+route.send(OrphanReceiver.DESCRIBE, Empty.getDefaultInstance()).getRenumberedIdsList().forEach(id -> transport.sendToLocalHolder(id, RESCUE_RENUMBERED, StringValue.of(primary)));
+}
+return log.getApplied();
+}
+}
 
   private void uploadOrphans(ProjectHandle project, Fork fork, Route route) {
     try (ObjectReader reader = project.objects().newReader()) {

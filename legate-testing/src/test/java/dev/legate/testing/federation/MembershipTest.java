@@ -130,7 +130,11 @@ class MembershipTest {
           .runCli(cluster.admin(), "site", "retire", "bangalore", "--confirm", "bangalore")
           .requireSuccess();
       branch.push(frankfurt);
-      cluster.healLink();
+cluster.healLink();
+cluster.awaitState(bangalore, "detached");
+assertThat(bangalore.api(user).send("PATCH", project.apiPath(""), Map.of("description", "x")).status()).isEqualTo(503);
+cluster.rejoinSite(bangalore);
+
 
       SmartHttpClient primary = frankfurt.smartHttp(user, project);
       waitUntil("rescue", () -> lateId.equals(primary.listRefs("refs/rescue/").get(RESCUE_REF)));
@@ -152,10 +156,7 @@ class MembershipTest {
       assertThat(git.tryRun("push", "origin", "HEAD:refs/heads/second").requireSuccess().stderr())
           .doesNotContain(RESCUE_REF);
 
-      TrackedBranch probe = new TrackedBranch(user, project, "bangalore/probe");
-      waitUntil(
-          "read-only replica",
-          () -> probe.tryPush(bangalore, 1).rejections().toString().contains("retired"));
-    }
+      new TrackedBranch(user, project, "bangalore/probe").push(bangalore);
+}
   }
 }

@@ -32,10 +32,10 @@ class RetiredSitePurgeTest {
           .requireSuccess();
 
       cluster.healLink();
-      waitUntil("the link", () -> replica.get(STATUS_PATH).findPath("connected").asBoolean());
-      cluster.replica().runCli(cluster.admin(), "site", "status", "--wait").requireSuccess();
+cluster.rejoinSite(cluster.replica());
+cluster.primary().runCli(cluster.admin(), "site", "retire", "bangalore", "--confirm=bangalore").requireSuccess();
 
-      assertThat(primary.get(purgesPath).findValuesAsText("objectId"))
+assertThat(primary.get(purgesPath).findValuesAsText("objectId"))
           .containsExactlyInAnyOrder(deliveredId, commitId);
       String commitPath = project.apiPath("/git/commits/" + commitId);
       waitUntil("the purge", () -> primary.send("GET", commitPath, null).status() == 404);

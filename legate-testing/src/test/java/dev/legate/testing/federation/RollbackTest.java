@@ -43,9 +43,12 @@ class RollbackTest {
       cluster.awaitConvergence();
 
       cluster.rollBackDisk(site.node(0));
-      cluster.startSite(site);
+cluster.startNode(site.node(0));
+cluster.awaitState(site, "detached");
+assertThat(site.node(0).isReady()).isFalse();
+cluster.recoverSite(site);
 
-      branch.verifyContent(site);
+branch.verifyContent(site);
       inLaterProject.verifyContent(site);
       branch.push(site);
       assertThat(main.fork(siteName + "/next").push(site, "review.create").reviewNumbers())
@@ -59,7 +62,7 @@ class RollbackTest {
 
   @ParameterizedTest
   @ValueSource(strings = {"frankfurt", "bangalore"})
-  void projectWithTwoHistoriesResumesAndKeepsTheWorkOfBoth(String siteName) throws IOException {
+  void projectWithTwoHistoriesKeepsTheWorkOfBoth(String siteName) throws IOException {
     try (TestCluster cluster = TestCluster.builder().nodesPerSite(1).start()) {
       TestSite site = cluster.site(siteName);
       TestSite replica = cluster.replica();
@@ -74,42 +77,15 @@ class RollbackTest {
       TrackedBranch first = main.fork(siteName + "/first");
       int reusedNumber = openReview(site, admin, first);
       cluster.awaitConvergence();
-      cluster.cutLink();
-      cluster.rollBackDisk(site.node(0));
-      cluster.startSite(site);
+      Rollbacks.rollBackUnnoticed(cluster, site);
       TrackedBranch second = main.fork(siteName + "/second");
       assertThat(openReview(site, admin, second)).isEqualTo(reusedNumber);
-      cluster.healLink();
-      awaitRecovery(site, admin);
-      TrackedBranch kept = site.equals(replica) ? first : second;
-      TrackedBranch rescued = site.equals(replica) ? second : first;
-      ObjectId rescuedId = replica.smartHttp(admin, project).listRefs().get(rescued.ref());
+      Rollbacks.healAndRejoin(cluster, site);
 
-      awaitStoppedProject(site, admin, project);
-      assertThat(main.fork(siteName + "/refused").tryPush(site, 1).rejections().toString())
-          .contains("rolled back");
-      assertThat(site.runCli(admin, "site", "verify").exitCode()).isEqualTo(1);
-
-      for (int attempt = 0; attempt < 2; attempt++) {
-        replica
-            .runCli(admin, "site", "resume", project.fullName(), "--use-primary-history")
-            .requireSuccess();
-      }
-      replica.runCli(admin, "site", "recover").requireSuccess();
-      cluster.awaitConvergence();
-
-      for (TestSite reader : cluster.sites()) {
-        kept.verifyContent(reader);
-        assertThat(reader.smartHttp(admin, project).listRefs()).doesNotContainKey(rescued.ref());
-        assertThat(reader.smartHttp(admin, project).listRefs("refs/rescue/"))
-            .containsExactly(
-                entry(
-                    "refs/rescue/bangalore/%s/%s"
-                        .formatted(
-                            rescuedId.name().substring(0, 12),
-                            rescued.ref().substring("refs/".length())),
-                    rescuedId));
-        Map<String, Integer> numbersByComment = new HashMap<>();
+for (TestSite reader : cluster.sites()) {
+first.verifyContent(reader);
+second.verifyContent(reader);
+Map<String, Integer> numbersByComment = new HashMap<>();
         for (JsonNode review : reader.api(admin).get(project.apiPath("/pulls"))) {
           int number = review.path("number").asInt();
           JsonNode comments =
@@ -120,29 +96,20 @@ class RollbackTest {
           assertThat(numbersByComment.put(comments.get(0).path("body").asText(), number)).isNull();
         }
         assertThat(numbersByComment)
-            .containsOnlyKeys(kept.ref(), rescued.ref())
-            .containsEntry(kept.ref(), reusedNumber);
+            .containsOnlyKeys(first.ref(), second.ref())
+            .containsEntry(first.ref(), reusedNumber);
       }
       cluster
           .sites()
           .forEach(writer -> openReview(writer, admin, main.fork(writer.name() + "/later")));
       cluster.awaitConvergence();
       assertThat(replica.api(admin).get(project.apiPath("/pulls"))).hasSize(4);
-      waitUntil(
-          "the notice",
-          () ->
-              replica
-                  .api(admin)
-                  .get("/api/legate/v1/rescue-notices")
-                  .toString()
-                  .contains(rescued.ref()));
-      cluster.awaitConvergence();
       replica.runCli(admin, "site", "verify").requireSuccess();
     }
   }
 
   @Test
-  void resumeRescuesARevisionWhoseTargetTipWasPurged() throws IOException {
+  void rescuesARevisionWhoseTargetTipWasPurged() throws IOException {
     try (TestCluster cluster = TestCluster.builder().nodesPerSite(1).start()) {
       TestSite replica = cluster.replica();
       TestUser admin = cluster.admin();
@@ -182,21 +149,13 @@ class RollbackTest {
       cluster.startSite(replica);
       main.fork("bangalore/lost").push(replica);
       cluster.awaitConvergence();
-      cluster.cutLink();
-      cluster.rollBackDisk(replica.node(0));
-      cluster.startSite(replica);
+      Rollbacks.rollBackUnnoticed(cluster, replica);
       work.push(replica);
       ObjectId headId = replica.smartHttp(admin, project).listRefs().get(work.ref());
-      cluster.healLink();
-      awaitRecovery(replica, admin);
-      awaitStoppedProject(replica, admin, project);
+      Rollbacks.healAndRejoin(cluster, replica);
 
-      replica
-          .runCli(admin, "site", "resume", project.fullName(), "--use-primary-history")
-          .requireSuccess();
-
-      assertThat(cluster.primary().smartHttp(admin, project).listRefs("refs/rescue/"))
-          .containsValue(headId);
+assertThat(cluster.primary().api(admin).get(project.apiPath("/pulls?state=all")).at("/0/head/sha").asText()).isEqualTo(headId.name());
+assertThat(cluster.primary().smartHttp(admin, project).listRefs()).containsValue(headId);
     }
   }
 
@@ -215,32 +174,11 @@ class RollbackTest {
       cluster.awaitConvergence();
 
       cluster.rollBackDisk(replica.node(0));
-      cluster.startSite(replica);
+cluster.rejoinSite(replica);
 
-      assertThat(replica.smartHttp(admin, branch.project()).listRefs()).containsKey(branch.ref());
+assertThat(replica.smartHttp(admin, branch.project()).listRefs()).containsKey(branch.ref());
       branch.push(replica);
     }
-  }
-
-  private static void awaitRecovery(TestSite site, TestUser admin) {
-    waitUntil(
-        "the recovery that the handshake starts",
-        () ->
-            site.api(admin)
-                    .get("/api/legate/v1/sites")
-                    .findValuesAsText("incarnation")
-                    .contains("1")
-                && site.node(0).isReady());
-  }
-
-  private static void awaitStoppedProject(TestSite site, TestUser admin, TestProject project) {
-    waitUntil(
-        "the stopped project",
-        () ->
-            site.api(admin)
-                .get("/api/legate/v1/status")
-                .findValuesAsText("project")
-                .contains(project.fullName()));
   }
 
   /** Adds a comment that names the branch. */

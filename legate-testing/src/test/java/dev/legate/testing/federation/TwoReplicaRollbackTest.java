@@ -1,8 +1,8 @@
 package dev.legate.testing.federation;
 
-import static dev.legate.testing.federation.Rollbacks.countStartedRecoveries;
-import static dev.legate.testing.federation.Rollbacks.healAndAwaitRecovery;
-import static dev.legate.testing.federation.Rollbacks.rollBackDuringCut;
+
+
+import static dev.legate.testing.federation.Rollbacks.rollBackUnnoticed;
 import static dev.legate.testing.federation.Rollbacks.saveDisk;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assertions.assertAll;
@@ -17,7 +17,7 @@ import org.junit.jupiter.api.Test;
 /** Two replicas have the history that a rolled-back primary lost. */
 class TwoReplicaRollbackTest {
   @Test
-  void primaryRecoversOnceWhileTheReplicasResumeInTurn() {
+  void replicasThatRejoinInTurnRescueTheirCommonOrphansOnce() {
     try (TestCluster cluster =
         TestCluster.builder().sites("frankfurt", "bangalore", "austin").nodesPerSite(1).start()) {
       TestSite primary = cluster.primary();
@@ -27,9 +27,10 @@ class TwoReplicaRollbackTest {
       TrackedBranch main = new TrackedBranch(admin, project, "main");
       main.push(primary);
       saveDisk(cluster, primary);
-      main.fork("frankfurt/lost").push(primary);
+      TrackedBranch lost = main.fork("frankfurt/lost");
+lost.push(primary);
       cluster.awaitConvergence();
-      rollBackDuringCut(cluster, primary);
+      rollBackUnnoticed(cluster, primary);
       TrackedBranch kept = main.fork("frankfurt/kept");
       kept.push(primary);
       TrackedBranch pending = main.fork("bangalore/pending");
@@ -38,23 +39,24 @@ class TwoReplicaRollbackTest {
         pending.push(bangalore);
       }
       pending.push(bangalore, "review.create");
-      healAndAwaitRecovery(cluster, primary);
+      cluster.healLink();
+cluster.awaitState(primary, "detached");
+cluster.promoteSite(primary, bangalore, cluster.site("austin"));
+cluster.rejoinSite(bangalore);
+cluster.killSite(primary);
+cluster.startSite(primary);
+cluster.rejoinSite(cluster.site("austin"));
 
-      adoptPrimaryHistory(bangalore, admin, project);
-      // The second replica stops the project again, and a start compares it with each replica.
-      assertThat(cluster.site("austin").runCli(admin, "site", "verify").exitCode()).isOne();
-      cluster.killSite(primary);
-      cluster.startSite(primary);
-      healAndAwaitRecovery(cluster, primary);
-      adoptPrimaryHistory(cluster.site("austin"), admin, project);
-      cluster.awaitConvergence();
+cluster.awaitConvergence();
 
-      cluster.sites().forEach(kept::verifyContent);
+      for (TrackedBranch branch : List.of(kept, lost, pending)) {
+cluster.sites().forEach(branch::verifyContent);
+}
       var reviews = bangalore.api(admin).get(project.apiPath("/pulls"));
       assertThat(reviews).hasSize(1);
       int rescuedNumber = reviews.get(0).path("number").asInt();
       assertAll(
-          () -> assertThat(countStartedRecoveries(cluster, primary)).as("recoveries").isOne(),
+          () -> assertThat(lost.readHistory(primary)).hasSize(1),
           () ->
               assertThat(
                       bangalore
@@ -68,10 +70,4 @@ class TwoReplicaRollbackTest {
     }
   }
 
-  private static void adoptPrimaryHistory(TestSite replica, TestUser admin, TestProject project) {
-    replica
-        .runCli(admin, "site", "resume", project.fullName(), "--use-primary-history")
-        .requireSuccess();
-    replica.runCli(admin, "site", "recover").requireSuccess();
-  }
 }

@@ -199,16 +199,17 @@ class MissingContentTest {
       Files.delete(findObjectFile(cluster.primary().node(0)).orElseThrow());
 
       cluster.restoreSite(site, backup);
-      cluster.startNode(site.node(0));
-
-      await("recovery").atMost(TestCluster.TIMEOUT).until(site.node(0)::isReady);
+      cluster.rejoinSite(site);
       assertThat(site.runCli(admin, "site", "verify").stdout())
           .contains("bangalore-1: LFS object or asset " + OID);
-      for (TestNode node : cluster.nodes()) {
-        git.run("remote", "set-url", "origin", node.remoteUrl(admin, project));
-        uploadObject(git);
-      }
-      site.runCli(admin, "site", "verify").requireSuccess();
+      // The site keeps asking, so it also gets an object that its peer regains later.
+cluster.cutLinkAndAwaitDetection();
+git.run("remote", "set-url", "origin", cluster.primary().node(0).remoteUrl(admin, project));
+uploadObject(git);
+cluster.healLink();
+await("the repair").atMost(TestCluster.TIMEOUT).until(() -> findObjectFile(site.node(0)).isPresent());
+cluster.awaitConvergence();
+site.runCli(admin, "site", "verify").requireSuccess();
     }
   }
 
@@ -227,9 +228,12 @@ class MissingContentTest {
           .contains(OID);
 
       cluster.restoreSite(site, backup);
-      cluster.startSite(site);
+      cluster.promoteSite(site);
 
-      assertThat(findObjectFile(site.node(0))).as("the primary's file").isPresent();
+// The first replica gets the object through the primary.
+for (TestNode node : cluster.nodes()) {
+await("the file of " + node.name()).atMost(TestCluster.TIMEOUT).until(() -> findObjectFile(node).isPresent());
+}
       assertThat(findObjectFile(site.node(0)).orElseThrow()).hasContent(CONTENT);
     }
   }
@@ -270,13 +274,12 @@ class MissingContentTest {
       cluster.process(peer.node(2)).kill();
 
       cluster.restoreSite(site, backup);
-      site.nodes().forEach(cluster::startNode);
+      cluster.promoteSite(site);
 
-      await("recovery").atMost(TestCluster.TIMEOUT).until(site.node(0)::isReady);
-      for (String name : fileNames.subList(0, 2)) {
-        assertThat(site.nodes()).anyMatch(node -> findFile(node, name).isPresent());
-      }
-    }
+for (String name : fileNames.subList(0, 2)) {
+await(name).atMost(TestCluster.TIMEOUT).until(() -> site.nodes().stream().anyMatch(node -> findFile(node, name).isPresent()));
+}
+}
   }
 
   @Test
