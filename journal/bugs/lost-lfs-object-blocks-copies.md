@@ -41,3 +41,8 @@ They also waited for an object that was altered on every node. That now counts a
 
 A project with a lost object could not move to another shard. `ProjectExport` now moves the object's row without the file, and looks for
 a new upload in each round. `LostFileTest.movesAProjectWhoseLfsObjectNoNodeHas` was seen to fail.
+
+## Fixed
+
+`ContentRepairer` replaces `LfsRecovery`. It finds the rows without a file, and keeps asking all peers, so an object that only a stopped node
+has, or that is uploaded later at another site, arrives too. See [the rescue](../rescue.md#missing-content).

@@ -9,3 +9,8 @@
 - **Cost:** the snapshot of such a project needs every node of the sending shard. The receiver gets the revision's ref without its commit.
 - **Limit:** a branch or tag with a lost commit still stalls a snapshot until it is repaired or deleted.
 - **Test:** `LostRevisionTest.snapshotOmitsALostRevision`, seen to fail, and `snapshotIncludesARevisionThatOnlyAPeerHas`.
+
+## Fixed
+
+A review ref whose commit a node lacks is not advertised, so `git clone --mirror` works. The site keeps asking its peers for the commit.
+The test is `LostRevisionRepairTest`.

@@ -11,11 +11,13 @@ class LostRevisionRepairTest {
   @Test
   void mirrorOmitsALostRevisionUntilAPeerHasSuppliedIt() throws IOException {
     try (TestCluster cluster =
-        TestCluster.builder().nodesPerSite(1).config("cluster.shardCount", 1).start()) {
+        TestCluster.builder().nodesPerSite(1).start()) {
       TestSite replica = cluster.replica();
       TestUser admin = cluster.admin();
       TestProject project = cluster.createProjectWithMain(admin);
-      long projectId = cluster.primary().api(admin).get(project.apiPath("")).path("id").asLong();
+      cluster.awaitConvergence();
+replica.runCli(admin, "project", "move", project.fullName(), "--shard=" + SHARD_ID).requireSuccess();
+long projectId = cluster.primary().api(admin).get(project.apiPath("")).path("id").asLong();
       StockGit git =
           StockGit.clone(directory.resolve("work"), cluster.primary().remoteUrl(admin, project));
       String commitId = git.commitFile("a.txt", "text", "Add a file");

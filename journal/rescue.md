@@ -1,0 +1,53 @@
+# One rescue
+
+## The problem
+
+A retired site's late records and a rolled-back site's second history were rescued by separate code: one by records
+(`Retirement`, `ReviewRescue`), one by rows (`HistoryRescue`, `DivergedReviews`), and the catalog by five further classes. Each
+omitted something else. The first ignored the catalog and protection, and kept no approval or successful status. The second gave
+every review a new number and dropped releases, statuses, drafts and all but the last revision. Neither replayed a branch, so each
+developer had to fetch a rescue ref. With promotion, a whole primary's work can become orphans, and that is the common case.
+
+## Options
+
+| Option | For | Against |
+|---|---|---|
+| Only rows | Needs no log. Refs, reviews and comments name their record. | A row cannot show a deletion: a revoked token, a removed rule. The compiler cannot demand a decision for a new table. |
+| Only records | Exact, and an exhaustive switch covers each kind of change. | Fails if the log is trimmed, which happens when the primary's history is older than the retention. |
+| Evaluate the original commands again | Every rule is checked. | Commands are not stored, and new numbers and IDs would be issued. |
+| **Records, with rows converted to records** | One rescue at the primary; the rare path is only a reader. | The reader must follow new tables. |
+
+The last was built. The site converts a record to an `Orphan`, adding what only its copy knows: the last value of a setting, whether a
+revocation was undone, the revision that a comment names. The primary writes one record for each, with a marker of the hash.
+`ReviewRescueTest` runs each case from the log and from rows.
+
+## Decisions
+
+- **Stamps stay.** A stamp identifies a revision, comment or event in both histories, whose numbers can collide. The former rescue by
+  rows gave each copy a new stamp, and so needed a table of copies.
+- **A review is merged by events.** The first design adopted a version only if it followed the primary's directly. One unrelated write
+  at the primary, such as a label, would have turned all later revisions into rescue refs. Each event is now a compare-and-set against the
+  last event of its kind.
+- **One outcome for each record.** A record does not say whether its push was atomic, and a merge deletes its source in the same record.
+  Deciding each ref alone would delete the branch of a review whose merge was not kept.
+- **The version is compared, not only the ID,** so a branch that was changed and reset is not replayed.
+- **Restrictions go first, in a pass of their own.** Otherwise a push that preceded its branch's protection would be replayed, although the
+  branch is protected by the end of the same rescue.
+- **Settings are ordered by logical time.** A hash alone does not stop a lagging copy from repeating a purge: the copy that also has the
+  withdrawal sends nothing for the purge, so the purge has no marker.
+- **Markers are replicated.** The former table was site-local, and would have been lost at the next promotion.
+
+## Wrong guesses
+
+- Comparing a transfer by its catalog version failed for two histories of one stream, where both had a transfer at one version.
+  The whole row of the previous transfer is compared.
+- A project whose ID the primary had given to an account was recreated, but stayed empty: a rejoin visits only the primary's project IDs.
+  The catalog's rescue now rescues such copies itself.
+
+## Missing content
+
+A recovery asked its peers once for LFS objects, and never for the commits of revisions. `ContentRepairer` instead derives what is missing from
+the rows, after each snapshot, admission and election, and asks again with a growing delay. A stored list was not needed, and could
+itself be outdated. A lost revision is sent as an ordinary record that only stores objects, which needed no new transfer.
+Looking up every review ref in each advertisement would cost one index lookup for each revision and fetch, so the
+result is cached for each prune epoch. A branch with a lost commit stays advertised: hiding it would make a pruning mirror delete what may be the last copy.
