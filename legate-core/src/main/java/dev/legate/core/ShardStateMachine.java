@@ -28,6 +28,8 @@ import dev.legate.core.rescue.RescueContext;
 import dev.legate.core.review.LentReviews;
 import dev.legate.core.review.ReviewLoans;
 import dev.legate.core.site.Membership;
+import dev.legate.core.site.Promotions;
+import dev.legate.core.site.Rejoins;
 import dev.legate.core.stream.Divergence;
 import dev.legate.core.stream.LogRetention;
 import dev.legate.core.stream.LogView;
@@ -37,6 +39,7 @@ import dev.legate.core.stream.ProjectSnapshots;
 import dev.legate.core.stream.RecordParts;
 import dev.legate.core.stream.RecordReceiver;
 import dev.legate.core.stream.Records;
+import dev.legate.core.stream.Senders;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -108,6 +111,10 @@ public final class ShardStateMachine {
         Optional<Divergence> divergence =
             Divergence.find(new ProjectView(tables, site), command.getAcknowledge());
         if (divergence.isPresent()) {
+          // A rolled-back peer must not stop the project for the other sites.
+          if (divergence.get().origin().equals(command.getAcknowledge().getPeer())) {
+            throw new RefusedException(Code.STREAM_FAULT, divergence.get().description());
+          }
           return stopStream(
               buffer,
               command,
@@ -139,7 +146,11 @@ public final class ShardStateMachine {
       case FENCE_DELEGATIONS -> Delegations.raiseFence(tables, command);
       case CLEAR_STREAM_FAULT -> log.setStreamFault("", false);
       case PURGE_PROJECT -> LogRetention.purge(buffer, site, command);
-      case FREEZE_HISTORY -> log.setStreamFault(LogRetention.FROZEN_FAULT, /* rolledBack= */ true);
+      case ADOPT_HISTORY -> Rejoins.adoptHistory(tables, site, command);
+      case FENCE -> Promotions.storeFence(tables, site, command);
+      case PROMOTE -> {
+        return runHandler(tables, command, Promotions::promote);
+      }
       case DISCARD_HISTORY -> LogRetention.discardHistory(buffer, site, command);
       case RESCUE_ORPHANS -> {
         return rescueOrphans(tables, command);
@@ -148,9 +159,7 @@ public final class ShardStateMachine {
         return writeRecord(tables, command);
       }
     }
-    return accept(
-        List.of(),
-        command.hasPruneObjects() || command.hasPurgeProject() || command.hasDiscardHistory());
+    return accept(List.of(), command.hasPruneObjects() || command.hasPurgeProject());
   }
 
   private Outcome writeRecord(MutableTables tables, Command command) {
@@ -167,6 +176,7 @@ public final class ShardStateMachine {
   }
 
   private Outcome receiveRecord(MutableTables tables, Command command) {
+    Senders.requireAdopted(tables, site, command);
     Optional<ApplyRecord> delivery = RecordParts.assemble(tables, site, command.getApplyRecord());
     if (delivery.isEmpty()) {
       return accept(List.of(), false);
@@ -175,17 +185,12 @@ public final class ShardStateMachine {
     if (receiver.isDuplicate()) {
       return accept(List.of(), false);
     }
-    receiver.requireApplicable();
+    receiver.requireApplicable(command);
     requireCurrentPruneEpoch(new LogView(tables), command.getObjects());
     ProjectRecord record = receiver.record();
     Command.Builder response =
         newResponse(command, Math.max(command.getTimeMillis(), record.getTimeMillis()));
-    if (receiver.isFromRetiredSite()) {
-      return runHandler(
-          tables,
-          response.setActor(record.getActor()).setObjects(command.getObjects()).build(),
-          receiver::rescue);
-    }
+
     List<LoggedRecord> records = new ArrayList<>();
     records.add(receiver.apply(command.getObjects(), command.getArrivalMillis()));
     if (receiver.needsResponse()) {
@@ -223,12 +228,7 @@ public final class ShardStateMachine {
     ProjectSnapshots.install(buffer, site, command);
     MutableTables tables = new MutableTables(buffer, command.getProjectId());
     boolean mayRespond =
-        command.getInstallSnapshot().getLast()
-            && command.getInstallSnapshot().getMayRespond()
-            && new ProjectView(tables, site)
-                .findSite(site)
-                .filter(member -> !member.getRetired())
-                .isPresent();
+        command.getInstallSnapshot().getLast() && new ProjectView(tables, site).isAdmitted();
     Command response = newResponse(command, command.getTimeMillis()).build();
     return accept(
         mayRespond ? runHandler(tables, response, Membership::confirmClosed).records() : List.of(),
@@ -262,11 +262,8 @@ public final class ShardStateMachine {
                     || change.hasSite()
                     || change.hasEarlyRecord());
     ProjectView view = new ProjectView(buffer, site, command.getProjectId());
-    // A reopening ends with a change of a site, and a recovery with ADOPT_INCARNATION.
-    boolean endsRecovery = command.hasAdoptIncarnation() && !outcome.result().hasRefusal();
-    if (!(changesOwners || endsRecovery)
-        || command.getApplyRecord().getRecovering()
-        || view.isClosed()) {
+    // A reopening and an admission both end with a change of a site.
+    if (!changesOwners || !view.isAdmitted() || view.isClosed()) {
       return outcome;
     }
     List<LoggedRecord> records = new ArrayList<>(outcome.records());

@@ -127,6 +127,7 @@ public final class TestSite {
             logged ->
                 deliveries.add(
                     Command.newBuilder()
+                        .setSender(view().getEffectiveTerm().toBuilder().setSite(name))
                         .setApplyRecord(
                             ApplyRecord.newBuilder()
                                 .setSender(name)

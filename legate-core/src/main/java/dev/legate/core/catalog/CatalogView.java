@@ -18,6 +18,8 @@ import dev.legate.core.proto.RescueNotice;
 import dev.legate.core.proto.Revocation;
 import dev.legate.core.proto.SshKey;
 import dev.legate.core.proto.Team;
+import dev.legate.core.proto.Term;
+import dev.legate.core.stream.Streams;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BiConsumer;
@@ -36,9 +38,11 @@ public final class CatalogView {
     this.tables = view.tables();
   }
 
-  /** Returns the sequence number of the last applied record of the primary. */
+  /** Returns the sequence number of the primary's last applied record. A promotion raises it. */
   public long getVersion() {
-    return view.log().getAppliedSequence(view.state().getPrimary());
+    Term term = view.getTerm();
+    return view.log()
+        .getAppliedSequence(Streams.getNameOfIncarnation(term.getSite(), term.getIncarnation()));
   }
 
   public boolean isEmpty() {

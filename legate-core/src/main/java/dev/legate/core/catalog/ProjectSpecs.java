@@ -11,7 +11,6 @@ import dev.legate.core.proto.ProjectOrBuilder;
 import dev.legate.core.proto.ProjectSpec;
 import dev.legate.core.ref.Protection;
 import dev.legate.core.site.Membership;
-import dev.legate.core.site.Retirement;
 
 /**
  * Derives a project's specification from the catalog, and applies it in the project's shard, which
@@ -50,7 +49,7 @@ public final class ProjectSpecs {
     }
     Key key = Key.of(command.getIncarnation());
     if (spec.getVersion() < tables.find(APPLIED_VERSIONS, key).orElse(0L)) {
-      // The lists of sites only grow, so an outdated specification cannot undo a later one.
+      // An outdated list of sites cannot undo a later one.
       return command.toBuilder().setApplySpec(spec.toBuilder().clearClosed()).build();
     }
     tables.put(APPLIED_VERSIONS, key, spec.getVersion());
@@ -70,8 +69,8 @@ public final class ProjectSpecs {
 
   /** Emits the differences between the project and {@code spec}, so a repeat writes no record. */
   public static void applySpec(CommandContext context, ProjectSpec spec) {
-    // Retirements come first, because a reopening needs the confirmation of every active site.
-    spec.getRetiredSitesList().forEach(site -> Retirement.retire(context, site));
+    // Seals come first, because a reopening needs the confirmation of every active site.
+    Membership.sealEndedIncarnations(context, spec.getSites().getMembersList());
     if (spec.hasClosed()) {
       Membership.setClosed(context, spec.getClosed());
     }

@@ -85,6 +85,7 @@ public final class Delegations {
                     .setHomeSite(homeSite.equals(site) ? "" : homeSite)
                     .setEpoch(1)
                     .setSinceMillis(context.timeMillis())
+                    .setHolder(LeaseRows.selectHolder(view, site))
                     .setClaimed(true)));
   }
 

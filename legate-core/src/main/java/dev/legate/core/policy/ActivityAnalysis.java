@@ -5,7 +5,6 @@ import com.google.protobuf.ByteString;
 import dev.legate.core.ProjectView;
 import dev.legate.core.catalog.CatalogView;
 import dev.legate.core.lease.Scopes;
-import dev.legate.core.number.ReviewNumbers;
 import dev.legate.core.proto.Change;
 import dev.legate.core.proto.Lease;
 import dev.legate.core.proto.LocalMutation;
@@ -58,10 +57,7 @@ public final class ActivityAnalysis {
   /** Returns whether {@code record} can change a plan. */
   public static boolean isRelevant(ProjectRecord record) {
     return record.getChangesList().stream()
-            .anyMatch(change ->
-                change.getNumbers().hasConsumed()
-                    || change.getSite().hasIncarnation()
-                    || isBranchCreation(change))
+            .anyMatch(change -> change.getNumbers().hasConsumed() || isBranchCreation(change))
         || isManualGrant(record);
   }
 
@@ -69,8 +65,7 @@ public final class ActivityAnalysis {
     List<ReserveNumbers> refills = new ArrayList<>();
     for (SiteState site : view.state().getSitesList()) {
       if (!site.getRetired() && !site.getName().equals(view.site())) {
-        NumberReservations.planRefill(
-                ReviewNumbers.getLatestIncarnation(site), getRate(site.getName()))
+        NumberReservations.planRefill(site, getRate(site.getName()))
             .ifPresent(count ->
                 refills.add(
                     ReserveNumbers.newBuilder().setSite(site.getName()).setCount(count).build()));

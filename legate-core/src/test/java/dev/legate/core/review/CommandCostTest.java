@@ -17,6 +17,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.legate.core.CommandCosts;
 import dev.legate.core.LfsLocks;
+import dev.legate.core.TestFailovers;
 import dev.legate.core.TestSite;
 import dev.legate.core.TwoSiteFixture;
 import dev.legate.core.mergequeue.MergeQueueView;
@@ -33,11 +34,14 @@ import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.proto.Review;
 import dev.legate.core.proto.ReviewCommand;
 import dev.legate.core.proto.ReviewEdit;
+import dev.legate.core.proto.SiteState;
 import dev.legate.core.proto.StoredFile;
+import dev.legate.core.proto.Term;
 import dev.legate.core.proto.TrimLog;
 import dev.legate.core.proto.UploadedCommit;
 import dev.legate.core.proto.Verdict;
 import dev.legate.core.proto.WriteStamp;
+import dev.legate.core.site.Incarnations;
 import dev.legate.core.stream.ProjectSnapshots;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -66,6 +70,7 @@ class CommandCostTest extends TwoSiteFixture {
             KindCase.STORE_RECORD_PART,
             KindCase.TRIM_LOG,
             KindCase.PURGE_PROJECT,
+            KindCase.ADMIT_SITE,
             KindCase.DISCARD_HISTORY,
             KindCase.INSTALL_SNAPSHOT,
             KindCase.PLACEMENT_STEP));
@@ -142,6 +147,7 @@ class CommandCostTest extends TwoSiteFixture {
     for (int index = 0; index < 11_000; index++) {
       bangalore.accept(bangalore.buildUpload());
     }
+    TestFailovers.sealSite(bangalore, frankfurt);
     Command.Builder step =
         Command.newBuilder().setDiscardHistory(bangalore.view().log().getApplied());
 
@@ -276,11 +282,11 @@ class CommandCostTest extends TwoSiteFixture {
       measure(command -> command.setSkipNumbersThrough(5000));
       measure(command -> command.getWriteSettingBuilder().setKey("webhook/1"));
       measure(command -> command.getWriteDraftBuilder().getDraftBuilder().setBody("Draft"));
-      measure(command -> command.setAdoptIncarnation(true));
+
       measure(command ->
           command.setAttemptId("attempt").getRequestStepBuilder().setCloseWithReason("canceled"));
       measure(command -> command.setExpireRequests(true));
-      costs.measure(frankfurt, Command.newBuilder().setFreezeHistory(true));
+
       measure(command -> command.setClearStreamFault(true));
       measure(command -> {
         Orphan.Builder orphan =
@@ -315,6 +321,19 @@ class CommandCostTest extends TwoSiteFixture {
       costs.measure(bangalore, early);
       measure(command -> command.setApplySpec(ProjectSpec.newBuilder().setClosed(true)));
       costs.measure(frankfurt, Command.newBuilder().setRetireSite(bangalore.name));
+      bangalore.incarnation = Incarnations.FIRST;
+      costs.measure(
+          frankfurt,
+          Command.newBuilder()
+              .setSealSite(
+                  SiteState.newBuilder()
+                      .setName(bangalore.name)
+                      .setJoiningIncarnation(bangalore.incarnation)));
+      costs.measure(
+          bangalore, Command.newBuilder().setAdoptHistory(bangalore.view().log().getApplied()));
+      Term term = TestFailovers.createTerm(frankfurt, Incarnations.FIRST);
+      costs.measure(frankfurt, TestFailovers.buildFence(term));
+      costs.measure(frankfurt, TestFailovers.buildPromotion(frankfurt, term));
     }
 
     private void measureOnReview(Consumer<ReviewCommand.Builder> setKind) {

@@ -5,6 +5,7 @@ import static dev.legate.core.review.ReviewCommands.buildQueuedVote;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.legate.core.LocalEntries;
+import dev.legate.core.TestFailovers;
 import dev.legate.core.TestSite;
 import dev.legate.core.TwoSiteFixture;
 import dev.legate.core.kv.MemoryStore;
@@ -103,10 +104,7 @@ class DraftRestoreTest extends TwoSiteFixture {
 
   private void restoreReplica(MemoryStore backup) {
     bangalore.store = backup.copy();
-    for (Command.Builder delivery : frankfurt.buildDeliveries(bangalore)) {
-      delivery.getApplyRecordBuilder().setRecovering(true);
-      bangalore.accept(delivery);
-    }
+    TestFailovers.rejoinSite(bangalore, frankfurt);
   }
 
   private Command.Builder buildWrite(ReviewDraft draft) {

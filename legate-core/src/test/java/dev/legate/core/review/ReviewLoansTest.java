@@ -9,6 +9,7 @@ import static dev.legate.core.review.ReviewCommands.buildMerge;
 import static dev.legate.core.review.ReviewCommands.buildVote;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.legate.core.TestFailovers;
 import dev.legate.core.TestSite;
 import dev.legate.core.TwoSiteFixture;
 import dev.legate.core.kv.Key;
@@ -49,19 +50,12 @@ class ReviewLoansTest extends TwoSiteFixture {
   }
 
   @Test
-  void loanThatReturnsAfterTheAdoptionEndsWithTheRecovery() {
-    Command.Builder adoption = Command.newBuilder().setIncarnation(1).setAdoptIncarnation(true);
-    bangalore.accept(adoption);
+  void loanThatReturnsBeforeARejoinEnds() {
     frankfurt.accept(
         Command.newBuilder()
             .setPlaceScopes(ScopeList.newBuilder().addScopes(Scopes.ofReview(number))));
-    for (Command.Builder delivery : frankfurt.buildDeliveries(bangalore)) {
-      delivery.getApplyRecordBuilder().setRecovering(true);
-      bangalore.accept(delivery);
-    }
-    assertThat(getReview(bangalore).hasLoan()).isTrue();
 
-    bangalore.accept(adoption);
+    TestFailovers.rejoinSite(bangalore, frankfurt);
 
     assertThat(getReview(bangalore).hasLoan()).isFalse();
   }

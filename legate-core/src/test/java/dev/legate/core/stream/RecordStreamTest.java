@@ -3,6 +3,7 @@ package dev.legate.core.stream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.legate.core.ShardView;
+import dev.legate.core.TestFailovers;
 import dev.legate.core.TestSite;
 import dev.legate.core.TwoSiteFixture;
 import dev.legate.core.kv.MemoryStore;
@@ -12,6 +13,7 @@ import dev.legate.core.proto.ProjectRecord;
 import dev.legate.core.proto.ProjectSnapshotChunk;
 import dev.legate.core.proto.ProjectSpec;
 import dev.legate.core.proto.RefHistoryEntry;
+import dev.legate.core.proto.RefState;
 import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.proto.TrimLog;
 import dev.legate.core.proto.VersionVector;
@@ -99,12 +101,13 @@ class RecordStreamTest extends TwoSiteFixture {
     frankfurt.accept(Command.newBuilder().setRetireSite("bangalore"));
     frankfurt.accept(frankfurt.buildPush("bangalore/a", 3));
 
-    bangalore.deliverTo(frankfurt);
+    TestFailovers.rejoinSite(bangalore, frankfurt);
 
     assertThat(frankfurt.view().refs().getObjectId("refs/heads/bangalore/a"))
         .isEqualTo(TestSite.formatId(3));
-    assertThat(frankfurt.view().refs().getObjectId("refs/rescue/bangalore/heads/bangalore/a"))
-        .isEqualTo(TestSite.formatId(2));
+    assertThat(frankfurt.view().refs().list("refs/rescue/bangalore/"))
+        .extracting(RefState::getObjectId)
+        .containsExactly(TestSite.formatId(2));
   }
 
   @Test
@@ -132,9 +135,7 @@ class RecordStreamTest extends TwoSiteFixture {
         Command.newBuilder()
             .setInstallSnapshot(
                 ProjectSnapshots.readChunk(
-                        frankfurt.view(), frankfurt.view().log().getApplied(), null, 1 << 20)
-                    .toBuilder()
-                    .setMayRespond(true)));
+                    frankfurt.view(), frankfurt.view().log().getApplied(), null, 1 << 20)));
     bangalore.deliverTo(frankfurt);
 
     assertThat(frankfurt.view().isClosedEverywhere()).isTrue();
@@ -266,7 +267,7 @@ class RecordStreamTest extends TwoSiteFixture {
     frankfurt.accept(early);
 
     bangalore.store = backup;
-    frankfurt.deliverTo(bangalore);
+    TestFailovers.rejoinSite(bangalore, frankfurt);
 
     assertThat(bangalore.view().isFinal("bangalore", sequence))
         .as("final after the restore")
@@ -275,14 +276,13 @@ class RecordStreamTest extends TwoSiteFixture {
       LogView log = site.view().log();
       assertThat(
               EarlyRecords.listWithUndelivered(
-                  site.view(), log.find(log.state().getPosition()).orElseThrow().record()))
+                  site.view(), log.find(log.state().getPosition() - 2).orElseThrow().record()))
           .extracting(ProjectRecord::getOrigin)
           .containsExactly("frankfurt", "bangalore");
     }
-    bangalore.accept(bangalore.buildPush("bangalore/later", 4));
-    assertThat(bangalore.accept(bangalore.buildPush("bangalore/later", 5)).getSequence())
-        .isEqualTo(sequence);
-    assertThat(bangalore.view().isFinal("bangalore", sequence)).isFalse();
+    long laterSequence = bangalore.accept(bangalore.buildPush("bangalore/later", 4)).getSequence();
+    assertThat(laterSequence).isGreaterThan(sequence);
+    assertThat(bangalore.view().isFinal("bangalore", laterSequence)).isFalse();
   }
 
   @Test
@@ -290,16 +290,16 @@ class RecordStreamTest extends TwoSiteFixture {
     Command.Builder outdated =
         Command.newBuilder().setDiscardHistory(bangalore.view().log().getApplied());
     bangalore.accept(bangalore.buildPush("bangalore/topic", 2));
-    bangalore.accept(Command.newBuilder().setFreezeHistory(true));
-    bangalore.expectRefusal(bangalore.buildPush("bangalore/topic", 3), Code.STREAM_FAULT);
+    TestFailovers.sealSite(bangalore, frankfurt);
+    bangalore.expectRefusal(bangalore.buildPush("bangalore/topic", 3), Code.UNAVAILABLE);
     bangalore.expectRefusal(outdated, Code.CONFLICT);
+
     Command.Builder discard =
         Command.newBuilder().setDiscardHistory(bangalore.view().log().getApplied());
-
     bangalore.accept(discard);
-
     assertThat(bangalore.view().exists()).isFalse();
     assertThat(new ShardView(bangalore.store).listStoppedProjects()).isEmpty();
+
     frankfurt.buildDeliveries(bangalore).forEach(bangalore::accept);
     bangalore.expectRefusal(discard, Code.CONFLICT);
     assertThat(bangalore.view().refs().list("")).isEqualTo(frankfurt.view().refs().list(""));

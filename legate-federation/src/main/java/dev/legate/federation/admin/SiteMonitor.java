@@ -20,6 +20,7 @@ import dev.legate.federation.proto.LinkState;
 import dev.legate.federation.proto.NodeReport;
 import dev.legate.federation.proto.OutboxTotals;
 import dev.legate.federation.proto.ReportRequest;
+import dev.legate.federation.proto.SiteReport;
 import dev.legate.federation.site.LocalSite;
 import dev.legate.federation.site.Topology;
 import dev.legate.federation.stream.StreamScheduler;
@@ -83,7 +84,12 @@ public final class SiteMonitor {
     this.meters = meters;
     this.reporter = new NodeReporter(site, cluster, clock, links, streams, meters);
     this.queries = new ShardQueries<>(site, cluster, REPORT, SHARD_TIMEOUT, reporter::createReport);
-    Gauge.builder("legate.site.replaced", () -> site.describeReplacement().isPresent() ? 1 : 0)
+    Gauge.builder(
+            "legate.site.detached",
+            () -> site.getRole().state() == SiteReport.State.DETACHED ? 1 : 0)
+        .register(meters);
+    Gauge.builder("legate.site.conflicts", () -> site.getRole().conflictingSites().size())
+        .description("Sites that this site has sealed, and that have sealed it in turn")
         .register(meters);
   }
 
@@ -106,8 +112,7 @@ public final class SiteMonitor {
     return new SiteStatus(
         site.name(),
         topology.isPrimary(),
-        site.isRecovering(),
-        site.describeReplacement(),
+        site.getRole(),
         topology.listPeers().stream()
             .map(peer -> describePeer(peer, nodeReports, shardReports))
             .toList(),

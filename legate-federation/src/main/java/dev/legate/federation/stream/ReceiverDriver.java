@@ -122,28 +122,6 @@ final class ReceiverDriver implements ReceiverEnvironment {
   }
 
   @Override
-  public boolean isRecovering() {
-    return site.isRecovering();
-  }
-
-  @Override
-  public boolean isRecoveringStale() {
-    return log.catalog().local().find(LocalSite.RESTORED_KEY).isPresent() || site.isRecovering();
-  }
-
-  @Override
-  public boolean isRecoveringWithoutCatalog() {
-    return site.topology().isPrimary()
-        && !log.catalog().log().state().getStreamFault().isEmpty()
-        && site.isRecovering();
-  }
-
-  @Override
-  public boolean isRetired(String peer) {
-    return site.topology().listRetiredSites().contains(peer);
-  }
-
-  @Override
   public boolean isPurged(long projectId) {
     return site.isPurged(projectId);
   }

@@ -14,6 +14,7 @@ import dev.legate.core.proto.Refusal.Detail;
 import dev.legate.core.proto.StreamHead;
 import dev.legate.core.proto.VersionVector;
 import dev.legate.core.routing.RoutingStep;
+import dev.legate.core.stream.Streams;
 import dev.legate.core.stream.VersionVectors;
 import dev.legate.federation.SiteMethod;
 import dev.legate.federation.proto.CallRequest;
@@ -105,11 +106,12 @@ final class Forward {
   /** Selects the command's own record, unless it wrote none or that record was delivered early. */
   private static VersionVector selectRecords(CommandResult result, VersionVector ownerApplied) {
     return result.getSequence() == 0
-            || result.getSequence() > VersionVectors.getSequence(ownerApplied, result.getSite())
+            || !VersionVectors.covers(ownerApplied, result.getSite(), result.getSequence())
         ? ownerApplied
         : VersionVector.newBuilder()
             .putHeads(
-                result.getSite(), StreamHead.newBuilder().setSequence(result.getSequence()).build())
+                Streams.getName(result.getSite(), result.getSequence()),
+                StreamHead.newBuilder().setSequence(result.getSequence()).build())
             .build();
   }
 }

@@ -12,6 +12,7 @@ import dev.legate.core.RefusedException;
 import dev.legate.core.proto.Attempt;
 import dev.legate.core.proto.CommandResult;
 import dev.legate.core.proto.LogState;
+import dev.legate.core.proto.Refusal;
 import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.routing.Routing;
 import dev.legate.core.stream.VersionVectors;
@@ -29,6 +30,7 @@ import dev.legate.federation.stream.EarlyDelivery;
 import dev.legate.storage.scheduler.Scheduler;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.LongPredicate;
 
 /**
  * Calls between sites that are ordered with a project's streams: the callee first applies what the
@@ -53,6 +55,7 @@ public final class SiteCalls {
   private final SiteTransport transport;
   private final CallOrdering ordering;
   private final ProjectWatcher watcher;
+  private final LongPredicate servesProject;
   private final ReplyRecords replyRecords;
   private final RelayProgress relayProgress;
   private final MethodTable methods = new MethodTable();
@@ -64,7 +67,9 @@ public final class SiteCalls {
       Scheduler scheduler,
       SiteTransport transport,
       CallOrdering ordering,
-      ProjectWatcher watcher) {
+      ProjectWatcher watcher,
+      LongPredicate servesProject) {
+    this.servesProject = servesProject;
     this.site = site;
     this.cluster = cluster;
     this.config = config;
@@ -184,11 +189,23 @@ public final class SiteCalls {
       throw new RefusedException(
           Code.FORBIDDEN, "%s cannot call on behalf of %s".formatted(sender, request.getCaller()));
     }
+    if (!site.isSettled() && !servesProject.test(projectId)) {
+      // A thrown refusal would only make the caller try another node.
+      return CallResponse.newBuilder()
+          .setRefusal(
+              Refusal.newBuilder()
+                  .setCode(Code.UNAVAILABLE)
+                  .setMessage("%s has yet to receive the project".formatted(site.name())))
+          .build();
+    }
     if (!watcher.awaitCondition(
         projectId,
         config.progressTimeout().dividedBy(4),
         view -> VersionVectors.covers(view.log().getApplied(), request.getAfter()))) {
-      return reportMissingRecords(projectId, request);
+      // The caller repeats the call while the count falls.
+      return CallResponse.newBuilder()
+          .setMissingRecordCount(watcher.countMissing(projectId, request.getAfter()))
+          .build();
     }
     Optional<ReadKeys> uncovered = ordering.findUncoveredReads(projectId, request);
     if (uncovered.isPresent()) {
@@ -213,24 +230,6 @@ public final class SiteCalls {
     } catch (RefusedException e) {
       throw new OutcomeUnknownException("the project became unavailable after the call", e);
     }
-  }
-
-  /**
-   * The caller repeats the call while the count falls. A recovering site lacks all records since
-   * its backup, so it refuses instead.
-   */
-  private CallResponse reportMissingRecords(long projectId, CallRequest request) {
-    if (site.isRecovering()) {
-      try {
-        site.requireReadable();
-      } catch (RefusedException e) {
-        // A thrown refusal would only make the caller try another node.
-        return CallResponse.newBuilder().setRefusal(e.getRefusal()).build();
-      }
-    }
-    return CallResponse.newBuilder()
-        .setMissingRecordCount(watcher.countMissing(projectId, request.getAfter()))
-        .build();
   }
 
   /**

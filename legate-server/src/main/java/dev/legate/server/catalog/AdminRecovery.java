@@ -10,6 +10,7 @@ import dev.legate.core.proto.Account;
 import dev.legate.core.proto.Actor;
 import dev.legate.core.proto.Refusal.Code;
 import dev.legate.federation.Federation;
+import dev.legate.federation.proto.SiteReport;
 import dev.legate.server.auth.Catalog;
 import dev.legate.server.auth.LocalSuspensions;
 import dev.legate.server.auth.TokenScope;
@@ -61,8 +62,8 @@ public final class AdminRecovery {
   }
 
   Empty checkLogin(String login) {
-    // A recovery in progress can still bring an administrator who is newer than the backup.
-    if (!federation.isRecovering()) {
+    // A promotion can still bring an administrator who is newer than the backup.
+    if (federation.getRole().state() == SiteReport.State.SERVING) {
       var _ = requireActiveAdmin(login);
     }
     return Empty.getDefaultInstance();

@@ -12,6 +12,7 @@ import dev.legate.core.proto.Command;
 import dev.legate.core.proto.LocalMutation;
 import dev.legate.core.proto.ProjectRecord;
 import dev.legate.core.stream.EarlyRecords;
+import dev.legate.core.stream.Streams;
 import dev.legate.federation.Federation;
 import dev.legate.server.webhook.proto.ActivePeriod;
 import dev.legate.server.webhook.proto.StartPoint;
@@ -69,8 +70,8 @@ public final class StartPoints {
                 && id.timeMillis() <= period.getEndMillis())) {
       return false;
     }
-    return (point.containsSequences(id.origin())
-            && id.sequence() <= point.getSequencesOrThrow(id.origin()))
+    return id.sequence()
+            <= point.getSequencesOrDefault(Streams.getName(id.origin(), id.sequence()), -1)
         || point.getEarlyRecordsList().contains(formatId(id));
   }
 
