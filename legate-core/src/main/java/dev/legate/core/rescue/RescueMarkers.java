@@ -1,5 +1,7 @@
 package dev.legate.core.rescue;
 
+import java.util.List;
+
 import dev.legate.core.ChangeContext;
 import dev.legate.core.CommandContext;
 import dev.legate.core.ProjectView;

@@ -179,7 +179,14 @@ public final class PromotionService {
     }
   }
 
-  private void requireCompatible(SiteReport self, String name, SiteReport other) {
+private void requireCompatible(SiteReport self, String name, SiteReport other) {
+findObstacle(site.name(), self, name, other).ifPresent(obstacle -> {
+throw new RefusedException(Code.CONFLICT, "%s %s with --lost".formatted(name, obstacle));
+});
+}
+
+  /** Returns why {@code candidate} cannot be promoted unless the site {@code name} is lost. */
+public static Optional<String> findObstacle(String candidate, SiteReport self, String name, SiteReport other) {
     String obstacle = "";
     if (other.getState() == SiteReport.State.STARTING) {
       obstacle = "has not confirmed its disks; run `legate site confirm-disks` there, or name it";
@@ -190,17 +197,15 @@ public final class PromotionService {
     } else if (other.getAdmitted() && other.getReceiver().getRetired()) {
       obstacle =
           "has sealed %s; rejoin it at the primary instead, or name %s"
-              .formatted(site.name(), name);
+              .formatted(candidate, name);
     } else if (other.getState() == SiteReport.State.SERVING
         && self.getState() == SiteReport.State.REJOINING) {
       obstacle =
           "has every project, and %s is still rejoining; promote it instead, or name it"
-              .formatted(site.name());
+              .formatted(candidate);
     }
-    if (!obstacle.isEmpty()) {
-      throw new RefusedException(Code.CONFLICT, "%s %s with --lost".formatted(name, obstacle));
-    }
-  }
+    return Optional.of(obstacle).filter(text -> !text.isEmpty());
+}
 
   private int beginPromotion(
       SiteReport self, Collection<SiteReport> others, Set<String> lostSites) {

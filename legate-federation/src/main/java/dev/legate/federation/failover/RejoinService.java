@@ -169,12 +169,15 @@ public final class RejoinService {
     return Int32Value.of(incarnation);
   }
 
-  private void requireReplaceable(SiteReport self, Term term, boolean sealed, boolean replace) {
-    boolean callerSealed =
-        self.getReceiver().getRetired()
-            && (!sealed || !Incarnations.isAfter(term.getIncarnation(), 0));
-    if (callerSealed || (!sealed && !self.getTerm().equals(term))) {
-      throw new RefusedException(
+  /** Returns whether a serving site must refuse to rejoin the primary of {@code term}. */
+public static boolean followsOtherPrimary(SiteReport self, Term term, boolean sealed) {
+boolean callerSealed = self.getReceiver().getRetired() && (!sealed || !Incarnations.isAfter(term.getIncarnation(), 0));
+return callerSealed || (!sealed && !self.getTerm().equals(term));
+}
+
+private void requireReplaceable(SiteReport self, Term term, boolean sealed, boolean replace) {
+if (followsOtherPrimary(self, term, sealed)) {
+throw new RefusedException(
           Code.FORBIDDEN,
           "%s follows the primary %s, and not %s"
               .formatted(site.name(), self.getTerm().getSite(), term.getSite()));

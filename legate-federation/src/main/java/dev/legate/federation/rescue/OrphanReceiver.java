@@ -1,5 +1,7 @@
 package dev.legate.federation.rescue;
 
+import java.util.List;
+
 import static dev.legate.core.ProjectView.CATALOG_ID;
 import static dev.legate.core.RefusedException.requireAccepted;
 import static java.util.stream.Collectors.toSet;

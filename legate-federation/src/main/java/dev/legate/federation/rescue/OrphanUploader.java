@@ -1,5 +1,10 @@
 package dev.legate.federation.rescue;
 
+import dev.legate.federation.link.SiteTransport.Callers;
+import dev.legate.federation.SiteMethod;
+import com.google.protobuf.StringValue;
+import static dev.legate.core.ProjectView.CATALOG_ID;
+
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Empty;

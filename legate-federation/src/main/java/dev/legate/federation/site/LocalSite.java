@@ -75,16 +75,8 @@ public final class LocalSite {
 
   private Topology loadTopology(ProjectView catalog) {
     synchronized (this) {
-      SiteIdentity identity = Identities.read(catalog);
-      // A joining site replays the catalog from a time when it was not a member.
-      boolean member = catalog.exists();
-      Term term = member ? catalog.getEffectiveTerm() : topology.term();
-      if (identity.hasRejoin() && !catalog.isAdmitted(identity.getFirstIncarnation())) {
-        term = identity.getRejoin();
-      }
-      topology =
-          new Topology(name(), term, member ? catalog.state().getSitesList() : topology.members());
-      return topology;
+      topology = topology.update(catalog, Identities.read(catalog));
+return topology;
     }
   }
 
@@ -153,7 +145,7 @@ public final class LocalSite {
             .build();
   }
 
-  private static SiteReport.State selectState(DiskStatus.State disks, SiteIdentity identity) {
+  public static SiteReport.State selectState(DiskStatus.State disks, SiteIdentity identity) {
     return switch (disks) {
       case CHECKING, UNCONFIRMED -> SiteReport.State.STARTING;
       case OUTDATED -> SiteReport.State.DETACHED;

@@ -1,5 +1,8 @@
 package dev.legate.federation.site;
 
+import dev.legate.core.ProjectView;
+import dev.legate.federation.proto.SiteIdentity;
+
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.primitives.Ints;
@@ -34,7 +37,18 @@ public record Topology(String site, Term term, List<SiteState> members) {
             .toList());
   }
 
-  public String getPrimary() {
+  /** Returns the topology that {@code catalog} describes, or this one while it describes none. */
+public Topology update(ProjectView catalog, SiteIdentity identity) {
+// A joining site replays the catalog from a time when it was not a member.
+boolean member = catalog.exists();
+Term next = member ? catalog.getEffectiveTerm() : term;
+if (identity.hasRejoin() && !catalog.isAdmitted(identity.getFirstIncarnation())) {
+next = identity.getRejoin();
+}
+return new Topology(site, next, member ? catalog.state().getSitesList() : members);
+}
+
+public String getPrimary() {
     return term.getSite();
   }
 

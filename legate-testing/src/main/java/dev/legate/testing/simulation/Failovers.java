@@ -1,5 +1,12 @@
 package dev.legate.testing.simulation;
 
+import java.util.function.Consumer;
+import java.util.Random;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.TreeSet;
+import static dev.legate.core.ProjectView.CATALOG_ID;
+
 /**
  * Random disasters and operator commands, including unwise ones: a site that is named as lost keeps
  * running, and several sites can be promoted at once. It has its own random numbers.

@@ -1,5 +1,15 @@
 package dev.legate.testing.simulation;
 
+import dev.legate.core.proto.AccessToken;
+import dev.legate.core.catalog.CatalogView;
+import dev.legate.core.proto.CommandResult;
+import java.util.Comparator;
+import dev.legate.core.site.Incarnations;
+import dev.legate.core.stream.LogView;
+import java.util.Optional;
+import dev.legate.core.proto.Term;
+import static dev.legate.core.ProjectView.CATALOG_ID;
+
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.legate.core.Outcome;
 import dev.legate.core.ReadSets;

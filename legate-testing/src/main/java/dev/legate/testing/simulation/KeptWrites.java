@@ -1,5 +1,21 @@
 package dev.legate.testing.simulation;
 
+import dev.legate.core.catalog.CatalogView;
+import dev.legate.core.proto.Change;
+import dev.legate.core.status.MissedStatuses;
+import java.util.Optional;
+import dev.legate.core.proto.ProjectRecord;
+import dev.legate.core.ProjectView;
+import dev.legate.core.proto.RefChange;
+import dev.legate.core.ref.RefNames;
+import dev.legate.core.ref.RefView;
+import dev.legate.core.proto.Review;
+import dev.legate.core.proto.ReviewChange;
+import dev.legate.core.review.ReviewView;
+import dev.legate.core.review.Reviews;
+import dev.legate.core.proto.Revision;
+import dev.legate.core.stream.VersionVectors;
+
 /** Looks for the content of an acknowledged record in a site's rows, whether applied or rescued. */
 final class KeptWrites {
   private KeptWrites() {}

@@ -1,5 +1,10 @@
 package dev.legate.testing.simulation;
 
+import java.util.ArrayList;
+import com.google.common.collect.Iterables;
+import java.util.Optional;
+import java.util.function.Predicate;
+
 import dev.legate.core.proto.Change;
 import dev.legate.core.proto.ProjectRecord;
 import dev.legate.core.proto.ReviewResult;

@@ -1,5 +1,11 @@
 package dev.legate.testing.simulation;
 
+import dev.legate.federation.site.Identities;
+import java.util.LinkedHashSet;
+import java.util.function.Predicate;
+import com.google.common.collect.Sets;
+import static dev.legate.core.ProjectView.CATALOG_ID;
+
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.hash.HashCode;

@@ -1,5 +1,9 @@
 package dev.legate.testing.simulation;
 
+import dev.legate.federation.site.Identities;
+import dev.legate.core.number.ReviewNumbers;
+import static dev.legate.core.ProjectView.CATALOG_ID;
+
 import com.google.common.hash.HashCode;
 import dev.legate.core.ProjectView;
 import dev.legate.core.ShardView;

@@ -1,5 +1,7 @@
 package dev.legate.testing.simulation;
 
+import dev.legate.core.proto.ScopeList;
+
 import static dev.legate.core.RefusedException.requireAccepted;
 import static dev.legate.testing.simulation.SimulatedSite.PROJECT_ID;
 

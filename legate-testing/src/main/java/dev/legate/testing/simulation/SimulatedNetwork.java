@@ -1,5 +1,7 @@
 package dev.legate.testing.simulation;
 
+import java.util.function.BooleanSupplier;
+
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;

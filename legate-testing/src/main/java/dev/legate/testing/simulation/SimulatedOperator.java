@@ -1,5 +1,19 @@
 package dev.legate.testing.simulation;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import java.util.stream.Collectors;
+import dev.legate.core.proto.Command;
+import java.util.Comparator;
+import dev.legate.core.site.Incarnations;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Predicate;
+import dev.legate.federation.site.SealReports;
+import java.util.Set;
+import dev.legate.federation.proto.SiteReport;
+import java.util.TreeSet;
+import static dev.legate.core.ProjectView.CATALOG_ID;
+
 /** The operator's commands, and the background work of each site that carries them out. */
 record SimulatedOperator(Installation installation, Predicate<SimulatedNetwork.Route> isDelivered) {
   private static final int MAX_RECOVERY_ROUND_COUNT = 12;

@@ -1,5 +1,29 @@
 package dev.legate.testing.simulation;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import dev.legate.core.proto.Refusal.Code;
+import dev.legate.core.proto.Command;
+import dev.legate.core.proto.CommandResult;
+import dev.legate.core.proto.Fence;
+import com.google.common.primitives.Ints;
+import java.util.List;
+import dev.legate.core.proto.LogState;
+import dev.legate.core.stream.LogView;
+import java.util.Optional;
+import java.util.function.Predicate;
+import dev.legate.core.proto.Promote;
+import dev.legate.federation.proto.Promotion;
+import dev.legate.federation.failover.PromotionService;
+import java.util.Set;
+import dev.legate.federation.proto.SiteIdentity;
+import dev.legate.federation.proto.SiteReport;
+import dev.legate.core.proto.SiteState;
+import dev.legate.core.proto.Term;
+import java.util.TreeSet;
+import dev.legate.core.proto.VersionVector;
+import dev.legate.core.stream.VersionVectors;
+import static dev.legate.core.ProjectView.CATALOG_ID;
+
 import static dev.legate.testing.simulation.SimulatedSite.PROJECT_ID;
 
 /**

@@ -1,5 +1,33 @@
 package dev.legate.testing.simulation;
 
+import dev.legate.core.proto.AdmitSite;
+import java.util.ArrayList;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import dev.legate.core.proto.Command;
+import dev.legate.core.proto.CommandResult;
+import dev.legate.federation.failover.Copies;
+import dev.legate.core.rescue.Fork;
+import com.google.common.primitives.Ints;
+import java.util.List;
+import com.google.common.collect.Lists;
+import dev.legate.core.proto.Orphan;
+import dev.legate.core.proto.OrphanBatch;
+import dev.legate.core.rescue.Orphans;
+import java.util.function.Predicate;
+import dev.legate.federation.proto.ProjectCopy;
+import dev.legate.core.ProjectView;
+import dev.legate.federation.failover.RejoinService;
+import dev.legate.federation.proto.RejoinStep;
+import dev.legate.federation.failover.RejoinSteps;
+import dev.legate.core.rescue.Rescue;
+import dev.legate.federation.site.SealReports;
+import dev.legate.core.ShardView;
+import dev.legate.federation.proto.SiteIdentity;
+import dev.legate.federation.proto.SiteReport;
+import dev.legate.core.proto.SiteState;
+import dev.legate.core.proto.Term;
+import static dev.legate.core.ProjectView.CATALOG_ID;
+
 import static dev.legate.testing.simulation.SimulatedSite.PROJECT_ID;
 
 /**

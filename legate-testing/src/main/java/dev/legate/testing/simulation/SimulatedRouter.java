@@ -1,5 +1,7 @@
 package dev.legate.testing.simulation;
 
+import java.util.function.BooleanSupplier;
+
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.legate.core.proto.Command;
 import dev.legate.core.proto.CommandResult;

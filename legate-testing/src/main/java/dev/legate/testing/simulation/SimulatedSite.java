@@ -1,5 +1,17 @@
 package dev.legate.testing.simulation;
 
+import dev.legate.cluster.witness.DiskStatus;
+import dev.legate.federation.site.Identities;
+import dev.legate.core.site.Incarnations;
+import java.util.List;
+import dev.legate.federation.site.LocalSite;
+import dev.legate.core.proto.LogState;
+import dev.legate.core.stream.LogView;
+import dev.legate.federation.proto.SiteIdentity;
+import dev.legate.federation.proto.SiteReport;
+import dev.legate.core.proto.Term;
+import static dev.legate.core.ProjectView.CATALOG_ID;
+
 import dev.legate.federation.failover.Copies;
 import dev.legate.federation.site.Topology;
 import com.google.common.hash.HashCode;
@@ -16,7 +28,6 @@ import dev.legate.core.kv.WriteBuffer;
 import dev.legate.core.proto.Command;
 import dev.legate.core.proto.SiteState;
 import dev.legate.core.proto.VersionVector;
-import dev.legate.core.site.Retirement;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Random;

@@ -1,5 +1,7 @@
 package dev.legate.testing.simulation;
 
+import static dev.legate.core.ProjectView.CATALOG_ID;
+
 import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
 import dev.legate.core.proto.ApplyEarly;

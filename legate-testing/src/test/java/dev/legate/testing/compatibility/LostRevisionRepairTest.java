@@ -1,5 +1,25 @@
 package dev.legate.testing.compatibility;
 
+import com.google.protobuf.ByteString;
+import dev.legate.core.proto.Command;
+import java.io.IOException;
+import java.util.List;
+import dev.legate.core.proto.LogState;
+import java.nio.file.Path;
+import dev.legate.core.ProjectView;
+import dev.legate.core.RefusedException;
+import dev.legate.core.ShardStateMachine;
+import dev.legate.testing.client.StockGit;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.Test;
+import dev.legate.testing.cluster.TestCluster;
+import dev.legate.testing.cluster.TestNode;
+import dev.legate.testing.cluster.TestProject;
+import dev.legate.testing.cluster.TestSite;
+import dev.legate.testing.cluster.TestUser;
+import dev.legate.core.kv.WriteBuffer;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import static dev.legate.testing.federation.Conditions.waitUntil;
 
 /** An earlier release could prune the commit of a review's revision. */

@@ -1,5 +1,17 @@
 package dev.legate.testing.federation;
 
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import dev.legate.cli.client.RestClient;
+import org.junit.jupiter.api.Test;
+import dev.legate.testing.cluster.TestCluster;
+import dev.legate.testing.cluster.TestProject;
+import dev.legate.testing.cluster.TestSite;
+import dev.legate.testing.cluster.TestUser;
+import dev.legate.testing.benchmark.federation.TrackedBranch;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import static dev.legate.testing.federation.Rollbacks.healAndRejoin;
 import static dev.legate.testing.federation.Rollbacks.rollBackUnnoticed;
 import static dev.legate.testing.federation.Rollbacks.saveDisk;

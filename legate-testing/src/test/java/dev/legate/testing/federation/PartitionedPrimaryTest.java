@@ -1,5 +1,20 @@
 package dev.legate.testing.federation;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import java.util.List;
+import java.util.Map;
+import java.nio.file.Path;
+import dev.legate.cli.client.RestClient;
+import dev.legate.testing.client.StockGit;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.Test;
+import dev.legate.testing.cluster.TestCluster;
+import dev.legate.testing.cluster.TestProject;
+import dev.legate.testing.cluster.TestSite;
+import dev.legate.testing.cluster.TestUser;
+import dev.legate.testing.benchmark.federation.TrackedBranch;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import static dev.legate.testing.federation.Conditions.waitUntil;
 
 /** The primary is cut off and keeps writing, while the replica is promoted. It then rejoins. */

@@ -1,5 +1,8 @@
 package dev.legate.testing.federation;
 
+import dev.legate.testing.cluster.TestCluster;
+import dev.legate.testing.cluster.TestSite;
+
 /** The steps that give a site of one node a second history. */
 final class Rollbacks {
   private Rollbacks() {}

@@ -1,5 +1,7 @@
 package dev.legate.testing.federation;
 
+import java.util.List;
+
 
 
 import static dev.legate.testing.federation.Rollbacks.rollBackUnnoticed;
