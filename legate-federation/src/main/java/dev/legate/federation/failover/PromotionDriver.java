@@ -1,5 +1,9 @@
 package dev.legate.federation.failover;
 
+import dev.legate.core.site.Promotions;
+
+import dev.legate.core.site.Incarnations;
+
 import static dev.legate.core.ProjectView.CATALOG_ID;
 import static java.util.Objects.requireNonNull;
 
@@ -148,7 +152,8 @@ public final class PromotionDriver implements ProjectSweep.Operation {
       advanceCatalog(identity, waiting.getFirst(), doneIds);
       return doneIds;
     }
-    Map<String, CopyList> answers = fenceProjects(identity, listParticipants(identity), waiting);
+    cancelIfSuperseded(term, waiting);
+Map<String, CopyList> answers = fenceProjects(identity, listParticipants(identity), waiting);
     List<SiteState> members = site.loadTopology().toJoinSites().getMembersList();
     List<Long> collectedIds = selectCollected(waiting, answers);
     promoteProjects(identity, collectedIds, members);
@@ -224,7 +229,18 @@ public final class PromotionDriver implements ProjectSweep.Operation {
     return names;
   }
 
-  private void cancelPromotion(SiteIdentity identity, String reason) {
+  /** A restored project can hold a later fence than the catalog, and would refuse this term for good. */
+private void cancelIfSuperseded(Term term, List<ProjectCopy> waiting) {
+for (ProjectCopy copy : waiting) {
+if (Promotions.isSuperseded(term, copy.getTerm(), copy.getEffectiveTerm()) && cluster.catalog().getEffectiveTerm().equals(term)) {
+String reason = "project %d follows incarnation %d of %s; promote this site again".formatted(copy.getProjectId(), copy.getEffectiveTerm().getIncarnation(), copy.getEffectiveTerm().getSite());
+cluster.witness().markOutdated("its promotion was canceled: " + reason);
+throw new RefusedException(Code.CONFLICT, reason);
+}
+}
+}
+
+private void cancelPromotion(SiteIdentity identity, String reason) {
     logger.warn("The promotion of site {} is canceled: {}", site.name(), reason);
     if (identity.getFirstIncarnation() == identity.getIncarnation()) {
       cluster.witness().markOutdated("its promotion was canceled: " + reason);

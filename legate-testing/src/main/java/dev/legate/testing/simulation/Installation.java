@@ -1,5 +1,7 @@
 package dev.legate.testing.simulation;
 
+import dev.legate.core.stream.VersionVectors;
+
 import dev.legate.core.proto.AccessToken;
 import dev.legate.core.catalog.CatalogView;
 import dev.legate.core.proto.CommandResult;
@@ -41,6 +43,7 @@ final class Installation {
 static final int TOKEN_COUNT = 8;
 
   private static final int MAX_PLACEMENT_ROUND_COUNT = 12;
+private static final int MAX_DRAIN_ROUND_COUNT = 100;
 
   // The limits of a shard's log, scaled down so that ordinary records exceed them.
   static final int PART_BYTES = 768;
@@ -198,10 +201,14 @@ return sites.stream().filter(site -> !isRetired(site)).toList();
 void addSite() {
 SimulatedSite site = new SimulatedSite(SITE_NAMES.get(sites.size()));
 sites.add(site);
-JoinSites.Builder join = JoinSites.newBuilder().addAllSites(SITE_NAMES.subList(0, sites.size()));
-execute(primary(), CATALOG_ID, Command.newBuilder().setJoinSites(join));
-execute(primary(), Command.newBuilder().setJoinSites(join));
+joinAllSites(primary(), CATALOG_ID);
+joinAllSites(primary(), SimulatedSite.PROJECT_ID);
 while (deliverNextRecord(primary(), site, CATALOG_ID)) {}
+}
+
+void joinAllSites(SimulatedSite primary, long projectId) {
+JoinSites.Builder join = JoinSites.newBuilder().addAllSites(SITE_NAMES.subList(0, sites.size()));
+execute(primary, projectId, Command.newBuilder().setJoinSites(join));
 }
 
 /** Gives the project the sites, incarnations and seals of the catalog of {@code primary}. */
@@ -224,8 +231,8 @@ if (projectId != CATALOG_ID && delegation.blocksCommand(site, command)) {
     Outcome outcome = site.apply(projectId, command);
     Refusal refusal = outcome.result().getRefusal();
     Violation.check(
-        refusal.getCode() != Code.STREAM_FAULT
-            && !refusal.getMessage().startsWith("internal error"),
+        // A restored site stops its copy once a peer has proved that it lost records.
+(refusal.getCode() != Code.STREAM_FAULT || site.isDetached()) && !refusal.getMessage().startsWith("internal error"),
         "%s failed on %s: %s",
         site.name(),
         command.getKindCase(),
@@ -294,6 +301,13 @@ return installSnapshot(sender, receiver, projectId);
 return log.findOldestMissing(applied).filter(logged -> deliverRecord(sender, receiver, logged)).isPresent();
 }
 
+/**
+ * Returns whether {@code sender} has trimmed records that {@code receiver} lacks, and its snapshot lacks some that {@code receiver} has. A promotion then waits until the sender is named as lost.
+ */
+static boolean isSnapshotBlocked(SimulatedSite sender, SimulatedSite receiver) {
+return receiver.view().isFenced() && sender.view().log().needsSnapshot(receiver.getApplied()) && !VersionVectors.covers(sender.getApplied(), receiver.getApplied());
+}
+
 /** A stream runs from an outbox, and only between copies that have no orphans. */
 boolean hasStream(SimulatedSite sender, SimulatedSite receiver, long projectId) {
 LogView log = sender.view(projectId).log();
@@ -358,7 +372,7 @@ static List<LoggedRecord> listMissingRecords(
 
   /** Stores at {@code site} all that {@code peer} has received. */
   void acknowledge(SimulatedSite site, SimulatedSite peer) {
-    if (hasStream(site, peer, SimulatedSite.PROJECT_ID)) {
+    if (!site.isDetached() && hasStream(site, peer, SimulatedSite.PROJECT_ID)) {
 acknowledge(site, peer, Acknowledge.newBuilder().setApplied(peer.getApplied()).build());
 }
 }
@@ -395,8 +409,9 @@ ledger.removeDestroyedRecords(destroyed, sites);
   /** Runs healthy links, rejoins and promotions until none of them has anything left to do. */
   void drainStreams() {
     boolean progressed = true;
-    while (progressed) {
-      progressed = false;
+    for (int round = 0; progressed; round++) {
+Violation.check(round < MAX_DRAIN_ROUND_COUNT, "the sites never become idle: %s", sites);
+progressed = false;
       for (SimulatedSite site : sites) {
         progressed |= failedOver && SimulatedOperator.withHealthyLinks(this).advanceSite(site);
         for (SimulatedSite peer : listPeers(site)) {

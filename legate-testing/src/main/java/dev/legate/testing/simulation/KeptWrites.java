@@ -1,5 +1,7 @@
 package dev.legate.testing.simulation;
 
+import static dev.legate.core.ProjectView.CATALOG_ID;
+
 import dev.legate.core.catalog.CatalogView;
 import dev.legate.core.proto.Change;
 import dev.legate.core.status.MissedStatuses;
@@ -28,7 +30,14 @@ final class KeptWrites {
         .findFirst();
   }
 
-  /** Checks that a record of a rescue changes nothing that needs a review or an approval. */
+  /** Returns whether a rescue could get the content of {@code record} from {@code site}. */
+static boolean holdsRecord(SimulatedSite site, ProjectRecord record) {
+// A catalog that is catching up also lacks the tokens whose creation it has yet to apply.
+long creationCount = site.catalog().state().getSitesCount() + 1L + Installation.TOKEN_COUNT;
+return findLostChange(site, record).isEmpty() && (record.getProjectId() != CATALOG_ID || site.catalog().log().getAppliedSequence(Installation.SITE_NAMES.getFirst()) >= creationCount);
+}
+
+/** Checks that a record of a rescue changes nothing that needs a review or an approval. */
   static void checkRescue(ProjectView primary, ProjectRecord record) {
     for (Change change : record.getChangesList()) {
       Violation.check(

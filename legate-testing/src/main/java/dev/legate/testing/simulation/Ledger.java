@@ -72,7 +72,7 @@ Violation.check(!recordsByRequestId.containsKey(requestId) || failedOver,
 
   /** Excuses the records whose content only {@code destroyed} had. Their numbers and IDs stay used. */
 void removeDestroyedRecords(SimulatedSite destroyed, Collection<SimulatedSite> sites) {
-Predicate<ProjectRecord> isDestroyed = record -> KeptWrites.findLostChange(destroyed, record).isEmpty() && sites.stream().allMatch(site -> KeptWrites.findLostChange(site, record).isPresent());
+Predicate<ProjectRecord> isDestroyed = record -> KeptWrites.findLostChange(destroyed, record).isEmpty() && sites.stream().noneMatch(site -> KeptWrites.holdsRecord(site, record));
 recordsByRequestId.values().removeIf(isDestroyed);
 repeatedRecords.removeIf(isDestroyed);
 }

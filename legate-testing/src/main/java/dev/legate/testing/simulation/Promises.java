@@ -133,6 +133,7 @@ installation.ledger().checkHistory(installation.primary());
 /** Heals every fault and disaster, and checks the state before and after the rejoins. */
 static void checkRecovery(Installation installation, List<String> refNames) {
 if (!installation.hasFailedOver()) {
+installation.reconcileProject(installation.primary());
 installation.runUntilIdle();
 checkSafety(installation, refNames);
 checkConvergence(installation);

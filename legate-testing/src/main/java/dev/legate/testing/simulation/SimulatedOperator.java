@@ -83,7 +83,7 @@ if (site.identity().hasRejoin()) {
       return true;
     }
     List<SimulatedSite> outsiders =
-        installation.sites().stream().filter(site -> !follows(site, primary.get())).toList();
+        installation.sites().stream().filter(site -> !follows(site, primary.get()) || Installation.isSnapshotBlocked(site, primary.get())).toList();
     for (SimulatedSite site : outsiders) {
       if (primary.get().identity().hasPromotion()) {
         promoteSite(primary.get(), Set.of(site.name()));

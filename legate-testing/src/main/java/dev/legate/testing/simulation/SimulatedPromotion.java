@@ -1,5 +1,9 @@
 package dev.legate.testing.simulation;
 
+import dev.legate.core.site.Promotions;
+
+import dev.legate.core.site.Incarnations;
+
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.proto.Command;
@@ -73,8 +77,12 @@ record SimulatedPromotion(
       advanceCatalog();
       return;
     }
-    if (!site.view().getTerm().equals(getTerm())) {
-      Promotion promotion = site.identity().getPromotion();
+    if (Promotions.isSuperseded(getTerm(), site.view().getTerm(), site.view().getEffectiveTerm()) && site.isPrimary()) {
+site.detach();
+return;
+}
+if (!site.view().getTerm().equals(getTerm())) {
+Promotion promotion = site.identity().getPromotion();
       Set<String> names = new TreeSet<>(promotion.getSurvivorsList());
       names.retainAll(site.topology().listActiveSites());
       names.addAll(promotion.getSourcesList());
@@ -91,7 +99,7 @@ record SimulatedPromotion(
     lostSites.forEach(
         name -> installation.execute(site, CATALOG_ID, Command.newBuilder().setRetireSite(name)));
     SiteIdentity.Builder identity = site.identity().toBuilder();
-    identity.getPromotionBuilder().addAllLostSites(lostSites);
+    lostSites.stream().filter(name -> !identity.getPromotion().getLostSitesList().contains(name)).forEach(identity.getPromotionBuilder()::addLostSites);
     site.setIdentity(identity);
     return true;
   }
@@ -181,9 +189,9 @@ record SimulatedPromotion(
         site.detach();
       } else {
         site.setIdentity(site.identity().toBuilder().clearOperation());
-      }
-    }
-    return !result.hasRefusal();
+}
+}
+return !result.hasRefusal();
   }
 
   private CommandResult promote(long projectId, List<SiteState> members) {

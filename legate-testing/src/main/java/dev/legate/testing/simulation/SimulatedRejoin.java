@@ -45,7 +45,11 @@ record SimulatedRejoin(
     if (!primary.isPrimary() || primary.equals(site) || !isDelivered.test(route)) {
       return false;
     }
-    SiteState member = primary.topology().findMember(site.name()).orElseThrow();
+    if (primary.topology().findMember(site.name()).isEmpty()) {
+// The primary was promoted before it had received the whole catalog.
+installation.joinAllSites(primary, CATALOG_ID);
+}
+SiteState member = primary.topology().findMember(site.name()).orElseThrow();
     Term term = primary.topology().term();
     SiteReport self = site.getReport(primary);
     boolean sealed = SealReports.isEnded(member, self);

@@ -281,7 +281,7 @@ return streams.computeIfAbsent(
         active |= installation.hasFailedOver() && SimulatedOperator.withHealthyLinks(installation).advanceSite(site);
 for (SimulatedSite peer : installation.listPeers(site)) {
 active |= installation.deliverNextRecord(site, peer, CATALOG_ID);
-active |= installation.hasStream(site, peer, SimulatedSite.PROJECT_ID) && getStream(new SimulatedNetwork.Route(site, peer)).runHealthyStep(step);
+active |= installation.hasStream(site, peer, SimulatedSite.PROJECT_ID) && !Installation.isSnapshotBlocked(site, peer) && getStream(new SimulatedNetwork.Route(site, peer)).runHealthyStep(step);
 }
       }
       for (SimulatedReceiver node : Iterables.concat(receivers.values())) {

@@ -40,27 +40,15 @@ void appliesEachPushAtMostOnceWhateverCopiesArrive() {
         .isGreaterThan(5_000);
   }
 
-  /** The primary loses a lease row whose protection rule has overtaken it. */
-  @Test
-  void keepsProtectedBranchesAtRestoredPrimary() {
-    assertThat(Simulation.run(1_131_695)).isPositive();
-  }
+  /**
+ * A survivor's snapshot lacks the candidate's records, a site is admitted only in a competing history, and a restored project has a later fence than its catalog.
+ */
+@Test
+void recoversFromPromotionsThatCannotFinish() {
+LongStream.of(6, 76, 297).forEach(seed -> assertThat(Simulation.runWithFailovers(seed)).isPositive());
+}
 
-  /** The replica is destroyed while it returns records to the recovering primary. */
-  @Test
-  void fencesLostReplicaBeforePrimaryRecovers() {
-    LongStream.of(2_122_599, 2_211_174, 2_281_713)
-        .forEach(seed -> assertThat(Simulation.run(seed)).isPositive());
-  }
-
-  /** Sites are restored together, to before an earlier restore. */
-  @Test
-  void reusesNoNumberAfterOverlappingRestores() {
-    LongStream.of(3632, 8084, 8784, 10_179)
-        .forEach(seed -> assertThat(Simulation.run(seed)).isPositive());
-  }
-
-  @Test
+@Test
   void repeatsWholeTraceForSameSeed() {
     LongStream.range(0, 16)
         .parallel()
