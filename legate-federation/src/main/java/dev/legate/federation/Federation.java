@@ -8,7 +8,9 @@ import dev.legate.core.proto.Actor;
 import dev.legate.core.proto.Command;
 import dev.legate.core.proto.CommandResult;
 import dev.legate.core.proto.Refusal;
+import dev.legate.federation.failover.PrimaryRelay;
 import java.util.List;
+import java.util.Set;
 
 /**
  * One node's access to the installation: the only way for services to write replicated state.
@@ -58,6 +60,14 @@ public interface Federation {
    * lags or is stopped. Throws if the primary does not answer.
    */
   boolean isRevokedAtPrimary(Actor actor);
+
+  PrimaryRelay primaryRelay();
+
+  /** Starts making this site the primary. {@link #getRole} shows the progress. */
+  void promoteSite(Actor actor, Set<String> lostSites);
+
+  /** Returns all sites, also this one and the retired ones. Never crosses the link. */
+  List<SiteSummary> summarizeSites();
 
   /** Collects the outboxes of all shards of this site. Never crosses the link. */
   SiteStatus getStatus();

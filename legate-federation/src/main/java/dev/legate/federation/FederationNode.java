@@ -19,13 +19,13 @@ import dev.legate.federation.admin.SiteVerifier;
 import dev.legate.federation.admin.StreamResumer;
 import dev.legate.federation.failover.Copies;
 import dev.legate.federation.failover.OrphanedCopies;
+import dev.legate.federation.failover.PrimaryRelay;
 import dev.legate.federation.failover.PromotionDriver;
 import dev.legate.federation.failover.PromotionService;
 import dev.legate.federation.failover.RejoinDriver;
 import dev.legate.federation.failover.RejoinService;
 import dev.legate.federation.link.CreditIssuer;
 import dev.legate.federation.link.Links;
-import dev.legate.federation.link.PeerLink;
 import dev.legate.federation.link.SiteTransport;
 import dev.legate.federation.placement.ActivityObserver;
 import dev.legate.federation.placement.Delegator;
@@ -33,7 +33,6 @@ import dev.legate.federation.placement.LeaseDefaults;
 import dev.legate.federation.placement.LeaseReconciler;
 import dev.legate.federation.placement.PersonalScopes;
 import dev.legate.federation.project.ProjectReconciler;
-import dev.legate.federation.proto.SiteReport;
 import dev.legate.federation.repair.ContentRepairer;
 import dev.legate.federation.rescue.OrphanReceiver;
 import dev.legate.federation.rescue.OrphanUploader;
@@ -54,7 +53,7 @@ import dev.legate.storage.scheduler.Scheduler;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.time.Clock;
 import java.util.List;
-import java.util.Optional;
+import java.util.Set;
 
 /** Assembles one node's share of the work between sites. Construct it before the cluster starts. */
 public final class FederationNode implements Federation, AutoCloseable {
@@ -77,6 +76,7 @@ public final class FederationNode implements Federation, AutoCloseable {
   private final LeaseDefaults leaseDefaults;
   private final LeaseReconciler leaseReconciler;
   private final SiteMonitor monitor;
+  private final PrimaryRelay primaryRelay;
   private final SiteVerifier verifier;
   private final ContentVerifier contentVerifier;
   private final RejoinDriver rejoinDriver;
@@ -156,6 +156,7 @@ public final class FederationNode implements Federation, AutoCloseable {
     contentVerifier = new ContentVerifier(site, cluster, scheduler, transport, digests);
     verifier = new SiteVerifier(site, cluster, scheduler, links, digests, monitor, meters);
     membership = new SiteMembership(site, cluster, config, scheduler, links, reconciler, delegator);
+    primaryRelay = new PrimaryRelay(site, cluster, links, transport, calls, meters);
     Copies copies = new Copies(site, cluster, config);
     rejoins = new RejoinService(site, cluster, config, links, transport, streams);
     rejoinDriver =
@@ -241,6 +242,21 @@ public final class FederationNode implements Federation, AutoCloseable {
   @Override
   public boolean servesProject(long projectId) {
     return promotionDriver.servesProject(projectId) && rejoinDriver.servesProject(projectId);
+  }
+
+  @Override
+  public void promoteSite(Actor actor, Set<String> lostSites) {
+    var _ = promotions.promote(actor, lostSites);
+  }
+
+  @Override
+  public PrimaryRelay primaryRelay() {
+    return primaryRelay;
+  }
+
+  @Override
+  public List<SiteSummary> summarizeSites() {
+    return membership.listSites().stream().map(monitor::summarizeSite).toList();
   }
 
   @Override
@@ -378,14 +394,6 @@ public final class FederationNode implements Federation, AutoCloseable {
 
   public PromotionService promotions() {
     return promotions;
-  }
-
-  /** Returns what {@code otherSite} has said of itself, if it is connected. */
-  public Optional<SiteReport> findReport(String otherSite) {
-    return links
-        .findDirect(otherSite)
-        .filter(PeerLink::isConnected)
-        .flatMap(_ -> site.findReport(otherSite));
   }
 
   public SiteMembership membership() {

@@ -10,9 +10,11 @@ import dev.legate.core.LocalEntries;
 import dev.legate.core.Messages;
 import dev.legate.core.RefusedException;
 import dev.legate.core.proto.Refusal.Code;
+import dev.legate.core.proto.SiteState;
 import dev.legate.federation.FederationConfig;
 import dev.legate.federation.PeerState;
 import dev.legate.federation.SiteStatus;
+import dev.legate.federation.SiteSummary;
 import dev.legate.federation.link.Links;
 import dev.legate.federation.link.PeerLink;
 import dev.legate.federation.proto.LinkReport;
@@ -121,6 +123,22 @@ public final class SiteMonitor {
             .toList());
   }
 
+  public SiteSummary summarizeSite(SiteState member) {
+    String name = member.getName();
+    int incarnation = Math.max(member.getIncarnation(), member.getJoiningIncarnation());
+    String activeRole = name.equals(site.topology().getPrimary()) ? "primary" : "replica";
+    String sealedRole = member.getJoiningIncarnation() > 0 ? "rejoining" : "retired";
+    Optional<SiteReport> report =
+        name.equals(site.name())
+            ? Optional.of(site.getReport(name))
+            : links
+                .findDirect(name)
+                .filter(PeerLink::isConnected)
+                .flatMap(_ -> site.findReport(name));
+    return new SiteSummary(
+        name, member.getRetired() ? sealedRole : activeRole, incarnation, report);
+  }
+
   /** Returns, by project ID, why streams of this site to {@code peer} are stalled. */
   Map<Long, String> listStalls(String peer) {
     return collectStalls(queryNodes(), peer);
@@ -150,6 +168,10 @@ public final class SiteMonitor {
     lastReports = queryNodes();
     for (PeerLink link : links.list()) {
       String peer = link.peer();
+      site.recordBacklog(
+          peer,
+          streamLinks(lastReports, peer).mapToLong(LinkReport::getPendingRecords).sum(),
+          streamLinks(lastReports, peer).mapToLong(LinkReport::getPendingBytes).sum());
       LinkState state = updateLinkState(peer, lastReports);
       if (!state.getConnected() && state.getSinceMillis() > 0) {
         link.backdateDisconnection(Instant.ofEpochMilli(state.getSinceMillis()));

@@ -8,6 +8,7 @@ import com.google.common.net.HostAndPort;
 import dev.legate.cluster.NodeAddress;
 import dev.legate.cluster.SiteCluster;
 import dev.legate.cluster.concurrent.Deadline;
+import dev.legate.cluster.rpc.RpcChannel;
 import dev.legate.cluster.rpc.RpcMethod;
 import dev.legate.cluster.tls.NodeIdentity;
 import dev.legate.federation.FederationConfig;
@@ -202,6 +203,11 @@ public final class PeerLink {
                 .thenComparing(node -> node.name().equals(holder))
                 .thenComparingInt(node ->
                     Hashing.murmur3_32_fixed(node.name().hashCode()).hashLong(projectId).asInt()));
+  }
+
+  /** Returns a direct connection for passing a user's request to the peer. */
+  public Optional<RpcChannel> findRelayChannel(long projectId) {
+    return selectNode(projectId).filter(PeerNode::isDirect).map(PeerNode::getRelayChannel);
   }
 
   /** Returns the node that the peer has named for the project's requests. */

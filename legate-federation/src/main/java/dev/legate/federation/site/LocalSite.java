@@ -47,6 +47,7 @@ public final class LocalSite {
   private final Clock clock;
   private final Duration startupTimeout;
   private final Map<String, SiteReport> reportsByPeer = new ConcurrentHashMap<>();
+  private final Map<String, SiteReport> backlogsByPeer = new ConcurrentHashMap<>();
   private volatile SiteReport loadedReport = SiteReport.getDefaultInstance();
   private volatile Topology topology;
 
@@ -114,7 +115,16 @@ return topology;
   public SiteReport getReport(String peer) {
     SiteReport.Builder report = loadedReport.toBuilder();
     topology.findMember(peer).ifPresent(report::setReceiver);
-    return report.build();
+    return report
+        .mergeFrom(backlogsByPeer.getOrDefault(peer, SiteReport.getDefaultInstance()))
+        .build();
+  }
+
+  /** Makes the reports to {@code peer} say what this site has yet to deliver there. */
+  public void recordBacklog(String peer, long recordCount, long byteCount) {
+    backlogsByPeer.put(
+        peer,
+        SiteReport.newBuilder().setPendingRecords(recordCount).setPendingBytes(byteCount).build());
   }
 
   /** Like {@link #getReport}, with every write that was acknowledged before the call. */
@@ -267,7 +277,9 @@ return topology;
     }
     if (disks.state() != DiskStatus.State.CURRENT) {
       throw new RefusedException(
-          Code.UNAVAILABLE, "%s has not confirmed its disks: %s".formatted(name(), disks.reason()));
+          Code.UNAVAILABLE,
+          "%s has not confirmed its disks: %s; if that lasts, check that they were not rolled back, and run `legate site confirm-disks`"
+              .formatted(name(), disks.reason()));
     }
     if (isAwaitingAdmission(catalog)) {
       throw new RefusedException(

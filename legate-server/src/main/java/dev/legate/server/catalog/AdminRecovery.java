@@ -1,6 +1,5 @@
 package dev.legate.server.catalog;
 
-import com.google.protobuf.Empty;
 import com.google.protobuf.StringValue;
 import dev.legate.cluster.rpc.RpcMethod;
 import dev.legate.cluster.tls.NodeIdentity;
@@ -10,6 +9,7 @@ import dev.legate.core.proto.Account;
 import dev.legate.core.proto.Actor;
 import dev.legate.core.proto.Refusal.Code;
 import dev.legate.federation.Federation;
+import dev.legate.federation.SiteRole;
 import dev.legate.federation.proto.SiteReport;
 import dev.legate.server.auth.Catalog;
 import dev.legate.server.auth.LocalSuspensions;
@@ -20,6 +20,7 @@ import dev.legate.server.catalog.UserService.TokenRequest;
 import java.time.Clock;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -35,10 +36,12 @@ public final class AdminRecovery {
           AdminRecoveryRequest.getDefaultInstance(),
           StringValue.getDefaultInstance());
 
-  /** Refuses a login for which {@link #CREATE_TOKEN} would fail, before a recovery starts. */
-  public static final RpcMethod<StringValue, Empty> CHECK_LOGIN =
+  /** Starts or continues this site's promotion, and returns what it waits for until it is done. */
+  public static final RpcMethod<AdminRecoveryRequest, StringValue> PROMOTE_SITE =
       RpcMethod.unary(
-          "Catalog/CheckAdminLogin", StringValue.getDefaultInstance(), Empty.getDefaultInstance());
+          "Catalog/PromoteSite",
+          AdminRecoveryRequest.getDefaultInstance(),
+          StringValue.getDefaultInstance());
 
   private static final Logger logger = LoggerFactory.getLogger(AdminRecovery.class);
 
@@ -61,12 +64,19 @@ public final class AdminRecovery {
     this.clock = clock;
   }
 
-  Empty checkLogin(String login) {
-    // A promotion can still bring an administrator who is newer than the backup.
-    if (federation.getRole().state() == SiteReport.State.SERVING) {
-      var _ = requireActiveAdmin(login);
+  StringValue promoteSite(AdminRecoveryRequest request) {
+    if (federation.getRole().state() != SiteReport.State.PROMOTING) {
+      // A mistyped login must not start a promotion, which cannot be undone.
+      var _ = requireActiveAdmin(request.getLogin());
+      federation.promoteSite(Actor.getDefaultInstance(), Set.copyOf(request.getLostSitesList()));
     }
-    return Empty.getDefaultInstance();
+    SiteRole role = federation.getRole();
+    return StringValue.of(
+        role.state() == SiteReport.State.PROMOTING
+            ? "%d of %d projects. %s"
+                .formatted(role.completedProjects(), role.totalProjects(), role.reason())
+                .strip()
+            : "");
   }
 
   StringValue createToken(NodeIdentity caller, AdminRecoveryRequest request) {

@@ -9,11 +9,14 @@ import dev.legate.cluster.rpc.RpcChannel;
 import dev.legate.cluster.rpc.RpcException;
 import dev.legate.cluster.rpc.RpcStream;
 import dev.legate.core.OutcomeUnknownException;
+import dev.legate.server.auth.Principal;
+import dev.legate.server.auth.TokenScope;
 import dev.legate.server.proto.ProxyAttempt;
 import dev.legate.server.proto.ProxyHeader;
 import dev.legate.server.proto.ProxyRequestHead;
 import dev.legate.server.proto.ProxyRequestPart;
 import dev.legate.server.proto.ProxyResponsePart;
+import dev.legate.server.proto.RelayedUser;
 import dev.legate.storage.io.Spool;
 import jakarta.servlet.http.HttpServletRequest;
 import jakarta.servlet.http.HttpServletResponse;
@@ -23,6 +26,7 @@ import java.io.OutputStream;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.HashSet;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
@@ -33,6 +37,7 @@ final class ProxyExchange implements AutoCloseable {
   private static final Duration HEALTH_CHECK_INTERVAL = Duration.ofMillis(100);
 
   private final RequestContext request;
+  private final long projectId;
   private final boolean isDownload;
   private final Duration idleTimeout;
   private final Supplier<Spool> spools;
@@ -41,14 +46,38 @@ final class ProxyExchange implements AutoCloseable {
   private volatile boolean hasCopiedContent;
   private @Nullable ProxyRequestPart firstPart;
   private boolean streamReusable;
+  private Optional<RelayedUser> user;
+  private Runnable beforeLastPart = () -> {};
 
   ProxyExchange(
-      RequestContext request, boolean isDownload, Duration idleTimeout, Supplier<Spool> spools) {
+      RequestContext request,
+      Route route,
+      long projectId,
+      Duration idleTimeout,
+      Supplier<Spool> spools) {
     this.request = request;
     this.spools = spools;
-    this.attempt = isDownload ? ProxyAttempt.ONLY_ATTEMPT : ProxyAttempt.FIRST_ATTEMPT;
-    this.isDownload = isDownload;
+    this.projectId = projectId;
+    isDownload = route.isDownload();
+    attempt = isDownload ? ProxyAttempt.ONLY_ATTEMPT : ProxyAttempt.FIRST_ATTEMPT;
+    if (request.getProxyAttempt() == ProxyAttempt.SECOND_ATTEMPT) {
+      attempt = ProxyAttempt.SECOND_ATTEMPT;
+    }
+    user = request.findRelayedUser();
     this.idleTimeout = idleTimeout;
+  }
+
+  /** Names the user to the receiver, and delays the response's end by {@code beforeLastPart}. */
+  void targetPrimary(Runnable beforeLastPart) {
+    this.beforeLastPart = beforeLastPart;
+    Principal principal = request.principal();
+    user =
+        Optional.of(
+            RelayedUser.newBuilder()
+                .setId(principal.id())
+                .setCredential(principal.credential())
+                .addAllScopes(principal.scopes().stream().map(TokenScope::toString).toList())
+                .build());
   }
 
   /** Returns whether only this exchange still has the body, so that no local handler can run. */
@@ -153,7 +182,7 @@ final class ProxyExchange implements AutoCloseable {
         http.getHeader("Transfer-Encoding") == null ? Math.max(0, http.getContentLengthLong()) : -1;
     ProxyRequestHead.Builder head =
         ProxyRequestHead.newBuilder()
-            .setProjectId(request.access().projectId())
+            .setProjectId(projectId)
             .setMethod(http.getMethod())
             .setTarget(NodeProxy.formatTarget(http))
             .setContentLength(length)
@@ -161,6 +190,7 @@ final class ProxyExchange implements AutoCloseable {
             .setTraceId(request.traceId())
             .setClientAddress(request.clientAddress())
             .setBaseUrl(request.baseUrl());
+    user.ifPresent(head::setUser);
     for (String name : Collections.list(http.getHeaderNames())) {
       if (!NodeProxy.CONNECTION_HEADERS.contains(name)) {
         for (String value : Collections.list(http.getHeaders(name))) {
@@ -220,6 +250,9 @@ final class ProxyExchange implements AutoCloseable {
   private void copyResponsePart(ProxyResponsePart part) throws IOException {
     if (part.getAcknowledgement()) {
       return;
+    }
+    if (part.getLast()) {
+      beforeLastPart.run();
     }
     HttpServletResponse response = request.http().res();
     if (part.getStatus() != 0 && !response.isCommitted()) {

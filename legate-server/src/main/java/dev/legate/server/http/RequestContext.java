@@ -19,6 +19,7 @@ import dev.legate.server.auth.Principal;
 import dev.legate.server.auth.ProjectAccess;
 import dev.legate.server.auth.Revalidator;
 import dev.legate.server.proto.ProxyAttempt;
+import dev.legate.server.proto.RelayedUser;
 import dev.legate.storage.admission.Task;
 import io.javalin.config.Key;
 import io.javalin.http.Context;
@@ -349,6 +350,10 @@ public final class RequestContext {
   /** Only the serving node repeats the authorization, because only it knows the outcome. */
   InputStream openBodyForProxy() throws IOException {
     return body == null ? task.watchInput(http.req().getInputStream()) : body.openContent();
+  }
+
+  Optional<RelayedUser> findRelayedUser() {
+    return origin.relayedUser();
   }
 
   void setTask(Task task) {

@@ -9,6 +9,7 @@ import dev.legate.federation.FederationNode;
 import dev.legate.server.audit.AuditModule;
 import dev.legate.server.catalog.CatalogModule;
 import dev.legate.server.cluster.ClusterRoutes;
+import dev.legate.server.cluster.LastBackup;
 import dev.legate.server.config.NodeConfig;
 import dev.legate.server.diff.DiffService;
 import dev.legate.server.email.EmailWorker;
@@ -213,6 +214,7 @@ public final class LegateNode implements AutoCloseable {
                         settings,
                         config.formatBaseUrl(),
                         cluster,
+                        federation,
                         proxyDisk::newFileSpool,
                         admission,
                         catalog,
@@ -221,6 +223,7 @@ public final class LegateNode implements AutoCloseable {
                         meters)));
     ssh.ifPresent(module -> module.registerRoutes(routes));
     new ClusterRoutes(cluster, () -> ssh.ifPresent(SshModule::ensureHostKey)).register(routes);
+    LastBackup.registerGauge(cluster, meters);
     catalog.registerRoutes(routes);
     RepositoryRoutes.register(routes, cluster, federation, catalog, diffs, lfs.service());
     webhooks.registerRoutes(routes);
@@ -244,6 +247,7 @@ public final class LegateNode implements AutoCloseable {
                 accessControl,
                 new RefusedKeys(cluster, federation),
                 cluster,
+                federation,
                 proxyDisk::newFileSpool,
                 admission,
                 meters));

@@ -1,6 +1,7 @@
 package dev.legate.server.ssh;
 
 import dev.legate.cluster.SiteCluster;
+import dev.legate.federation.Federation;
 import dev.legate.server.catalog.CatalogModule;
 import dev.legate.server.git.GitModule;
 import dev.legate.server.http.AccessRule;
@@ -28,6 +29,7 @@ public final class SshModule implements AutoCloseable {
       SshConfig config,
       String baseUrl,
       SiteCluster cluster,
+      Federation federation,
       Supplier<Spool> spools,
       Admission admission,
       CatalogModule catalog,
@@ -38,6 +40,7 @@ public final class SshModule implements AutoCloseable {
     var sessions =
         new GitSessions(
             cluster,
+            federation,
             spools,
             admission,
             catalog,
