@@ -1,7 +1,5 @@
 package dev.legate.core.rescue;
 
-import java.util.List;
-
 import dev.legate.core.CommandContext;
 import dev.legate.core.ProjectView;
 import dev.legate.core.catalog.CatalogNames;
@@ -10,6 +8,7 @@ import dev.legate.core.catalog.CatalogView;
 import dev.legate.core.proto.NewProject;
 import dev.legate.core.proto.Project;
 import dev.legate.core.proto.Project.Lifecycle;
+import java.util.List;
 import java.util.Optional;
 
 /** Recreates the catalog entry of a project that only an orphan's history has. */
@@ -25,11 +24,11 @@ public final class ProjectRescue {
   }
 
   /** Returns the IDs for which {@link #findCopyId} has a result. */
-public static List<Long> listRenumberedIds(ProjectView catalog, String site) {
-return RescueMarkers.listCopyIds(catalog, "renumbered/%s/".formatted(site));
-}
+  public static List<Long> listRenumberedIds(ProjectView catalog, String site) {
+    return RescueMarkers.listCopyIds(catalog, "renumbered/%s/".formatted(site));
+  }
 
-static void recreateProject(RescueContext rescue, NewProject late) {
+  static void recreateProject(RescueContext rescue, NewProject late) {
     Project lost = late.getProject();
     CommandContext context = rescue.context();
     CatalogView catalog = new CatalogView(context.view());
@@ -44,7 +43,8 @@ static void recreateProject(RescueContext rescue, NewProject late) {
       }
       id = context.allocateId();
       RescueMarkers.emit(context, formatMarkerId(rescue.orphan().getSite(), lost.getId()), id);
-RescueMarkers.emit(context, "renumbered/%s/%d".formatted(rescue.orphan().getSite(), id), lost.getId());
+      RescueMarkers.emit(
+          context, "renumbered/%s/%d".formatted(rescue.orphan().getSite(), id), lost.getId());
     }
     long ownerId =
         CatalogEntities.getCreationMillis(catalog, lost.getOwnerId())

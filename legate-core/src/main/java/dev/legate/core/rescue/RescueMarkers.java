@@ -1,7 +1,5 @@
 package dev.legate.core.rescue;
 
-import java.util.List;
-
 import dev.legate.core.ChangeContext;
 import dev.legate.core.CommandContext;
 import dev.legate.core.ProjectView;
@@ -9,6 +7,7 @@ import dev.legate.core.kv.Key;
 import dev.legate.core.kv.Table;
 import dev.legate.core.proto.Change;
 import dev.legate.core.proto.RescueMarker;
+import java.util.List;
 import java.util.Optional;
 
 /** Makes a rescue idempotent. The rows are replicated, so they hold at a later primary too. */
@@ -27,10 +26,10 @@ public final class RescueMarkers {
   }
 
   static List<Long> listCopyIds(ProjectView view, String idPrefix) {
-return view.tables().list(MARKERS, Key.ofPrefix(idPrefix));
-}
+    return view.tables().list(MARKERS, Key.ofPrefix(idPrefix));
+  }
 
-public static void emit(CommandContext context, String id, long copyId) {
+  public static void emit(CommandContext context, String id, long copyId) {
     context.emit(
         Change.newBuilder().setRescueMarker(RescueMarker.newBuilder().setId(id).setCopyId(copyId)));
   }

@@ -123,13 +123,17 @@ public final class Promotions {
   }
 
   /**
- * Returns whether a copy at {@code appliedTerm} can no longer reach {@code term}. Competing candidates can take equal incarnations, but one history needs increasing ones, because they order catalog versions.
- */
-public static boolean isSuperseded(Term term, Term appliedTerm, Term effectiveTerm) {
-return Incarnations.TERM_ORDER.compare(effectiveTerm, term) > 0 || (!appliedTerm.equals(term) && !Incarnations.isAfter(term.getIncarnation(), appliedTerm.getIncarnation()));
-}
+   * Returns whether a copy at {@code appliedTerm} can no longer reach {@code term}. Competing
+   * candidates can take equal incarnations, but one history needs increasing ones, because they
+   * order catalog versions.
+   */
+  public static boolean isSuperseded(Term term, Term appliedTerm, Term effectiveTerm) {
+    return Incarnations.TERM_ORDER.compare(effectiveTerm, term) > 0
+        || (!appliedTerm.equals(term)
+            && !Incarnations.isAfter(term.getIncarnation(), appliedTerm.getIncarnation()));
+  }
 
-private static void requireUncontested(ProjectView view, Term term) {
+  private static void requireUncontested(ProjectView view, Term term) {
     Term current = view.getEffectiveTerm();
     if (isSuperseded(term, view.getTerm(), current)) {
       throw new RefusedException(

@@ -1,9 +1,5 @@
 package dev.legate.federation.failover;
 
-import dev.legate.core.site.Promotions;
-
-import dev.legate.core.site.Incarnations;
-
 import static dev.legate.core.ProjectView.CATALOG_ID;
 import static java.util.Objects.requireNonNull;
 
@@ -19,6 +15,7 @@ import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.proto.SiteState;
 import dev.legate.core.proto.Term;
 import dev.legate.core.proto.VersionVector;
+import dev.legate.core.site.Promotions;
 import dev.legate.core.stream.VersionVectors;
 import dev.legate.federation.FederationConfig;
 import dev.legate.federation.SiteMethod;
@@ -153,7 +150,7 @@ public final class PromotionDriver implements ProjectSweep.Operation {
       return doneIds;
     }
     cancelIfSuperseded(term, waiting);
-Map<String, CopyList> answers = fenceProjects(identity, listParticipants(identity), waiting);
+    Map<String, CopyList> answers = fenceProjects(identity, listParticipants(identity), waiting);
     List<SiteState> members = site.loadTopology().toJoinSites().getMembersList();
     List<Long> collectedIds = selectCollected(waiting, answers);
     promoteProjects(identity, collectedIds, members);
@@ -229,18 +226,27 @@ Map<String, CopyList> answers = fenceProjects(identity, listParticipants(identit
     return names;
   }
 
-  /** A restored project can hold a later fence than the catalog, and would refuse this term for good. */
-private void cancelIfSuperseded(Term term, List<ProjectCopy> waiting) {
-for (ProjectCopy copy : waiting) {
-if (Promotions.isSuperseded(term, copy.getTerm(), copy.getEffectiveTerm()) && cluster.catalog().getEffectiveTerm().equals(term)) {
-String reason = "project %d follows incarnation %d of %s; promote this site again".formatted(copy.getProjectId(), copy.getEffectiveTerm().getIncarnation(), copy.getEffectiveTerm().getSite());
-cluster.witness().markOutdated("its promotion was canceled: " + reason);
-throw new RefusedException(Code.CONFLICT, reason);
-}
-}
-}
+  /**
+   * A restored project can hold a later fence than the catalog, and would refuse this term for
+   * good.
+   */
+  private void cancelIfSuperseded(Term term, List<ProjectCopy> waiting) {
+    for (ProjectCopy copy : waiting) {
+      if (Promotions.isSuperseded(term, copy.getTerm(), copy.getEffectiveTerm())
+          && cluster.catalog().getEffectiveTerm().equals(term)) {
+        String reason =
+            "project %d follows incarnation %d of %s; promote this site again"
+                .formatted(
+                    copy.getProjectId(),
+                    copy.getEffectiveTerm().getIncarnation(),
+                    copy.getEffectiveTerm().getSite());
+        cluster.witness().markOutdated("its promotion was canceled: " + reason);
+        throw new RefusedException(Code.CONFLICT, reason);
+      }
+    }
+  }
 
-private void cancelPromotion(SiteIdentity identity, String reason) {
+  private void cancelPromotion(SiteIdentity identity, String reason) {
     logger.warn("The promotion of site {} is canceled: {}", site.name(), reason);
     if (identity.getFirstIncarnation() == identity.getIncarnation()) {
       cluster.witness().markOutdated("its promotion was canceled: " + reason);

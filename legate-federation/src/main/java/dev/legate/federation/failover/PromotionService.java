@@ -179,14 +179,16 @@ public final class PromotionService {
     }
   }
 
-private void requireCompatible(SiteReport self, String name, SiteReport other) {
-findObstacle(site.name(), self, name, other).ifPresent(obstacle -> {
-throw new RefusedException(Code.CONFLICT, "%s %s with --lost".formatted(name, obstacle));
-});
-}
+  private void requireCompatible(SiteReport self, String name, SiteReport other) {
+    findObstacle(site.name(), self, name, other)
+        .ifPresent(obstacle -> {
+          throw new RefusedException(Code.CONFLICT, "%s %s with --lost".formatted(name, obstacle));
+        });
+  }
 
   /** Returns why {@code candidate} cannot be promoted unless the site {@code name} is lost. */
-public static Optional<String> findObstacle(String candidate, SiteReport self, String name, SiteReport other) {
+  public static Optional<String> findObstacle(
+      String candidate, SiteReport self, String name, SiteReport other) {
     String obstacle = "";
     if (other.getState() == SiteReport.State.STARTING) {
       obstacle = "has not confirmed its disks; run `legate site confirm-disks` there, or name it";
@@ -196,8 +198,7 @@ public static Optional<String> findObstacle(String candidate, SiteReport self, S
       obstacle = "is the primary, and is serving; name it";
     } else if (other.getAdmitted() && other.getReceiver().getRetired()) {
       obstacle =
-          "has sealed %s; rejoin it at the primary instead, or name %s"
-              .formatted(candidate, name);
+          "has sealed %s; rejoin it at the primary instead, or name %s".formatted(candidate, name);
     } else if (other.getState() == SiteReport.State.SERVING
         && self.getState() == SiteReport.State.REJOINING) {
       obstacle =
@@ -205,7 +206,7 @@ public static Optional<String> findObstacle(String candidate, SiteReport self, S
               .formatted(candidate);
     }
     return Optional.of(obstacle).filter(text -> !text.isEmpty());
-}
+  }
 
   private int beginPromotion(
       SiteReport self, Collection<SiteReport> others, Set<String> lostSites) {

@@ -170,15 +170,18 @@ public final class RejoinService {
   }
 
   /** Returns whether a serving site must refuse to rejoin the primary of {@code term}. */
-public static boolean followsOtherPrimary(SiteReport self, Term term, boolean sealed) {
-boolean callerSealed = self.getReceiver().getRetired() && (!sealed || !Incarnations.isAfter(term.getIncarnation(), 0));
-// A later term cannot have sealed an incarnation that only a competing history has admitted.
-return Incarnations.TERM_ORDER.compare(term, self.getTerm()) <= 0 && (callerSealed || (!sealed && !self.getTerm().equals(term)));
-}
+  public static boolean followsOtherPrimary(SiteReport self, Term term, boolean sealed) {
+    boolean callerSealed =
+        self.getReceiver().getRetired()
+            && (!sealed || !Incarnations.isAfter(term.getIncarnation(), 0));
+    // A later term cannot have sealed an incarnation that only a competing history has admitted.
+    return Incarnations.TERM_ORDER.compare(term, self.getTerm()) <= 0
+        && (callerSealed || (!sealed && !self.getTerm().equals(term)));
+  }
 
-private void requireReplaceable(SiteReport self, Term term, boolean sealed, boolean replace) {
-if (followsOtherPrimary(self, term, sealed)) {
-throw new RefusedException(
+  private void requireReplaceable(SiteReport self, Term term, boolean sealed, boolean replace) {
+    if (followsOtherPrimary(self, term, sealed)) {
+      throw new RefusedException(
           Code.FORBIDDEN,
           "%s follows the primary %s, and not %s"
               .formatted(site.name(), self.getTerm().getSite(), term.getSite()));

@@ -1,7 +1,5 @@
 package dev.legate.federation.rescue;
 
-import java.util.List;
-
 import static dev.legate.core.ProjectView.CATALOG_ID;
 import static dev.legate.core.RefusedException.requireAccepted;
 import static java.util.stream.Collectors.toSet;
@@ -38,6 +36,7 @@ import dev.legate.storage.Closures;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Collections;
+import java.util.List;
 import java.util.Set;
 import org.eclipse.jgit.lib.ObjectId;
 
@@ -87,7 +86,9 @@ public final class OrphanReceiver {
             && new CatalogView(catalog).findProject(projectId).map(Project::getPurged).orElse(true);
     return PrimaryHistory.newBuilder()
         .setApplied(cluster.read(projectId, Fork::getReceived))
-        .setCopyId(copyId).addAllRenumberedIds(projectId == CATALOG_ID ? ProjectRescue.listRenumberedIds(catalog, sender) : List.of())
+        .setCopyId(copyId)
+        .addAllRenumberedIds(
+            projectId == CATALOG_ID ? ProjectRescue.listRenumberedIds(catalog, sender) : List.of())
         .setErased(erased)
         .build();
   }

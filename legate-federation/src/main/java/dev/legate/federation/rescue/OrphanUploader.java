@@ -1,13 +1,11 @@
 package dev.legate.federation.rescue;
 
-import dev.legate.federation.link.SiteTransport.Callers;
-import dev.legate.federation.SiteMethod;
-import com.google.protobuf.StringValue;
 import static dev.legate.core.ProjectView.CATALOG_ID;
 
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Empty;
+import com.google.protobuf.StringValue;
 import dev.legate.cluster.ProjectHandle;
 import dev.legate.cluster.SiteLog;
 import dev.legate.core.proto.Command;
@@ -18,9 +16,11 @@ import dev.legate.core.proto.VersionVector;
 import dev.legate.core.rescue.Fork;
 import dev.legate.core.rescue.Orphans;
 import dev.legate.core.stream.LogView;
+import dev.legate.federation.SiteMethod;
 import dev.legate.federation.link.Route;
 import dev.legate.federation.link.SendWindow.Flow;
 import dev.legate.federation.link.SiteTransport;
+import dev.legate.federation.link.SiteTransport.Callers;
 import dev.legate.federation.proto.OrphanIds;
 import dev.legate.federation.proto.PrimaryHistory;
 import dev.legate.federation.proto.RecordQuery;
@@ -44,9 +44,10 @@ import org.eclipse.jgit.lib.ObjectReader;
 /** Sends the primary the orphans in this site's copy of a project, with their objects. */
 public final class OrphanUploader {
   /** Takes the name of the primary. */
-private static final SiteMethod<StringValue, Empty> RESCUE_RENUMBERED = new SiteMethod<>("RescueRenumberedProject", StringValue.parser(), Empty.parser());
+  private static final SiteMethod<StringValue, Empty> RESCUE_RENUMBERED =
+      new SiteMethod<>("RescueRenumberedProject", StringValue.parser(), Empty.parser());
 
-private static final int MAX_BATCH_ORPHAN_COUNT = 200;
+  private static final int MAX_BATCH_ORPHAN_COUNT = 200;
   private static final int MAX_BATCH_BYTES = 256 << 10;
 
   private final SiteLog cluster;
@@ -57,10 +58,13 @@ private static final int MAX_BATCH_ORPHAN_COUNT = 200;
     this.cluster = cluster;
     this.scheduler = scheduler;
     this.transport = transport;
-transport.register(RESCUE_RENUMBERED, Callers.LOCAL_NODES, (_, projectId, primary) -> {
-var _ = rescueProject(projectId, primary.getValue());
-return Empty.getDefaultInstance();
-});
+    transport.register(
+        RESCUE_RENUMBERED,
+        Callers.LOCAL_NODES,
+        (_, projectId, primary) -> {
+          var _ = rescueProject(projectId, primary.getValue());
+          return Empty.getDefaultInstance();
+        });
   }
 
   /**
@@ -91,14 +95,18 @@ return Empty.getDefaultInstance();
         uploadOrphans(project, Fork.AT_START, transport.openRoute(primary, history.getCopyId()));
       } else {
         uploadOrphans(project, fork, route);
-}
-if (projectId == CATALOG_ID) {
-// The rejoin visits only the IDs that are projects in the primary's catalog.
-route.send(OrphanReceiver.DESCRIBE, Empty.getDefaultInstance()).getRenumberedIdsList().forEach(id -> transport.sendToLocalHolder(id, RESCUE_RENUMBERED, StringValue.of(primary)));
-}
-return log.getApplied();
-}
-}
+      }
+      if (projectId == CATALOG_ID) {
+        // The rejoin visits only the IDs that are projects in the primary's catalog.
+        route
+            .send(OrphanReceiver.DESCRIBE, Empty.getDefaultInstance())
+            .getRenumberedIdsList()
+            .forEach(
+                id -> transport.sendToLocalHolder(id, RESCUE_RENUMBERED, StringValue.of(primary)));
+      }
+      return log.getApplied();
+    }
+  }
 
   private void uploadOrphans(ProjectHandle project, Fork fork, Route route) {
     try (ObjectReader reader = project.objects().newReader()) {

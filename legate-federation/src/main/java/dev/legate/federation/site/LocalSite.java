@@ -17,7 +17,6 @@ import dev.legate.core.proto.LocalMutation;
 import dev.legate.core.proto.LocalWrite;
 import dev.legate.core.proto.Project;
 import dev.legate.core.proto.Refusal.Code;
-import dev.legate.core.proto.Term;
 import dev.legate.core.site.Incarnations;
 import dev.legate.federation.FederationConfig;
 import dev.legate.federation.SiteRole;
@@ -77,7 +76,7 @@ public final class LocalSite {
   private Topology loadTopology(ProjectView catalog) {
     synchronized (this) {
       topology = topology.update(catalog, Identities.read(catalog));
-return topology;
+      return topology;
     }
   }
 

@@ -1,14 +1,13 @@
 package dev.legate.federation.site;
 
-import dev.legate.core.ProjectView;
-import dev.legate.federation.proto.SiteIdentity;
-
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.primitives.Ints;
+import dev.legate.core.ProjectView;
 import dev.legate.core.proto.JoinSites;
 import dev.legate.core.proto.SiteState;
 import dev.legate.core.proto.Term;
+import dev.legate.federation.proto.SiteIdentity;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
@@ -38,17 +37,17 @@ public record Topology(String site, Term term, List<SiteState> members) {
   }
 
   /** Returns the topology that {@code catalog} describes, or this one while it describes none. */
-public Topology update(ProjectView catalog, SiteIdentity identity) {
-// A joining site replays the catalog from a time when it was not a member.
-boolean member = catalog.exists();
-Term next = member ? catalog.getEffectiveTerm() : term;
-if (identity.hasRejoin() && !catalog.isAdmitted(identity.getFirstIncarnation())) {
-next = identity.getRejoin();
-}
-return new Topology(site, next, member ? catalog.state().getSitesList() : members);
-}
+  public Topology update(ProjectView catalog, SiteIdentity identity) {
+    // A joining site replays the catalog from a time when it was not a member.
+    boolean member = catalog.exists();
+    Term next = member ? catalog.getEffectiveTerm() : term;
+    if (identity.hasRejoin() && !catalog.isAdmitted(identity.getFirstIncarnation())) {
+      next = identity.getRejoin();
+    }
+    return new Topology(site, next, member ? catalog.state().getSitesList() : members);
+  }
 
-public String getPrimary() {
+  public String getPrimary() {
     return term.getSite();
   }
 

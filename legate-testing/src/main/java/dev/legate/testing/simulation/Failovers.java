@@ -1,11 +1,12 @@
 package dev.legate.testing.simulation;
 
-import java.util.function.Consumer;
+import static dev.legate.core.ProjectView.CATALOG_ID;
+
 import java.util.Random;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeSet;
-import static dev.legate.core.ProjectView.CATALOG_ID;
+import java.util.function.Consumer;
 
 /**
  * Random disasters and operator commands, including unwise ones: a site that is named as lost keeps
@@ -26,7 +27,10 @@ final class Failovers {
 
   /** {@code crash} discards what a site keeps only in memory. */
   Failovers(
-      Installation installation, SimulatedNetwork network, long seed, Consumer<SimulatedSite> crash) {
+      Installation installation,
+      SimulatedNetwork network,
+      long seed,
+      Consumer<SimulatedSite> crash) {
     this.installation = installation;
     this.network = network;
     this.random = new Random(new SplittableRandom(seed).split().nextLong());
@@ -34,8 +38,10 @@ final class Failovers {
     this.operator = new SimulatedOperator(installation, this::isDelivered);
   }
 
-  /** Follows the runbook and runs background work. With {@code startsEvents} it also causes trouble. */
-void runStep(boolean startsEvents, long timeMillis) {
+  /**
+   * Follows the runbook and runs background work. With {@code startsEvents} it also causes trouble.
+   */
+  void runStep(boolean startsEvents, long timeMillis) {
     SimulatedSite site = chooseSite();
     if (startsEvents
         && random.nextInt(MEAN_STEPS_PER_EVENT) == 0

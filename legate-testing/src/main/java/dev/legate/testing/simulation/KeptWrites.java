@@ -2,21 +2,21 @@ package dev.legate.testing.simulation;
 
 import static dev.legate.core.ProjectView.CATALOG_ID;
 
+import dev.legate.core.ProjectView;
 import dev.legate.core.catalog.CatalogView;
 import dev.legate.core.proto.Change;
-import dev.legate.core.status.MissedStatuses;
-import java.util.Optional;
 import dev.legate.core.proto.ProjectRecord;
-import dev.legate.core.ProjectView;
 import dev.legate.core.proto.RefChange;
-import dev.legate.core.ref.RefNames;
-import dev.legate.core.ref.RefView;
 import dev.legate.core.proto.Review;
 import dev.legate.core.proto.ReviewChange;
+import dev.legate.core.proto.Revision;
+import dev.legate.core.ref.RefNames;
+import dev.legate.core.ref.RefView;
 import dev.legate.core.review.ReviewView;
 import dev.legate.core.review.Reviews;
-import dev.legate.core.proto.Revision;
+import dev.legate.core.status.MissedStatuses;
 import dev.legate.core.stream.VersionVectors;
+import java.util.Optional;
 
 /** Looks for the content of an acknowledged record in a site's rows, whether applied or rescued. */
 final class KeptWrites {
@@ -31,13 +31,16 @@ final class KeptWrites {
   }
 
   /** Returns whether a rescue could get the content of {@code record} from {@code site}. */
-static boolean holdsRecord(SimulatedSite site, ProjectRecord record) {
-// A catalog that is catching up also lacks the tokens whose creation it has yet to apply.
-long creationCount = site.catalog().state().getSitesCount() + 1L + Installation.TOKEN_COUNT;
-return findLostChange(site, record).isEmpty() && (record.getProjectId() != CATALOG_ID || site.catalog().log().getAppliedSequence(Installation.SITE_NAMES.getFirst()) >= creationCount);
-}
+  static boolean holdsRecord(SimulatedSite site, ProjectRecord record) {
+    // A catalog that is catching up also lacks the tokens whose creation it has yet to apply.
+    long creationCount = site.catalog().state().getSitesCount() + 1L + Installation.TOKEN_COUNT;
+    return findLostChange(site, record).isEmpty()
+        && (record.getProjectId() != CATALOG_ID
+            || site.catalog().log().getAppliedSequence(Installation.SITE_NAMES.getFirst())
+                >= creationCount);
+  }
 
-/** Checks that a record of a rescue changes nothing that needs a review or an approval. */
+  /** Checks that a record of a rescue changes nothing that needs a review or an approval. */
   static void checkRescue(ProjectView primary, ProjectRecord record) {
     for (Change change : record.getChangesList()) {
       Violation.check(
@@ -47,7 +50,8 @@ return findLostChange(site, record).isEmpty() && (record.getProjectId() != CATAL
       Review review = change.getReview().getUpdate().getReview();
       Violation.check(
           !MissedStatuses.isMerge(change)
-              || record.getChangesList().stream().anyMatch(other -> other.getRef().getName().equals(Reviews.getTargetRef(review)))
+              || record.getChangesList().stream()
+                  .anyMatch(other -> other.getRef().getName().equals(Reviews.getTargetRef(review)))
               || hasCommit(primary.refs(), Reviews.getTargetRef(review), review.getMergeCommitId()),
           "a rescue marked review %d as merged, but its target lacks the merge",
           review.getNumber());
@@ -69,7 +73,10 @@ return findLostChange(site, record).isEmpty() && (record.getProjectId() != CATAL
     return switch (late.getKindCase()) {
       case UPDATE -> isKept(reviews, late.getUpdate().getReview());
       case COMMENT ->
-          reviews.findComment(late.getComment().getId()).filter(kept -> kept.getReviewNumber() == late.getNumber()).isPresent();
+          reviews
+              .findComment(late.getComment().getId())
+              .filter(kept -> kept.getReviewNumber() == late.getNumber())
+              .isPresent();
       case STATUS ->
           reviews.findStatus(late.getStatus().getCommitId(), late.getStatus().getId()).isPresent();
       default -> true;
@@ -91,7 +98,9 @@ return findLostChange(site, record).isEmpty() && (record.getProjectId() != CATAL
 
   private static boolean isKept(ReviewView view, Review late) {
     Revision revision = late.getCurrentRevision();
-    return view.findReview(late.getNumber()).filter(kept -> kept.getId() == late.getId()).isPresent()
+    return view.findReview(late.getNumber())
+            .filter(kept -> kept.getId() == late.getId())
+            .isPresent()
         && (!revision.getCreated().equals(late.getUpdated())
             || view.listRevisions(late.getNumber()).stream()
                 .anyMatch(kept ->

@@ -14,10 +14,8 @@ import dev.legate.core.proto.SiteState;
 import dev.legate.core.ref.Protection;
 import dev.legate.core.review.ReviewView;
 import dev.legate.core.review.Reviews;
-import dev.legate.core.stream.Records;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -38,7 +36,7 @@ final class LeaseLedger {
   LeaseLedger copy() {
     LeaseLedger copy = new LeaseLedger();
     copy.expectedOwners.putAll(expectedOwners);
-    
+
     copy.permanentScopes.addAll(permanentScopes);
     return copy;
   }
@@ -107,10 +105,10 @@ final class LeaseLedger {
             scope,
             view.leases().getOwner(scope),
             expected));
-}
+  }
 
-static void checkReviewsFollowBranches(ProjectView view) {
-ReviewView reviews = new ReviewView(view);
+  static void checkReviewsFollowBranches(ProjectView view) {
+    ReviewView reviews = new ReviewView(view);
     reviews.listNumbers().stream()
         .map(reviews::getReview)
         .filter(Reviews::followsBranch)

@@ -1,21 +1,19 @@
 package dev.legate.testing.simulation;
 
-import java.util.ArrayList;
 import com.google.common.collect.Iterables;
-import java.util.Optional;
-import java.util.function.Predicate;
-
 import dev.legate.core.proto.Change;
 import dev.legate.core.proto.ProjectRecord;
 import dev.legate.core.proto.ReviewResult;
-import dev.legate.core.stream.Records;
 import dev.legate.core.stream.VersionVectors;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 
 /** Everything that any site ever committed or refused, which no site's own state can forget. */
 final class Ledger {
@@ -35,18 +33,28 @@ final class Ledger {
     return copy;
   }
 
-  /** Notes a record at its origin. After a failover, its request can have another in another history. */
-void addRecord(ProjectRecord record, boolean failedOver) {
-String requestId = record.getRequestId();
-if (!requestId.isEmpty()) {
-ProjectRecord earlier = recordsByRequestId.put(requestId, record);
-Violation.check(earlier == null || failedOver, "P1: a request took effect twice: %s and %s", earlier, record);
-if (earlier != null) {
-repeatedRecords.add(earlier);
-}
-Violation.check(!refusedRequestIds.contains(requestId) || failedOver, "P6: refused request %s took effect", requestId);
-}
-for (Change change : record.getChangesList()) {
+  /**
+   * Notes a record at its origin. After a failover, its request can have another in another
+   * history.
+   */
+  void addRecord(ProjectRecord record, boolean failedOver) {
+    String requestId = record.getRequestId();
+    if (!requestId.isEmpty()) {
+      ProjectRecord earlier = recordsByRequestId.put(requestId, record);
+      Violation.check(
+          earlier == null || failedOver,
+          "P1: a request took effect twice: %s and %s",
+          earlier,
+          record);
+      if (earlier != null) {
+        repeatedRecords.add(earlier);
+      }
+      Violation.check(
+          !refusedRequestIds.contains(requestId) || failedOver,
+          "P6: refused request %s took effect",
+          requestId);
+    }
+    for (Change change : record.getChangesList()) {
       if (change.getNumbers().hasConsumed()) {
         int number = change.getNumbers().getConsumed();
         Violation.check(
@@ -64,34 +72,51 @@ for (Change change : record.getChangesList()) {
 
   /** Notes that a client was told that its request has no effect. */
   void addRefusal(String requestId, boolean failedOver) {
-Violation.check(!recordsByRequestId.containsKey(requestId) || failedOver,
+    Violation.check(
+        !recordsByRequestId.containsKey(requestId) || failedOver,
         "P6: refused request %s had taken effect",
         requestId);
     refusedRequestIds.add(requestId);
   }
 
-  /** Excuses the records whose content only {@code destroyed} had. Their numbers and IDs stay used. */
-void removeDestroyedRecords(SimulatedSite destroyed, Collection<SimulatedSite> sites) {
-Predicate<ProjectRecord> isDestroyed = record -> KeptWrites.findLostChange(destroyed, record).isEmpty() && sites.stream().noneMatch(site -> KeptWrites.holdsRecord(site, record));
-recordsByRequestId.values().removeIf(isDestroyed);
-repeatedRecords.removeIf(isDestroyed);
-}
+  /**
+   * Excuses the records whose content only {@code destroyed} had. Their numbers and IDs stay used.
+   */
+  void removeDestroyedRecords(SimulatedSite destroyed, Collection<SimulatedSite> sites) {
+    Predicate<ProjectRecord> isDestroyed =
+        record ->
+            KeptWrites.findLostChange(destroyed, record).isEmpty()
+                && sites.stream().noneMatch(site -> KeptWrites.holdsRecord(site, record));
+    recordsByRequestId.values().removeIf(isDestroyed);
+    repeatedRecords.removeIf(isDestroyed);
+  }
 
-/** Checks that the history of {@code primary} has each request once at most, and no refused one. */
-void checkHistory(SimulatedSite primary) {
-Set<String> requestIds = new HashSet<>();
-for (ProjectRecord record : Iterables.concat(repeatedRecords, getRecords())) {
-String requestId = record.getRequestId();
-if (VersionVectors.covers(primary.view(record.getProjectId()).log().getApplied(), record)) {
-Violation.check(requestIds.add(requestId), "P1: request %s took effect twice", requestId);
-Violation.check(!refusedRequestIds.contains(requestId), "P6: refused request %s took effect", requestId);
-}
-Optional<Change> lost = KeptWrites.findLostChange(primary, record);
-Violation.check(lost.isEmpty(), "P1: the primary lacks a change of request %s, in record %d of %s: %s", requestId, record.getSequence(), record.getOrigin(), lost.orElse(null));
-}
-}
+  /**
+   * Checks that the history of {@code primary} has each request once at most, and no refused one.
+   */
+  void checkHistory(SimulatedSite primary) {
+    Set<String> requestIds = new HashSet<>();
+    for (ProjectRecord record : Iterables.concat(repeatedRecords, getRecords())) {
+      String requestId = record.getRequestId();
+      if (VersionVectors.covers(primary.view(record.getProjectId()).log().getApplied(), record)) {
+        Violation.check(requestIds.add(requestId), "P1: request %s took effect twice", requestId);
+        Violation.check(
+            !refusedRequestIds.contains(requestId),
+            "P6: refused request %s took effect",
+            requestId);
+      }
+      Optional<Change> lost = KeptWrites.findLostChange(primary, record);
+      Violation.check(
+          lost.isEmpty(),
+          "P1: the primary lacks a change of request %s, in record %d of %s: %s",
+          requestId,
+          record.getSequence(),
+          record.getOrigin(),
+          lost);
+    }
+  }
 
-/** Returns the numbers ever issued, sorted. */
+  /** Returns the numbers ever issued, sorted. */
   List<Integer> listReviewNumbers() {
     return reviewNumbers.stream().sorted().toList();
   }

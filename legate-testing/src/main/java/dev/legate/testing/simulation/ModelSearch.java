@@ -1,13 +1,9 @@
 package dev.legate.testing.simulation;
 
-import dev.legate.federation.site.Identities;
-import java.util.LinkedHashSet;
-import java.util.function.Predicate;
-import com.google.common.collect.Sets;
 import static dev.legate.core.ProjectView.CATALOG_ID;
-
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.collect.Sets;
 import com.google.common.hash.HashCode;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
@@ -25,12 +21,15 @@ import dev.legate.core.ref.RefNames;
 import dev.legate.core.review.ReviewView;
 import dev.legate.core.stream.LoggedRecord;
 import dev.legate.core.stream.VersionVectors;
+import dev.legate.federation.site.Identities;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiPredicate;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /**
@@ -59,14 +58,14 @@ public final class ModelSearch {
 
   private ModelSearch() {}
 
-private ModelSearch(List<String> sites) {
+  private ModelSearch(List<String> sites) {
     String primary = sites.getFirst();
     for (String site : sites) {
       addSiteSteps(site);
       addDelegationSteps(site);
-addRestoreSteps(site);
-}
-addRunbookStep();
+      addRestoreSteps(site);
+    }
+    addRunbookStep();
     for (String replica : sites.subList(1, sites.size())) {
       addLinkSteps(primary, replica);
       addLinkSteps(replica, primary);
@@ -134,64 +133,108 @@ addRunbookStep();
   }
 
   /**
- * Searches promotions, rejoins and restores, beside a few writes that any site can make. A site that is named as lost keeps running.
- */
-public static int searchFailovers(int siteCount, int operationCount) {
-List<String> sites = Installation.SITE_NAMES.subList(0, siteCount);
-ModelSearch search = new ModelSearch();
-for (String site : sites) {
-search.addRestoreSteps(site);
-search.addFailoverSteps(site, sites);
-}
-return search.searchFrom(Installation.create(siteCount), operationCount);
-}
+   * Searches promotions, rejoins and restores, beside a few writes that any site can make. A site
+   * that is named as lost keeps running.
+   */
+  public static int searchFailovers(int siteCount, int operationCount) {
+    List<String> sites = Installation.SITE_NAMES.subList(0, siteCount);
+    ModelSearch search = new ModelSearch();
+    for (String site : sites) {
+      search.addRestoreSteps(site);
+      search.addFailoverSteps(site, sites);
+    }
+    return search.searchFrom(Installation.create(siteCount), operationCount);
+  }
 
-private void addFailoverSteps(String site, List<String> sites) {
-addCommand(site, "pushes a branch with a review", installation -> Commands.createPush(Commands.requestReview(createUpdate(installation, site, "refs/heads/" + sites.getLast() + "/a"), "")));
-addCommand(site, "pushes main", installation -> Commands.createPush(createUpdate(installation, site, "refs/heads/main")));
-addStep(site + " revokes a token", 1, installation -> installation.getSite(site).isPrimary() && installation.revokeToken(installation.getSite(site), 0, 0));
-Set<String> others = new LinkedHashSet<>(sites);
-others.remove(site);
-for (Set<String> lostSites : Sets.powerSet(others)) {
-addStep(site + " is promoted without " + lostSites, 1, installation -> !installation.getSite(site).isPrimary() && SimulatedOperator.withHealthyLinks(installation).promoteSite(installation.getSite(site), lostSites));
-}
-for (String other : others) {
-addStep(site + " makes " + other + " rejoin", 1, installation -> SimulatedOperator.withHealthyLinks(installation).rejoinSite(installation.getSite(site), installation.getSite(other)));
-addStep(site + " delivers to " + other, 0, installation -> installation.deliverNextRecord(installation.getSite(site), installation.getSite(other)));
-}
-}
+  private void addFailoverSteps(String site, List<String> sites) {
+    addCommand(
+        site,
+        "pushes a branch with a review",
+        installation ->
+            Commands.createPush(
+                Commands.requestReview(
+                    createUpdate(installation, site, "refs/heads/" + sites.getLast() + "/a"), "")));
+    addCommand(
+        site,
+        "pushes main",
+        installation -> Commands.createPush(createUpdate(installation, site, "refs/heads/main")));
+    addStep(
+        site + " revokes a token",
+        1,
+        installation ->
+            installation.getSite(site).isPrimary()
+                && installation.revokeToken(installation.getSite(site), 0, 0));
+    Set<String> others = new LinkedHashSet<>(sites);
+    others.remove(site);
+    for (Set<String> lostSites : Sets.powerSet(others)) {
+      addStep(
+          site + " is promoted without " + lostSites,
+          1,
+          installation ->
+              !installation.getSite(site).isPrimary()
+                  && SimulatedOperator.withHealthyLinks(installation)
+                      .promoteSite(installation.getSite(site), lostSites));
+    }
+    for (String other : others) {
+      addStep(
+          site + " makes " + other + " rejoin",
+          1,
+          installation ->
+              SimulatedOperator.withHealthyLinks(installation)
+                  .rejoinSite(installation.getSite(site), installation.getSite(other)));
+      addStep(
+          site + " delivers to " + other,
+          0,
+          installation ->
+              installation.deliverNextRecord(
+                  installation.getSite(site), installation.getSite(other)));
+    }
+  }
 
-private void addRestoreSteps(String site) {
-addStep(site + " is restored", 1, installation -> {
-installation.restoreBackup(installation.getSite(site));
-return true;
-});
-// The catalog's records arrive with the step that follows them, which keeps the search small.
-addStep(site + " advances its rejoin or promotion", 0, installation -> {
-SimulatedSite self = installation.getSite(site);
-if (self.isDetached() || !Identities.hasOperation(self.identity())) {
-return false;
-}
-long changeCount = installation.countChanges();
-for (SimulatedSite peer : installation.listPeers(self)) {
-while (installation.deliverNextRecord(peer, self, CATALOG_ID) || installation.deliverNextRecord(self, peer, CATALOG_ID)) {}
-}
-SimulatedOperator.withHealthyLinks(installation).advanceOperation(self);
-return installation.countChanges() > changeCount;
-});
-}
+  private void addRestoreSteps(String site) {
+    addStep(
+        site + " is restored",
+        1,
+        installation -> {
+          installation.restoreBackup(installation.getSite(site));
+          return true;
+        });
+    // The catalog's records arrive with the step that follows them, which keeps the search small.
+    addStep(
+        site + " advances its rejoin or promotion",
+        0,
+        installation -> {
+          SimulatedSite self = installation.getSite(site);
+          if (self.isDetached() || !Identities.hasOperation(self.identity())) {
+            return false;
+          }
+          long changeCount = installation.countChanges();
+          for (SimulatedSite peer : installation.listPeers(self)) {
+            while (installation.deliverNextRecord(peer, self, CATALOG_ID)
+                || installation.deliverNextRecord(self, peer, CATALOG_ID)) {}
+          }
+          SimulatedOperator.withHealthyLinks(installation).advanceOperation(self);
+          return installation.countChanges() > changeCount;
+        });
+  }
 
-private void addRunbookStep() {
-addStep("the operator follows the runbook", 0, installation -> installation.sites().stream().anyMatch(SimulatedSite::isDetached)
-&& installation.sites().stream().noneMatch(site -> !site.isDetached() && Identities.hasOperation(site.identity()))
-&& SimulatedOperator.withHealthyLinks(installation).followRunbook());
-}
+  private void addRunbookStep() {
+    addStep(
+        "the operator follows the runbook",
+        0,
+        installation ->
+            installation.sites().stream().anyMatch(SimulatedSite::isDetached)
+                && installation.sites().stream()
+                    .noneMatch(
+                        site -> !site.isDetached() && Identities.hasOperation(site.identity()))
+                && SimulatedOperator.withHealthyLinks(installation).followRunbook());
+  }
 
-private void addStep(String name, int cost, Predicate<Installation> action) {
-steps.add(new Step(name, cost, (installation, _) -> action.test(installation)));
-}
+  private void addStep(String name, int cost, Predicate<Installation> action) {
+    steps.add(new Step(name, cost, (installation, _) -> action.test(installation)));
+  }
 
-private int searchFrom(Installation installation, int operationCount) {
+  private int searchFrom(Installation installation, int operationCount) {
     expand(new State(installation, List.of(), List.of(), operationCount));
     return visitedStates.size();
   }
@@ -266,9 +309,9 @@ private int searchFrom(Installation installation, int operationCount) {
           RefUpdate.Builder update = createUpdate(installation, site, "refs/for/main");
           return Commands.createPush(Commands.requestReview(update, "I" + update.getNewId()));
         });
-    }
+  }
 
-private void addLinkSteps(String sender, String receiver) {
+  private void addLinkSteps(String sender, String receiver) {
     steps.add(
         new Step(
             sender + " delivers to " + receiver,
@@ -330,7 +373,11 @@ private void addLinkSteps(String sender, String receiver) {
   private static long deriveNonce(SimulatedSite site) {
     return Hashing.murmur3_128()
         .newHasher()
-        .putString(site.view().getOwnStream(), UTF_8).putBytes(VersionVectors.getHead(site.getApplied(), site.view().getOwnStream()).getHash().toByteArray())
+        .putString(site.view().getOwnStream(), UTF_8)
+        .putBytes(
+            VersionVectors.getHead(site.getApplied(), site.view().getOwnStream())
+                .getHash()
+                .toByteArray())
         .hash()
         .asLong();
   }

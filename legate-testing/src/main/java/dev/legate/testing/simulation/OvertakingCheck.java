@@ -36,8 +36,15 @@ final class OvertakingCheck {
   }
 
   void checkRandomCommand(Installation original, long timeMillis) {
-    if (original.sites().stream().anyMatch(site -> !site.isServing() || site.view().isFenced() || original.isRetired(site) || !site.view().getTerm().equals(original.primary().topology().term()) || !original.listPeers(site).stream().allMatch(peer -> original.isConnected(site, peer)))) {
-return;
+    if (original.sites().stream()
+        .anyMatch(site ->
+            !site.isServing()
+                || site.view().isFenced()
+                || original.isRetired(site)
+                || !site.view().getTerm().equals(original.primary().topology().term())
+                || !original.listPeers(site).stream()
+                    .allMatch(peer -> original.isConnected(site, peer)))) {
+      return;
     }
     Installation overtaking = original.copy();
     SimulatedSite caller = workload.choose(overtaking.sites());

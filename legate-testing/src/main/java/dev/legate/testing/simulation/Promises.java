@@ -1,19 +1,15 @@
 package dev.legate.testing.simulation;
 
-import dev.legate.federation.site.Identities;
-import dev.legate.core.number.ReviewNumbers;
 import static dev.legate.core.ProjectView.CATALOG_ID;
 
-import com.google.common.hash.HashCode;
 import dev.legate.core.ProjectView;
 import dev.legate.core.ShardView;
-import dev.legate.core.proto.Change;
-import dev.legate.core.proto.ProjectRecord;
-import dev.legate.core.proto.RefChange;
+import dev.legate.core.number.ReviewNumbers;
 import dev.legate.core.proto.RefState;
 import dev.legate.core.ref.RefNames;
 import dev.legate.core.ref.RefView;
 import dev.legate.core.stream.VersionVectors;
+import dev.legate.federation.site.Identities;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -25,35 +21,54 @@ final class Promises {
   /** Checks what must hold after every step, for the given ref names. */
   static void checkSafety(Installation installation, List<String> refNames) {
     for (SimulatedSite primary : installation.sites()) {
-ProjectView view = primary.view();
-if (view.isPrimary() && !view.isFenced() && primary.isServing()) {
-List<SimulatedSite> sites = installation.sites().stream().filter(site -> sharesHistory(site, view)).toList();
-sites.forEach(site -> checkHasNoOrphan(site, view));
-checkRefs(installation, view, sites, refNames);
-}
-}
-}
+      ProjectView view = primary.view();
+      if (view.isPrimary() && !view.isFenced() && primary.isServing()) {
+        List<SimulatedSite> sites =
+            installation.sites().stream().filter(site -> sharesHistory(site, view)).toList();
+        sites.forEach(site -> checkHasNoOrphan(site, view));
+        checkRefs(installation, view, sites, refNames);
+      }
+    }
+  }
 
-/** Returns whether {@code site} follows {@code primary}, which names its incarnation as current. */
-private static boolean sharesHistory(SimulatedSite site, ProjectView primary) {
-ProjectView view = site.view();
-return site.isServing() && view.getEffectiveTerm().equals(primary.getTerm())
-&& primary.findSite(site.name()).filter(member -> !member.getRetired()).filter(member -> member.getIncarnation() == view.findSite(site.name()).orElseThrow().getIncarnation()).isPresent();
-}
+  /**
+   * Returns whether {@code site} follows {@code primary}, which names its incarnation as current.
+   */
+  private static boolean sharesHistory(SimulatedSite site, ProjectView primary) {
+    ProjectView view = site.view();
+    return site.isServing()
+        && view.getEffectiveTerm().equals(primary.getTerm())
+        && primary
+            .findSite(site.name())
+            .filter(member -> !member.getRetired())
+            .filter(member ->
+                member.getIncarnation()
+                    == view.findSite(site.name()).orElseThrow().getIncarnation())
+            .isPresent();
+  }
 
-private static void checkHasNoOrphan(SimulatedSite site, ProjectView primary) {
-site.getApplied().getHeadsMap().forEach((stream, head) -> Violation.check(
-stream.equals(site.view().getOwnStream()) || head.getSequence() <= primary.log().getAppliedSequence(stream),
-"the survivor %s has records of %s that its primary lacks", site.name(), stream));
-}
+  private static void checkHasNoOrphan(SimulatedSite site, ProjectView primary) {
+    site.getApplied()
+        .getHeadsMap()
+        .forEach((stream, head) ->
+            Violation.check(
+                stream.equals(site.view().getOwnStream())
+                    || head.getSequence() <= primary.log().getAppliedSequence(stream),
+                "the survivor %s has records of %s that its primary lacks",
+                site.name(),
+                stream));
+  }
 
-/** Checks the {@code sites} that share the history of {@code primary}. */
-private static void checkRefs(Installation installation, ProjectView primary, List<SimulatedSite> sites, List<String> refNames) {
-List<String> existingNames = new ArrayList<>();
+  /** Checks the {@code sites} that share the history of {@code primary}. */
+  private static void checkRefs(
+      Installation installation,
+      ProjectView primary,
+      List<SimulatedSite> sites,
+      List<String> refNames) {
+    List<String> existingNames = new ArrayList<>();
     for (String name : refNames) {
       List<ProjectView> owners =
           sites.stream()
-              
               .filter(site ->
                   !installation.delegation().blocksCommand(site, Commands.createRecall(name)))
               .map(SimulatedSite::view)
@@ -96,12 +111,25 @@ List<String> existingNames = new ArrayList<>();
     checkNoStreamIsStalled(installation);
     ProjectView primary = installation.primary().view();
     for (SimulatedSite site : installation.listActiveSites()) {
-Violation.check(site.isServing() && !Identities.hasOperation(site.identity()), "a rejoin or promotion never ended: %s", installation.sites());
-for (long projectId : List.of(CATALOG_ID, SimulatedSite.PROJECT_ID)) {
-Violation.check(site.hashSharedTables(projectId).equals(installation.primary().hashSharedTables(projectId)), "%s did not converge with the primary in project %d", site.name(), projectId);
-}
-Violation.check(site.view().isPrimary() || !installation.hasFailedOver() || site.view().findSite(site.name()).filter(ReviewNumbers::hasNumbers).isPresent(), "%s rejoined without review numbers", site.name());
-site.view()
+      Violation.check(
+          site.isServing() && !Identities.hasOperation(site.identity()),
+          "a rejoin or promotion never ended: %s",
+          installation.sites());
+      for (long projectId : List.of(CATALOG_ID, SimulatedSite.PROJECT_ID)) {
+        Violation.check(
+            site.hashSharedTables(projectId)
+                .equals(installation.primary().hashSharedTables(projectId)),
+            "%s did not converge with the primary in project %d",
+            site.name(),
+            projectId);
+      }
+      Violation.check(
+          site.view().isPrimary()
+              || !installation.hasFailedOver()
+              || site.view().findSite(site.name()).filter(ReviewNumbers::hasNumbers).isPresent(),
+          "%s rejoined without review numbers",
+          site.name());
+      site.view()
           .log()
           .state()
           .getOutboxesMap()
@@ -119,39 +147,48 @@ site.view()
     }
     // The leases of an archived project are placed when it is reopened.
     if (!primary.isClosed()) {
-LeaseLedger.checkReviewsFollowBranches(primary);
-}
-// A failover drops the lease changes among its orphans.
-if (!primary.isClosed() && !installation.hasFailedOver()) {
-installation.leaseLedger().checkPlacement(primary);
-}
-if (installation.listActiveSites().size() == installation.sites().size()) {
-installation.ledger().checkHistory(installation.primary());
-}
-}
+      LeaseLedger.checkReviewsFollowBranches(primary);
+    }
+    // A failover drops the lease changes among its orphans.
+    if (!primary.isClosed() && !installation.hasFailedOver()) {
+      installation.leaseLedger().checkPlacement(primary);
+    }
+    if (installation.listActiveSites().size() == installation.sites().size()) {
+      installation.ledger().checkHistory(installation.primary());
+    }
+  }
 
-/** Heals every fault and disaster, and checks the state before and after the rejoins. */
-static void checkRecovery(Installation installation, List<String> refNames) {
-if (!installation.hasFailedOver()) {
-installation.reconcileProject(installation.primary());
-installation.runUntilIdle();
-checkSafety(installation, refNames);
-checkConvergence(installation);
-}
-if (installation.hasFailedOver() || installation.sites().stream().anyMatch(installation::isRetired)) {
-SimulatedOperator.withHealthyLinks(installation).recoverAllSites();
-installation.runUntilIdle();
-checkSafety(installation, refNames);
-Violation.check(installation.sites().stream().noneMatch(installation::isRetired), "a site was never admitted: %s", installation.sites());
-checkConvergence(installation);
-}
-}
+  /** Heals every fault and disaster, and checks the state before and after the rejoins. */
+  static void checkRecovery(Installation installation, List<String> refNames) {
+    if (!installation.hasFailedOver()) {
+      installation.reconcileProject(installation.primary());
+      installation.runUntilIdle();
+      checkSafety(installation, refNames);
+      checkConvergence(installation);
+    }
+    if (installation.hasFailedOver()
+        || installation.sites().stream().anyMatch(installation::isRetired)) {
+      SimulatedOperator.withHealthyLinks(installation).recoverAllSites();
+      installation.runUntilIdle();
+      checkSafety(installation, refNames);
+      Violation.check(
+          installation.sites().stream().noneMatch(installation::isRetired),
+          "a site was never admitted: %s",
+          installation.sites());
+      checkConvergence(installation);
+    }
+  }
 
-private static void checkNoStreamIsStalled(Installation installation) {
+  private static void checkNoStreamIsStalled(Installation installation) {
     for (SimulatedSite receiver : installation.listActiveSites()) {
       for (SimulatedSite sender : installation.listPeers(receiver)) {
         Violation.check(
-            installation.isRetired(sender) || VersionVectors.covers(receiver.getApplied(), sender.getApplied()), "P1: the stream from %s to %s is stalled: %s", sender.name(), receiver.name(), installation.sites());
+            installation.isRetired(sender)
+                || VersionVectors.covers(receiver.getApplied(), sender.getApplied()),
+            "P1: the stream from %s to %s is stalled: %s",
+            sender.name(),
+            receiver.name(),
+            installation.sites());
       }
     }
   }
@@ -177,5 +214,4 @@ private static void checkNoStreamIsStalled(Installation installation) {
     }
     return longest.getState(name);
   }
-
 }

@@ -99,12 +99,12 @@ final class SimulatedDelegation {
   }
 
   /** Restores the previous entry, as the primary does if the barrier fails. */
-void cancelTransfer() {
-latest = latest.toBuilder().clearTransfer().build();
-outdatedEntries.clear();
-}
+  void cancelTransfer() {
+    latest = latest.toBuilder().clearTransfer().build();
+    outdatedEntries.clear();
+  }
 
-/** Ends any transfer and claims the scope. The streams must be drained. */
+  /** Ends any transfer and claims the scope. The streams must be drained. */
   void settle(Installation installation) {
     if (latest.hasTransfer()) {
       completeTransfer(installation);

@@ -1,7 +1,5 @@
 package dev.legate.testing.simulation;
 
-import dev.legate.core.proto.ScopeList;
-
 import static dev.legate.core.RefusedException.requireAccepted;
 import static dev.legate.testing.simulation.SimulatedSite.PROJECT_ID;
 
@@ -18,6 +16,7 @@ import dev.legate.core.proto.CommandResult;
 import dev.legate.core.proto.PlacementStep;
 import dev.legate.core.proto.PlacementStep.Kind;
 import dev.legate.core.proto.Refusal.Code;
+import dev.legate.core.proto.ScopeList;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -108,7 +107,8 @@ record SimulatedMove(Shard source, Shard target, long epoch) {
   }
 
   private static void checkRefusesWrites(Shard shard) {
-    CommandResult result = shard.applyCommand(Command.newBuilder().setPlaceScopes(ScopeList.getDefaultInstance()));
+    CommandResult result =
+        shard.applyCommand(Command.newBuilder().setPlaceScopes(ScopeList.getDefaultInstance()));
     Violation.check(
         result.getRefusal().getCode() == Code.PROJECT_MOVED, "P2: two shards take writes");
   }

@@ -1,12 +1,11 @@
 package dev.legate.testing.simulation;
 
-import java.util.function.BooleanSupplier;
-
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Messages in flight. Any of them may be lost, duplicated, reordered or cut off one way. */
@@ -18,13 +17,13 @@ final class SimulatedNetwork {
     }
 
     /** Returns whether the receiver accepts, on its arrival, a request that is sent now. */
-BooleanSupplier captureIncarnations() {
-int senderIncarnation = sender.identity().getIncarnation();
-int receiverIncarnation = sender.topology().getIncarnation(receiver.name());
-return () -> receiver.acceptsRequests(sender, senderIncarnation, receiverIncarnation);
-}
+    BooleanSupplier captureIncarnations() {
+      int senderIncarnation = sender.identity().getIncarnation();
+      int receiverIncarnation = sender.topology().getIncarnation(receiver.name());
+      return () -> receiver.acceptsRequests(sender, senderIncarnation, receiverIncarnation);
+    }
 
-boolean touches(SimulatedSite site) {
+    boolean touches(SimulatedSite site) {
       return sender.equals(site) || receiver.equals(site);
     }
   }
@@ -38,7 +37,7 @@ boolean touches(SimulatedSite site) {
   private final List<Message> messages = new ArrayList<>();
   private @Nullable Message stalledMessage;
   private final Set<Route> cutRoutes = new HashSet<>();
-private final Set<SimulatedSite> isolatedSites = new HashSet<>();
+  private final Set<SimulatedSite> isolatedSites = new HashSet<>();
 
   SimulatedNetwork(Random random) {
     this.random = random;
@@ -77,16 +76,18 @@ private final Set<SimulatedSite> isolatedSites = new HashSet<>();
   }
 
   boolean isCut(Route route) {
-    return cutRoutes.contains(route) || isolatedSites.contains(route.sender()) || isolatedSites.contains(route.receiver());
-}
+    return cutRoutes.contains(route)
+        || isolatedSites.contains(route.sender())
+        || isolatedSites.contains(route.receiver());
+  }
 
-void setIsolated(SimulatedSite site, boolean isolated) {
-if (isolated) {
-isolatedSites.add(site);
-} else {
-isolatedSites.remove(site);
-}
-}
+  void setIsolated(SimulatedSite site, boolean isolated) {
+    if (isolated) {
+      isolatedSites.add(site);
+    } else {
+      isolatedSites.remove(site);
+    }
+  }
 
   void setCut(Route route, boolean cut) {
     if (cut) {
@@ -100,7 +101,6 @@ isolatedSites.remove(site);
     cutRoutes.clear();
   }
 
-  
   void dropMessages(SimulatedSite site) {
     messages.removeIf(message -> message.route().touches(site));
   }

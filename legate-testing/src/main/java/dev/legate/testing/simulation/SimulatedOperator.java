@@ -1,18 +1,19 @@
 package dev.legate.testing.simulation;
 
+import static dev.legate.core.ProjectView.CATALOG_ID;
+
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
-import java.util.stream.Collectors;
 import dev.legate.core.proto.Command;
-import java.util.Comparator;
 import dev.legate.core.site.Incarnations;
+import dev.legate.federation.proto.SiteReport;
+import dev.legate.federation.site.SealReports;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.Predicate;
-import dev.legate.federation.site.SealReports;
 import java.util.Set;
-import dev.legate.federation.proto.SiteReport;
 import java.util.TreeSet;
-import static dev.legate.core.ProjectView.CATALOG_ID;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 
 /** The operator's commands, and the background work of each site that carries them out. */
 record SimulatedOperator(Installation installation, Predicate<SimulatedNetwork.Route> isDelivered) {
@@ -43,24 +44,25 @@ record SimulatedOperator(Installation installation, Predicate<SimulatedNetwork.R
   @CanIgnoreReturnValue
   boolean advanceSite(SimulatedSite site) {
     long changeCount = installation.countChanges();
-    if (!site.isDetached() && installation.sites().stream().anyMatch(peer -> hasSealed(peer, site))) {
+    if (!site.isDetached()
+        && installation.sites().stream().anyMatch(peer -> hasSealed(peer, site))) {
       site.detach();
     }
     if (!site.isDetached()) {
-advanceOperation(site);
-}
-if (site.isPrimary()) {
-installation.reconcileProject(site);
-}
-return installation.countChanges() > changeCount;
-}
+      advanceOperation(site);
+    }
+    if (site.isPrimary()) {
+      installation.reconcileProject(site);
+    }
+    return installation.countChanges() > changeCount;
+  }
 
-void advanceOperation(SimulatedSite site) {
-if (site.identity().hasRejoin()) {
+  void advanceOperation(SimulatedSite site) {
+    if (site.identity().hasRejoin()) {
       new SimulatedRejoin(installation, site, isDelivered).advance();
     } else if (site.identity().hasPromotion()) {
       new SimulatedPromotion(installation, site, isDelivered).advance();
-}
+    }
   }
 
   /** Follows the runbook until every site is a current member of one history. */
@@ -74,7 +76,9 @@ if (site.identity().hasRejoin()) {
     Violation.check(false, "the runbook does not recover the sites: %s", installation.sites());
   }
 
-  /** Runs the commands that the state of the sites calls for, and returns whether there were any. */
+  /**
+   * Runs the commands that the state of the sites calls for, and returns whether there were any.
+   */
   @CanIgnoreReturnValue
   boolean followRunbook() {
     Optional<SimulatedSite> primary = installation.findPrimary();
@@ -83,7 +87,11 @@ if (site.identity().hasRejoin()) {
       return true;
     }
     List<SimulatedSite> outsiders =
-        installation.sites().stream().filter(site -> !follows(site, primary.get()) || Installation.isSnapshotBlocked(site, primary.get())).toList();
+        installation.sites().stream()
+            .filter(site ->
+                !follows(site, primary.get())
+                    || Installation.isSnapshotBlocked(site, primary.get()))
+            .toList();
     for (SimulatedSite site : outsiders) {
       if (primary.get().identity().hasPromotion()) {
         promoteSite(primary.get(), Set.of(site.name()));
@@ -129,7 +137,10 @@ if (site.identity().hasRejoin()) {
     return !peer.equals(site)
         && report.getIncarnation() >= site.topology().getIncarnation(peer.name())
         && SealReports.hasSealed(report, site.getReport(peer))
-        && site.topology().findMember(peer.name()).filter(member -> SealReports.isEnded(member, report)).isEmpty()
+        && site.topology()
+            .findMember(peer.name())
+            .filter(member -> SealReports.isEnded(member, report))
+            .isEmpty()
         && isDelivered.test(new SimulatedNetwork.Route(peer, site));
   }
 }

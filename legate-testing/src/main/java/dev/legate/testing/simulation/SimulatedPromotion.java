@@ -1,38 +1,35 @@
 package dev.legate.testing.simulation;
 
-import dev.legate.core.site.Promotions;
+import static dev.legate.core.ProjectView.CATALOG_ID;
+import static dev.legate.testing.simulation.SimulatedSite.PROJECT_ID;
 
-import dev.legate.core.site.Incarnations;
-
+import com.google.common.primitives.Ints;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
-import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.proto.Command;
 import dev.legate.core.proto.CommandResult;
 import dev.legate.core.proto.Fence;
-import com.google.common.primitives.Ints;
-import java.util.List;
 import dev.legate.core.proto.LogState;
-import dev.legate.core.stream.LogView;
-import java.util.Optional;
-import java.util.function.Predicate;
 import dev.legate.core.proto.Promote;
-import dev.legate.federation.proto.Promotion;
-import dev.legate.federation.failover.PromotionService;
-import java.util.Set;
-import dev.legate.federation.proto.SiteIdentity;
-import dev.legate.federation.proto.SiteReport;
+import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.proto.SiteState;
 import dev.legate.core.proto.Term;
-import java.util.TreeSet;
 import dev.legate.core.proto.VersionVector;
+import dev.legate.core.site.Promotions;
+import dev.legate.core.stream.LogView;
 import dev.legate.core.stream.VersionVectors;
-import static dev.legate.core.ProjectView.CATALOG_ID;
-
-import static dev.legate.testing.simulation.SimulatedSite.PROJECT_ID;
+import dev.legate.federation.failover.PromotionService;
+import dev.legate.federation.proto.Promotion;
+import dev.legate.federation.proto.SiteIdentity;
+import dev.legate.federation.proto.SiteReport;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Predicate;
 
 /**
- * Sends the commands of {@code PromotionService} and {@code PromotionDriver}. It keeps no state, and
- * {@code isDelivered} decides the fate of each message, so a step can end after any of them.
+ * Sends the commands of {@code PromotionService} and {@code PromotionDriver}. It keeps no state,
+ * and {@code isDelivered} decides the fate of each message, so a step can end after any of them.
  */
 record SimulatedPromotion(
     Installation installation, SimulatedSite site, Predicate<SimulatedNetwork.Route> isDelivered) {
@@ -67,7 +64,8 @@ record SimulatedPromotion(
 
   /** Returns whether the promotion is refused unless {@code other} is named as lost. */
   boolean isObstacle(SimulatedSite other) {
-    return PromotionService.findObstacle(site.name(), site.getReport(site), other.name(), other.getReport(site))
+    return PromotionService.findObstacle(
+            site.name(), site.getReport(site), other.name(), other.getReport(site))
         .isPresent();
   }
 
@@ -77,12 +75,13 @@ record SimulatedPromotion(
       advanceCatalog();
       return;
     }
-    if (Promotions.isSuperseded(getTerm(), site.view().getTerm(), site.view().getEffectiveTerm()) && site.isPrimary()) {
-site.detach();
-return;
-}
-if (!site.view().getTerm().equals(getTerm())) {
-Promotion promotion = site.identity().getPromotion();
+    if (Promotions.isSuperseded(getTerm(), site.view().getTerm(), site.view().getEffectiveTerm())
+        && site.isPrimary()) {
+      site.detach();
+      return;
+    }
+    if (!site.view().getTerm().equals(getTerm())) {
+      Promotion promotion = site.identity().getPromotion();
       Set<String> names = new TreeSet<>(promotion.getSurvivorsList());
       names.retainAll(site.topology().listActiveSites());
       names.addAll(promotion.getSourcesList());
@@ -99,7 +98,9 @@ Promotion promotion = site.identity().getPromotion();
     lostSites.forEach(
         name -> installation.execute(site, CATALOG_ID, Command.newBuilder().setRetireSite(name)));
     SiteIdentity.Builder identity = site.identity().toBuilder();
-    lostSites.stream().filter(name -> !identity.getPromotion().getLostSitesList().contains(name)).forEach(identity.getPromotionBuilder()::addLostSites);
+    lostSites.stream()
+        .filter(name -> !identity.getPromotion().getLostSitesList().contains(name))
+        .forEach(identity.getPromotionBuilder()::addLostSites);
     site.setIdentity(identity);
     return true;
   }
@@ -189,9 +190,9 @@ Promotion promotion = site.identity().getPromotion();
         site.detach();
       } else {
         site.setIdentity(site.identity().toBuilder().clearOperation());
-}
-}
-return !result.hasRefusal();
+      }
+    }
+    return !result.hasRefusal();
   }
 
   private CommandResult promote(long projectId, List<SiteState> members) {

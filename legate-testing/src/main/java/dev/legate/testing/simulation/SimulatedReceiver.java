@@ -75,7 +75,8 @@ final class SimulatedReceiver implements ReceiverEnvironment {
   public Command.Builder newCommand(long projectId) {
     return Command.newBuilder()
         .setProjectId(projectId)
-        .setTimeMillis(step).setIncarnation(site.getWritingIncarnation())
+        .setTimeMillis(step)
+        .setIncarnation(site.getWritingIncarnation())
         .setCatalogVersion(Long.MAX_VALUE);
   }
 

@@ -1,34 +1,34 @@
 package dev.legate.testing.simulation;
 
-import dev.legate.core.proto.AdmitSite;
-import java.util.ArrayList;
+import static dev.legate.core.ProjectView.CATALOG_ID;
+import static dev.legate.testing.simulation.SimulatedSite.PROJECT_ID;
+
+import com.google.common.collect.Lists;
+import com.google.common.primitives.Ints;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import dev.legate.core.ProjectView;
+import dev.legate.core.ShardView;
+import dev.legate.core.proto.AdmitSite;
 import dev.legate.core.proto.Command;
 import dev.legate.core.proto.CommandResult;
-import dev.legate.federation.failover.Copies;
-import dev.legate.core.rescue.Fork;
-import com.google.common.primitives.Ints;
-import java.util.List;
-import com.google.common.collect.Lists;
 import dev.legate.core.proto.Orphan;
 import dev.legate.core.proto.OrphanBatch;
-import dev.legate.core.rescue.Orphans;
-import java.util.function.Predicate;
-import dev.legate.federation.proto.ProjectCopy;
-import dev.legate.core.ProjectView;
-import dev.legate.federation.failover.RejoinService;
-import dev.legate.federation.proto.RejoinStep;
-import dev.legate.federation.failover.RejoinSteps;
-import dev.legate.core.rescue.Rescue;
-import dev.legate.federation.site.SealReports;
-import dev.legate.core.ShardView;
-import dev.legate.federation.proto.SiteIdentity;
-import dev.legate.federation.proto.SiteReport;
 import dev.legate.core.proto.SiteState;
 import dev.legate.core.proto.Term;
-import static dev.legate.core.ProjectView.CATALOG_ID;
-
-import static dev.legate.testing.simulation.SimulatedSite.PROJECT_ID;
+import dev.legate.core.rescue.Fork;
+import dev.legate.core.rescue.Orphans;
+import dev.legate.core.rescue.Rescue;
+import dev.legate.federation.failover.Copies;
+import dev.legate.federation.failover.RejoinService;
+import dev.legate.federation.failover.RejoinSteps;
+import dev.legate.federation.proto.ProjectCopy;
+import dev.legate.federation.proto.RejoinStep;
+import dev.legate.federation.proto.SiteIdentity;
+import dev.legate.federation.proto.SiteReport;
+import dev.legate.federation.site.SealReports;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
 
 /**
  * Sends the commands of a rejoin, as the real {@link RejoinSteps} selects them, and runs the real
@@ -46,21 +46,24 @@ record SimulatedRejoin(
       return false;
     }
     if (primary.topology().findMember(site.name()).isEmpty()) {
-// The primary was promoted before it had received the whole catalog.
-installation.joinAllSites(primary, CATALOG_ID);
-}
-SiteState member = primary.topology().findMember(site.name()).orElseThrow();
+      // The primary was promoted before it had received the whole catalog.
+      installation.joinAllSites(primary, CATALOG_ID);
+    }
+    SiteState member = primary.topology().findMember(site.name()).orElseThrow();
     Term term = primary.topology().term();
     SiteReport self = site.getReport(primary);
     boolean sealed = SealReports.isEnded(member, self);
     boolean rejoining = self.getState() == SiteReport.State.REJOINING;
     if (!rejoining || !self.getTerm().equals(term) || sealed) {
-      if (self.getAdmitted() && !rejoining && RejoinService.followsOtherPrimary(self, term, sealed)) {
+      if (self.getAdmitted()
+          && !rejoining
+          && RejoinService.followsOtherPrimary(self, term, sealed)) {
         return false;
       }
       int incarnation =
           site.takeIncarnation(
-              Ints.max(self.getIncarnation(), member.getIncarnation(), member.getJoiningIncarnation()));
+              Ints.max(
+                  self.getIncarnation(), member.getIncarnation(), member.getJoiningIncarnation()));
       site.setIdentity(
           SiteIdentity.newBuilder()
               .setIncarnation(incarnation)
@@ -89,7 +92,8 @@ SiteState member = primary.topology().findMember(site.name()).orElseThrow();
         return;
       }
       if (step == RejoinStep.ADOPT) {
-        installation.execute(site, projectId, Command.newBuilder().setAdoptHistory(copy.getApplied()));
+        installation.execute(
+            site, projectId, Command.newBuilder().setAdoptHistory(copy.getApplied()));
       } else if (step == RejoinStep.RESCUE && rescueOrphans(primary, projectId)) {
         Command.Builder discard = Command.newBuilder().setDiscardHistory(copy.getApplied());
         while (!installation.execute(site, projectId, discard).result().hasRefusal()) {}
@@ -140,7 +144,8 @@ SiteState member = primary.topology().findMember(site.name()).orElseThrow();
     new Orphans(site.view(projectId), fork, _ -> true)
         .forEachOrphan(orphan -> orphans.add(orphan.toBuilder().setWritePermitted(true).build()));
     for (List<Orphan> batch : Lists.partition(orphans, ORPHANS_PER_BATCH)) {
-      if (batch.stream().anyMatch(orphan -> Rescue.isMissing(primary.view(projectId), orphan.getId()))
+      if (batch.stream()
+              .anyMatch(orphan -> Rescue.isMissing(primary.view(projectId), orphan.getId()))
           && !(callPrimary(primary) && commitBatch(primary, projectId, batch))) {
         return false;
       }
@@ -153,7 +158,9 @@ SiteState member = primary.topology().findMember(site.name()).orElseThrow();
     Command.Builder rescue =
         Command.newBuilder().setRescueOrphans(OrphanBatch.newBuilder().addAllOrphans(batch));
     if (projectId == PROJECT_ID && installation.delegation().blocksCommand(primary, rescue)) {
-      installation.sites().forEach(other -> installation.delegation().tryClaim(installation, other));
+      installation
+          .sites()
+          .forEach(other -> installation.delegation().tryClaim(installation, other));
       return false;
     }
     CommandResult result = installation.execute(primary, projectId, rescue).result();
@@ -165,7 +172,8 @@ SiteState member = primary.topology().findMember(site.name()).orElseThrow();
     new ShardView(primary.view(projectId).tables().reader())
         .listQueuedRescueNotices(Integer.MAX_VALUE)
         .forEach(notice ->
-            installation.execute(primary, projectId, Command.newBuilder().setDequeueRescueNotice(notice)));
+            installation.execute(
+                primary, projectId, Command.newBuilder().setDequeueRescueNotice(notice)));
     return !result.hasRefusal();
   }
 

@@ -1,7 +1,5 @@
 package dev.legate.testing.simulation;
 
-import java.util.function.BooleanSupplier;
-
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.legate.core.proto.Command;
 import dev.legate.core.proto.CommandResult;
@@ -15,6 +13,7 @@ import dev.legate.core.routing.RoutingStep;
 import dev.legate.core.stream.VersionVectors;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -206,12 +205,12 @@ final class SimulatedRouter implements Routing.Environment {
       Consumer<CommandResult> next) {
     SimulatedSite callee = context.installation.getSite(name);
     var route = new SimulatedNetwork.Route(site, callee);
-BooleanSupplier isAccepted = route.captureIncarnations();
+    BooleanSupplier isAccepted = route.captureIncarnations();
     context.network.sendCallMessage(
         route,
         () -> {
           if (callee.isServing() && isAccepted.getAsBoolean()) {
-SimulatedRouter router = new SimulatedRouter(context, callee);
+            SimulatedRouter router = new SimulatedRouter(context, callee);
             router.runFrom(
                 handler.apply(new Routing(router, command)),
                 command,

@@ -1,7 +1,5 @@
 package dev.legate.testing.simulation;
 
-import java.util.function.BooleanSupplier;
-
 import com.google.common.collect.Maps;
 import dev.legate.core.proto.Command;
 import dev.legate.core.proto.RecordPart;
@@ -20,6 +18,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
@@ -37,7 +36,7 @@ final class SimulatedStream implements Replicator.Environment {
   private final Replicator replicator;
   private final Map<Request, Long> deadlinesByRequest = new LinkedHashMap<>();
   private final List<Integer> incarnations;
-private long announcedPosition;
+  private long announcedPosition;
 
   /** {@code nodes} chooses the node of the receiving site that takes each request. */
   SimulatedStream(
@@ -47,7 +46,7 @@ private long announcedPosition;
     this.sender = route.sender();
     this.receiver = route.receiver();
     this.incarnations = listIncarnations();
-this.announcedPosition = sender.view().log().state().getPosition();
+    this.announcedPosition = sender.view().log().state().getPosition();
     this.replicator =
         new Replicator(
             new Replicator.Settings(
@@ -64,13 +63,17 @@ this.announcedPosition = sender.view().log().state().getPosition();
       if (request.effect() instanceof Effect.StoreAcknowledgements) {
         runEffect(request.effect(), reply -> complete(request, reply));
       } else {
-BooleanSupplier isAccepted = route.captureIncarnations();
-network.sendDatagram(route, () -> {
-if (isAccepted.getAsBoolean() && isCurrent()) {
-runEffect(request.effect(), reply -> network.sendDatagram(route.reverse(), () -> complete(request, reply)));
-}
-});
-}
+        BooleanSupplier isAccepted = route.captureIncarnations();
+        network.sendDatagram(
+            route,
+            () -> {
+              if (isAccepted.getAsBoolean() && isCurrent()) {
+                runEffect(
+                    request.effect(),
+                    reply -> network.sendDatagram(route.reverse(), () -> complete(request, reply)));
+              }
+            });
+      }
     }
   }
 
@@ -83,19 +86,22 @@ runEffect(request.effect(), reply -> network.sendDatagram(route.reverse(), () ->
   }
 
   /** A site restarts its streams when its link, or the incarnation of either end, changes. */
-boolean isCurrent() {
-return incarnations.equals(listIncarnations());
-}
+  boolean isCurrent() {
+    return incarnations.equals(listIncarnations());
+  }
 
-private List<Integer> listIncarnations() {
-return List.of(sender.restoreCount(), sender.identity().getIncarnation(), sender.topology().getIncarnation(receiver.name()));
-}
+  private List<Integer> listIncarnations() {
+    return List.of(
+        sender.restoreCount(),
+        sender.identity().getIncarnation(),
+        sender.topology().getIncarnation(receiver.name()));
+  }
 
   @Override
   public void readLog(long projectId, Consumer<LogView> reader) {
     if (sender.view().log().isAdopted(sender.identity().getFirstIncarnation())) {
-reader.accept(sender.view().log());
-}
+      reader.accept(sender.view().log());
+    }
   }
 
   @Override
@@ -159,7 +165,10 @@ reader.accept(sender.view().log());
                   _ -> new Reply.Stored(RecordParts.findNextMissingIndex(receiver.view(), part)));
       case Effect.SendSnapshot _ -> {
         installation.deliverNextRecord(sender, receiver);
-yield receiver.view().log().isAdopted(receiver.getWritingIncarnation()) ? CompletableFuture.completedFuture(new Reply.Delivered(ReceiverEffect.ReadPosition.describePosition(receiver.view()))) : new CompletableFuture<>();
+        yield receiver.view().log().isAdopted(receiver.getWritingIncarnation())
+            ? CompletableFuture.completedFuture(
+                new Reply.Delivered(ReceiverEffect.ReadPosition.describePosition(receiver.view())))
+            : new CompletableFuture<>();
       }
       case Effect.StoreAcknowledgements store -> {
         store

@@ -20,8 +20,8 @@ import java.util.SplittableRandom;
 import java.util.stream.Stream;
 
 /**
- * One seeded run of the real state machine at several sites under network faults, crashes and
- * one kind of disaster. Safety is checked after every step, and convergence after healing.
+ * One seeded run of the real state machine at several sites under network faults, crashes and one
+ * kind of disaster. Safety is checked after every step, and convergence after healing.
  */
 public final class Simulation {
   private enum Disaster {
@@ -29,9 +29,9 @@ public final class Simulation {
     RESTORE,
     RETIREMENT,
     LATE_JOIN,
-/** Promotions, rejoins, retirements, restores and empty disks, at two to five sites. */
-FAILOVERS
-}
+    /** Promotions, rejoins, retirements, restores and empty disks, at two to five sites. */
+    FAILOVERS
+  }
 
   private static final int STEP_COUNT = 1000;
   private static final int MAX_DRAIN_STEP_COUNT = 1000;
@@ -56,7 +56,7 @@ FAILOVERS
   private final Installation installation;
   private final SimulatedNetwork network;
   private final Workload workload;
-private final Failovers failovers;
+  private final Failovers failovers;
   private final OvertakingCheck overtaking;
   private final HandoffPolicy.Mode handoffMode;
   private final double earlyProbability;
@@ -66,7 +66,6 @@ private final Failovers failovers;
   private final Map<SimulatedNetwork.Route, SimulatedStream> streams = new HashMap<>();
 
   private final Map<SimulatedSite, List<SimulatedReceiver>> receivers = new LinkedHashMap<>();
-  
 
   private long timeMillis;
   private int restoreCount;
@@ -80,7 +79,11 @@ private final Failovers failovers;
     workload = new Workload(random, refNames);
     overtaking = new OvertakingCheck(seed);
     network = new SimulatedNetwork(random);
-    disaster = failsOver ? Disaster.FAILOVERS : workload.choose(List.of(Disaster.NONE, Disaster.RESTORE, Disaster.RETIREMENT, Disaster.LATE_JOIN));
+    disaster =
+        failsOver
+            ? Disaster.FAILOVERS
+            : workload.choose(
+                List.of(Disaster.NONE, Disaster.RESTORE, Disaster.RETIREMENT, Disaster.LATE_JOIN));
     handoffMode =
         workload.choose(
             List.of(
@@ -93,8 +96,8 @@ private final Failovers failovers;
             ? Installation.createEmpty(siteCount)
             : Installation.create(siteCount);
     failovers = new Failovers(installation, network, seed, this::destroyNodes);
-if (changesSettings) {
-installation.setDelegatedScope(workload.choose(Workload.DELEGATED_SCOPES));
+    if (changesSettings) {
+      installation.setDelegatedScope(workload.choose(Workload.DELEGATED_SCOPES));
       installation.delegation().assignTo(workload.choose(installation.sites()).name());
     }
   }
@@ -105,7 +108,11 @@ installation.setDelegatedScope(workload.choose(Workload.DELEGATED_SCOPES));
    * @throws Violation naming the seed and the step at which a promise was broken
    */
   public static int run(long seed) {
-    return simulate(seed, /* changesSettings= */ false, /* failsOver= */ false).installation.ledger().getRecords().size();
+    return simulate(seed, /* changesSettings= */ false, /* failsOver= */ false)
+        .installation
+        .ledger()
+        .getRecords()
+        .size();
   }
 
   /**
@@ -113,17 +120,31 @@ installation.setDelegatedScope(workload.choose(Workload.DELEGATED_SCOPES));
    * branch in and around the delegated scope.
    */
   public static int runWithSettingsChanges(long seed) {
-    return simulate(seed, /* changesSettings= */ true, /* failsOver= */ false).installation.ledger().getRecords().size();
+    return simulate(seed, /* changesSettings= */ true, /* failsOver= */ false)
+        .installation
+        .ledger()
+        .getRecords()
+        .size();
   }
 
-  /** Like {@link #run}, with a series of promotions, rejoins and restores. Odd seeds change settings. */
-public static int runWithFailovers(long seed) {
-return simulate(seed, /* changesSettings= */ seed % 2 == 1, /* failsOver= */ true).installation.ledger().getRecords().size();
-}
+  /**
+   * Like {@link #run}, with a series of promotions, rejoins and restores. Odd seeds change
+   * settings.
+   */
+  public static int runWithFailovers(long seed) {
+    return simulate(seed, /* changesSettings= */ seed % 2 == 1, /* failsOver= */ true)
+        .installation
+        .ledger()
+        .getRecords()
+        .size();
+  }
 
-/** Runs one seed, and returns for each site a hash of every command and result, in order. */
+  /** Runs one seed, and returns for each site a hash of every command and result, in order. */
   static List<Integer> hashTraces(long seed) {
-    return simulate(seed, /* changesSettings= */ false, /* failsOver= */ false).installation.sites().stream()
+    return simulate(seed, /* changesSettings= */ false, /* failsOver= */ false)
+        .installation
+        .sites()
+        .stream()
         .map(SimulatedSite::traceHash)
         .toList();
   }
@@ -155,8 +176,8 @@ return simulate(seed, /* changesSettings= */ seed % 2 == 1, /* failsOver= */ tru
       runStep();
       receivers.values().forEach(nodes -> nodes.forEach(node -> node.runStep(timeMillis, random)));
       if (disaster == Disaster.FAILOVERS || installation.hasFailedOver()) {
-failovers.runStep(disaster == Disaster.FAILOVERS, timeMillis);
-}
+        failovers.runStep(disaster == Disaster.FAILOVERS, timeMillis);
+      }
       advanceDelegation();
       installation.sites().forEach(this::moveProjectIfDue);
       if (installation.recordCount() != recordCount) {
@@ -165,7 +186,7 @@ failovers.runStep(disaster == Disaster.FAILOVERS, timeMillis);
     }
     drainReplicators();
     Promises.checkRecovery(installation, Workload.REF_NAMES);
-}
+  }
 
   private void runStep() {
     requests.removeIf(request ->
@@ -253,7 +274,7 @@ failovers.runStep(disaster == Disaster.FAILOVERS, timeMillis);
 
   private SimulatedStream getStream(SimulatedNetwork.Route route) {
     streams.values().removeIf(stream -> !stream.isCurrent());
-return streams.computeIfAbsent(
+    return streams.computeIfAbsent(
         route, _ -> new SimulatedStream(installation, route, () -> chooseNode(route.receiver())));
   }
 
@@ -274,15 +295,22 @@ return streams.computeIfAbsent(
     boolean active = true;
     for (long step = timeMillis; active; step++) {
       Violation.check(
-          step < timeMillis + MAX_DRAIN_STEP_COUNT, "P1: a stream is stalled on a healthy link: %s", installation.sites());
+          step < timeMillis + MAX_DRAIN_STEP_COUNT,
+          "P1: a stream is stalled on a healthy link: %s",
+          installation.sites());
       long recordCount = installation.recordCount();
       active = false;
       for (SimulatedSite site : installation.sites()) {
-        active |= installation.hasFailedOver() && SimulatedOperator.withHealthyLinks(installation).advanceSite(site);
-for (SimulatedSite peer : installation.listPeers(site)) {
-active |= installation.deliverNextRecord(site, peer, CATALOG_ID);
-active |= installation.hasStream(site, peer, SimulatedSite.PROJECT_ID) && !Installation.isSnapshotBlocked(site, peer) && getStream(new SimulatedNetwork.Route(site, peer)).runHealthyStep(step);
-}
+        active |=
+            installation.hasFailedOver()
+                && SimulatedOperator.withHealthyLinks(installation).advanceSite(site);
+        for (SimulatedSite peer : installation.listPeers(site)) {
+          active |= installation.deliverNextRecord(site, peer, CATALOG_ID);
+          active |=
+              installation.hasStream(site, peer, SimulatedSite.PROJECT_ID)
+                  && !Installation.isSnapshotBlocked(site, peer)
+                  && getStream(new SimulatedNetwork.Route(site, peer)).runHealthyStep(step);
+        }
       }
       for (SimulatedReceiver node : Iterables.concat(receivers.values())) {
         node.runHealthyStep(step);
@@ -317,13 +345,13 @@ active |= installation.hasStream(site, peer, SimulatedSite.PROJECT_ID) && !Insta
     requests.removeIf(request -> request.entrySite().equals(site));
     streams.keySet().removeIf(route -> route.sender().equals(site));
     receivers.remove(site);
-    }
+  }
 
-/** Messages from and to the destroyed nodes end with their connections. */
-private void destroyNodes(SimulatedSite site) {
-crash(site);
-network.dropMessages(site);
-}
+  /** Messages from and to the destroyed nodes end with their connections. */
+  private void destroyNodes(SimulatedSite site) {
+    crash(site);
+    network.dropMessages(site);
+  }
 
   private void advanceDisaster(SimulatedSite site) {
     boolean due = timeMillis > STEP_COUNT / 2 && random.nextBoolean();
@@ -333,8 +361,9 @@ network.dropMessages(site);
       // An operator retires a site long after the last request to it has ended.
       requests.clear();
       installation.sites().forEach(network::dropMessages);
-      SimulatedOperator.withHealthyLinks(installation).retireSite(installation.primary(), installation.sites().get(1));
-installation.reconcileProject(installation.primary());
+      SimulatedOperator.withHealthyLinks(installation)
+          .retireSite(installation.primary(), installation.sites().get(1));
+      installation.reconcileProject(installation.primary());
     } else if (due && disaster == Disaster.LATE_JOIN && installation.sites().size() == 2) {
       installation.addSite();
     } else {
@@ -352,8 +381,8 @@ installation.reconcileProject(installation.primary());
   private void backUpOrRestore(SimulatedSite site) {
     if (random.nextInt(3) == 0 && restoreCount++ < MAX_RESTORE_COUNT) {
       failovers.restoreSite(site);
-} else {
-site.createBackup();
+    } else {
+      site.createBackup();
     }
   }
 }

@@ -32,7 +32,7 @@ public final class SimulationCommand {
                 Simulation.run(seed)
                     + Simulation.runWithSettingsChanges(seed)
                     + Simulation.runWithFailovers(seed)
-+ RepeatSimulation.run(seed));
+                    + RepeatSimulation.run(seed));
           } catch (Violation e) {
             failureCount.increment();
             System.out.println(e.getMessage());
@@ -53,10 +53,14 @@ public final class SimulationCommand {
       @Option(names = "--operations", defaultValue = "4") int operationCount,
       @Option(names = "--merge", description = "Start with a review, and add the steps of a merge.")
           boolean merge,
-@Option(names = "--failovers", description = "Search promotions, rejoins and restores.") boolean failovers) {
-int stateCount = failovers ? ModelSearch.searchFailovers(siteCount, operationCount) : merge
-            ? ModelSearch.searchWithReview(siteCount, operationCount)
-            : ModelSearch.search(siteCount, operationCount);
+      @Option(names = "--failovers", description = "Search promotions, rejoins and restores.")
+          boolean failovers) {
+    int stateCount =
+        failovers
+            ? ModelSearch.searchFailovers(siteCount, operationCount)
+            : merge
+                ? ModelSearch.searchWithReview(siteCount, operationCount)
+                : ModelSearch.search(siteCount, operationCount);
     System.out.printf("%d states, no violation%n", stateCount);
   }
 }

@@ -1,26 +1,26 @@
 package dev.legate.testing.compatibility;
 
+import static dev.legate.testing.federation.Conditions.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import com.google.protobuf.ByteString;
-import dev.legate.core.proto.Command;
-import java.io.IOException;
-import java.util.List;
-import dev.legate.core.proto.LogState;
-import java.nio.file.Path;
 import dev.legate.core.ProjectView;
 import dev.legate.core.RefusedException;
 import dev.legate.core.ShardStateMachine;
+import dev.legate.core.kv.WriteBuffer;
+import dev.legate.core.proto.Command;
+import dev.legate.core.proto.LogState;
 import dev.legate.testing.client.StockGit;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
 import dev.legate.testing.cluster.TestCluster;
 import dev.legate.testing.cluster.TestNode;
 import dev.legate.testing.cluster.TestProject;
 import dev.legate.testing.cluster.TestSite;
 import dev.legate.testing.cluster.TestUser;
-import dev.legate.core.kv.WriteBuffer;
-import static org.assertj.core.api.Assertions.assertThat;
-
-import static dev.legate.testing.federation.Conditions.waitUntil;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /** An earlier release could prune the commit of a review's revision. */
 class LostRevisionRepairTest {
@@ -30,14 +30,15 @@ class LostRevisionRepairTest {
 
   @Test
   void mirrorOmitsALostRevisionUntilAPeerHasSuppliedIt() throws IOException {
-    try (TestCluster cluster =
-        TestCluster.builder().nodesPerSite(1).start()) {
+    try (TestCluster cluster = TestCluster.builder().nodesPerSite(1).start()) {
       TestSite replica = cluster.replica();
       TestUser admin = cluster.admin();
       TestProject project = cluster.createProjectWithMain(admin);
       cluster.awaitConvergence();
-replica.runCli(admin, "project", "move", project.fullName(), "--shard=" + SHARD_ID).requireSuccess();
-long projectId = cluster.primary().api(admin).get(project.apiPath("")).path("id").asLong();
+      replica
+          .runCli(admin, "project", "move", project.fullName(), "--shard=" + SHARD_ID)
+          .requireSuccess();
+      long projectId = cluster.primary().api(admin).get(project.apiPath("")).path("id").asLong();
       StockGit git =
           StockGit.clone(directory.resolve("work"), cluster.primary().remoteUrl(admin, project));
       String commitId = git.commitFile("a.txt", "text", "Add a file");
@@ -51,7 +52,9 @@ long projectId = cluster.primary().api(admin).get(project.apiPath("")).path("id"
       git.run("clone", "--mirror", replica.remoteUrl(admin, project), "../mirror");
 
       StockGit mirror = StockGit.inDirectory(directory.resolve("mirror"));
-      assertThat(mirror.run("show-ref").stdout()).contains("refs/heads/main").doesNotContain(commitId);
+      assertThat(mirror.run("show-ref").stdout())
+          .contains("refs/heads/main")
+          .doesNotContain(commitId);
       cluster.healLink();
       waitUntil("the repair", () -> mirror.listRemoteRefs("origin").containsValue(commitId));
       mirror.run("fetch");

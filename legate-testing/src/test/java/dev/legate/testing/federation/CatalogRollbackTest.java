@@ -1,20 +1,20 @@
 package dev.legate.testing.federation;
 
-import java.util.ArrayList;
-import java.util.List;
-import java.util.Map;
+import static dev.legate.testing.federation.Rollbacks.healAndRejoin;
+import static dev.legate.testing.federation.Rollbacks.rollBackUnnoticed;
+import static dev.legate.testing.federation.Rollbacks.saveDisk;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.legate.cli.client.RestClient;
-import org.junit.jupiter.api.Test;
+import dev.legate.testing.benchmark.federation.TrackedBranch;
 import dev.legate.testing.cluster.TestCluster;
 import dev.legate.testing.cluster.TestProject;
 import dev.legate.testing.cluster.TestSite;
 import dev.legate.testing.cluster.TestUser;
-import dev.legate.testing.benchmark.federation.TrackedBranch;
-import static org.assertj.core.api.Assertions.assertThat;
-
-import static dev.legate.testing.federation.Rollbacks.healAndRejoin;
-import static dev.legate.testing.federation.Rollbacks.rollBackUnnoticed;
-import static dev.legate.testing.federation.Rollbacks.saveDisk;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
 
 /** A site is rolled back unnoticed and changes the catalog, which then has two histories. */
 class CatalogRollbackTest {
@@ -58,7 +58,10 @@ class CatalogRollbackTest {
       for (TestSite site : cluster.sites()) {
         branches.forEach(branch -> branch.verifyContent(site));
         assertThat(site.api(admin).get(kept.apiPath("/branches"))).isEmpty();
-        assertThat(site.api(admin).send("GET", kept.apiPath("/commits/" + lostCommitId), null).status())
+        assertThat(
+                site.api(admin)
+                    .send("GET", kept.apiPath("/commits/" + lostCommitId), null)
+                    .status())
             .isEqualTo(404);
       }
       bangalore.runCli(admin, "site", "verify").requireSuccess();
@@ -79,7 +82,9 @@ class CatalogRollbackTest {
       cluster.awaitConvergence();
       cluster.cutLinkAndAwaitDetection();
       cluster.promoteSite(bangalore, frankfurt);
-      frankfurt.runCli(admin, "site", "retire", "bangalore", "--confirm=bangalore").requireSuccess();
+      frankfurt
+          .runCli(admin, "site", "retire", "bangalore", "--confirm=bangalore")
+          .requireSuccess();
       frankfurt.api(admin).post(restorePath, null);
       frankfurt.api(admin).patch(project.apiPath(""), Map.of("archived", false));
       new TrackedBranch(admin, project, "frankfurt/work").push(frankfurt);
@@ -92,7 +97,8 @@ class CatalogRollbackTest {
       cluster.awaitConvergence();
 
       for (TestSite site : cluster.sites()) {
-        assertThat(site.api(admin).get(project.apiPath("/commits/" + commitId)).path("sha").asText())
+        assertThat(
+                site.api(admin).get(project.apiPath("/commits/" + commitId)).path("sha").asText())
             .isEqualTo(commitId);
       }
     }

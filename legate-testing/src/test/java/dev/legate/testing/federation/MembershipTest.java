@@ -130,11 +130,15 @@ class MembershipTest {
           .runCli(cluster.admin(), "site", "retire", "bangalore", "--confirm", "bangalore")
           .requireSuccess();
       branch.push(frankfurt);
-cluster.healLink();
-cluster.awaitState(bangalore, "detached");
-assertThat(bangalore.api(user).send("PATCH", project.apiPath(""), Map.of("description", "x")).status()).isEqualTo(503);
-cluster.rejoinSite(bangalore);
-
+      cluster.healLink();
+      cluster.awaitState(bangalore, "detached");
+      assertThat(
+              bangalore
+                  .api(user)
+                  .send("PATCH", project.apiPath(""), Map.of("description", "x"))
+                  .status())
+          .isEqualTo(503);
+      cluster.rejoinSite(bangalore);
 
       SmartHttpClient primary = frankfurt.smartHttp(user, project);
       waitUntil("rescue", () -> lateId.equals(primary.listRefs("refs/rescue/").get(RESCUE_REF)));
@@ -157,6 +161,6 @@ cluster.rejoinSite(bangalore);
           .doesNotContain(RESCUE_REF);
 
       new TrackedBranch(user, project, "bangalore/probe").push(bangalore);
-}
+    }
   }
 }

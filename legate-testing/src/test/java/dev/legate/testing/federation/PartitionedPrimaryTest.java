@@ -1,21 +1,21 @@
 package dev.legate.testing.federation;
 
+import static dev.legate.testing.federation.Conditions.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import com.fasterxml.jackson.databind.JsonNode;
-import java.util.List;
-import java.util.Map;
-import java.nio.file.Path;
 import dev.legate.cli.client.RestClient;
+import dev.legate.testing.benchmark.federation.TrackedBranch;
 import dev.legate.testing.client.StockGit;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
 import dev.legate.testing.cluster.TestCluster;
 import dev.legate.testing.cluster.TestProject;
 import dev.legate.testing.cluster.TestSite;
 import dev.legate.testing.cluster.TestUser;
-import dev.legate.testing.benchmark.federation.TrackedBranch;
-import static org.assertj.core.api.Assertions.assertThat;
-
-import static dev.legate.testing.federation.Conditions.waitUntil;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /** The primary is cut off and keeps writing, while the replica is promoted. It then rejoins. */
 class PartitionedPrimaryTest {
@@ -71,7 +71,8 @@ class PartitionedPrimaryTest {
       assertThat(laterPath).isNotIn(mergedPath, contestedPath, newPath);
       for (TestSite site : cluster.sites()) {
         RestClient api = site.api(asha);
-        StockGit git = StockGit.clone(directory.resolve(site.name()), site.remoteUrl(asha, project));
+        StockGit git =
+            StockGit.clone(directory.resolve(site.name()), site.remoteUrl(asha, project));
         assertThat(git.listRemoteRefs("origin"))
             .containsEntry("refs/heads/main", mainId)
             .containsEntry("refs/rescue/frankfurt/heads/main", lostMainId)
@@ -124,8 +125,10 @@ class PartitionedPrimaryTest {
       for (TestUser user : List.of(removed, intruder)) {
         lostApi.put(shared.apiPath("/collaborators/" + user.login()), Map.of("permission", "push"));
       }
-      Map<String, ?> hook = Map.of("config", Map.of("url", frankfurt.url().toString()), "events", List.of("release"));
-      String hookPath = shared.apiPath("/hooks/") + lostApi.post(shared.apiPath("/hooks"), hook).path("id");
+      Map<String, ?> hook =
+          Map.of("config", Map.of("url", frankfurt.url().toString()), "events", List.of("release"));
+      String hookPath =
+          shared.apiPath("/hooks/") + lostApi.post(shared.apiPath("/hooks"), hook).path("id");
       cluster.awaitConvergence();
       cluster.cutLinkAndAwaitDetection();
       cluster.promoteSite(bangalore, frankfurt);
@@ -139,8 +142,10 @@ class PartitionedPrimaryTest {
       // Both wait for the replica's confirmation.
       var _ = lostApi.send("PATCH", archived.apiPath(""), Map.of("archived", true));
       var _ = lostApi.send("DELETE", deleted.apiPath(""), null);
-      long createdId = lostApi.post("/api/v3/user/repos", Map.of("name", "new")).path("id").asLong();
-      TrackedBranch work = new TrackedBranch(admin, new TestProject("admin", "new"), "frankfurt/work");
+      long createdId =
+          lostApi.post("/api/v3/user/repos", Map.of("name", "new")).path("id").asLong();
+      TrackedBranch work =
+          new TrackedBranch(admin, new TestProject("admin", "new"), "frankfurt/work");
       work.push(frankfurt);
       TrackedBranch intrusion = new TrackedBranch(intruder, shared, "frankfurt/intrusion");
       intrusion.push(frankfurt);
@@ -151,7 +156,8 @@ class PartitionedPrimaryTest {
       cluster.rejoinSite(frankfurt);
       cluster.awaitConvergence();
 
-      assertThat(frankfurt.api(suspended).send("GET", "/api/v3/user", null).status()).isIn(401, 403);
+      assertThat(frankfurt.api(suspended).send("GET", "/api/v3/user", null).status())
+          .isIn(401, 403);
       assertThat(lostApi.get(hookPath).path("active").asBoolean(true)).isFalse();
       for (TestSite site : cluster.sites()) {
         RestClient api = site.api(admin);
@@ -189,12 +195,14 @@ class PartitionedPrimaryTest {
   }
 
   /** Pushes a new branch with one commit on top of main, and returns the path of its review. */
-  private static String openReview(RestClient api, TestProject project, StockGit git, String branch) {
+  private static String openReview(
+      RestClient api, TestProject project, StockGit git, String branch) {
     git.run("checkout", "--detach", "origin/main");
     git.commitFile(branch.replace('/', '-'), branch, "Add a file");
     git.run("push", "origin", "HEAD:refs/heads/" + branch);
     JsonNode review =
-        api.post(project.apiPath("/pulls"), Map.of("title", branch, "head", branch, "base", "main"));
+        api.post(
+            project.apiPath("/pulls"), Map.of("title", branch, "head", branch, "base", "main"));
     return project.apiPath("/pulls/" + review.path("number"));
   }
 

@@ -7,7 +7,6 @@ import dev.legate.testing.cluster.TestCluster;
 import dev.legate.testing.cluster.TestProject;
 import dev.legate.testing.cluster.TestSite;
 import dev.legate.testing.cluster.TestUser;
-import dev.legate.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
@@ -30,16 +29,16 @@ class RestoreOfDiscardedHistoryTest {
       discarded.push(primary);
       cluster.awaitConvergence();
       Rollbacks.rollBackUnnoticed(cluster, primary);
-main.fork("frankfurt/kept").push(primary);
-Path earlierBackup = directory.resolve("earlier");
-replica.runCli(admin, "backup", "create", earlierBackup.toString()).requireSuccess();
-cluster.healLink();
-cluster.awaitState(primary, "detached");
-cluster.promoteSite(primary, replica);
-cluster.rejoinSite(replica);
-// The rescue has replayed the branch, and a second one must not undo its deletion.
-primary.api(admin).delete(project.apiPath("/git/" + discarded.ref()));
-TrackedBranch later = main.fork("bangalore/later");
+      main.fork("frankfurt/kept").push(primary);
+      Path earlierBackup = directory.resolve("earlier");
+      replica.runCli(admin, "backup", "create", earlierBackup.toString()).requireSuccess();
+      cluster.healLink();
+      cluster.awaitState(primary, "detached");
+      cluster.promoteSite(primary, replica);
+      cluster.rejoinSite(replica);
+      // The rescue has replayed the branch, and a second one must not undo its deletion.
+      primary.api(admin).delete(project.apiPath("/git/" + discarded.ref()));
+      TrackedBranch later = main.fork("bangalore/later");
       later.push(replica);
       cluster.awaitConvergence();
 

@@ -1,6 +1,5 @@
 package dev.legate.testing.federation;
 
-import static dev.legate.testing.federation.Conditions.STATUS_PATH;
 import static dev.legate.testing.federation.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -32,10 +31,13 @@ class RetiredSitePurgeTest {
           .requireSuccess();
 
       cluster.healLink();
-cluster.rejoinSite(cluster.replica());
-cluster.primary().runCli(cluster.admin(), "site", "retire", "bangalore", "--confirm=bangalore").requireSuccess();
+      cluster.rejoinSite(cluster.replica());
+      cluster
+          .primary()
+          .runCli(cluster.admin(), "site", "retire", "bangalore", "--confirm=bangalore")
+          .requireSuccess();
 
-assertThat(primary.get(purgesPath).findValuesAsText("objectId"))
+      assertThat(primary.get(purgesPath).findValuesAsText("objectId"))
           .containsExactlyInAnyOrder(deliveredId, commitId);
       String commitPath = project.apiPath("/git/commits/" + commitId);
       waitUntil("the purge", () -> primary.send("GET", commitPath, null).status() == 404);

@@ -2,7 +2,6 @@ package dev.legate.testing.federation;
 
 import static dev.legate.testing.federation.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.entry;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
@@ -43,12 +42,12 @@ class RollbackTest {
       cluster.awaitConvergence();
 
       cluster.rollBackDisk(site.node(0));
-cluster.startNode(site.node(0));
-cluster.awaitState(site, "detached");
-assertThat(site.node(0).isReady()).isFalse();
-cluster.recoverSite(site);
+      cluster.startNode(site.node(0));
+      cluster.awaitState(site, "detached");
+      assertThat(site.node(0).isReady()).isFalse();
+      cluster.recoverSite(site);
 
-branch.verifyContent(site);
+      branch.verifyContent(site);
       inLaterProject.verifyContent(site);
       branch.push(site);
       assertThat(main.fork(siteName + "/next").push(site, "review.create").reviewNumbers())
@@ -82,10 +81,10 @@ branch.verifyContent(site);
       assertThat(openReview(site, admin, second)).isEqualTo(reusedNumber);
       Rollbacks.healAndRejoin(cluster, site);
 
-for (TestSite reader : cluster.sites()) {
-first.verifyContent(reader);
-second.verifyContent(reader);
-Map<String, Integer> numbersByComment = new HashMap<>();
+      for (TestSite reader : cluster.sites()) {
+        first.verifyContent(reader);
+        second.verifyContent(reader);
+        Map<String, Integer> numbersByComment = new HashMap<>();
         for (JsonNode review : reader.api(admin).get(project.apiPath("/pulls"))) {
           int number = review.path("number").asInt();
           JsonNode comments =
@@ -154,8 +153,15 @@ Map<String, Integer> numbersByComment = new HashMap<>();
       ObjectId headId = replica.smartHttp(admin, project).listRefs().get(work.ref());
       Rollbacks.healAndRejoin(cluster, replica);
 
-assertThat(cluster.primary().api(admin).get(project.apiPath("/pulls?state=all")).at("/0/head/sha").asText()).isEqualTo(headId.name());
-assertThat(cluster.primary().smartHttp(admin, project).listRefs()).containsValue(headId);
+      assertThat(
+              cluster
+                  .primary()
+                  .api(admin)
+                  .get(project.apiPath("/pulls?state=all"))
+                  .at("/0/head/sha")
+                  .asText())
+          .isEqualTo(headId.name());
+      assertThat(cluster.primary().smartHttp(admin, project).listRefs()).containsValue(headId);
     }
   }
 
@@ -174,9 +180,9 @@ assertThat(cluster.primary().smartHttp(admin, project).listRefs()).containsValue
       cluster.awaitConvergence();
 
       cluster.rollBackDisk(replica.node(0));
-cluster.rejoinSite(replica);
+      cluster.rejoinSite(replica);
 
-assertThat(replica.smartHttp(admin, branch.project()).listRefs()).containsKey(branch.ref());
+      assertThat(replica.smartHttp(admin, branch.project()).listRefs()).containsKey(branch.ref());
       branch.push(replica);
     }
   }

@@ -1,9 +1,5 @@
 package dev.legate.testing.federation;
 
-import java.util.List;
-
-
-
 import static dev.legate.testing.federation.Rollbacks.rollBackUnnoticed;
 import static dev.legate.testing.federation.Rollbacks.saveDisk;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -14,6 +10,7 @@ import dev.legate.testing.cluster.TestCluster;
 import dev.legate.testing.cluster.TestProject;
 import dev.legate.testing.cluster.TestSite;
 import dev.legate.testing.cluster.TestUser;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** Two replicas have the history that a rolled-back primary lost. */
@@ -30,7 +27,7 @@ class TwoReplicaRollbackTest {
       main.push(primary);
       saveDisk(cluster, primary);
       TrackedBranch lost = main.fork("frankfurt/lost");
-lost.push(primary);
+      lost.push(primary);
       cluster.awaitConvergence();
       rollBackUnnoticed(cluster, primary);
       TrackedBranch kept = main.fork("frankfurt/kept");
@@ -42,18 +39,18 @@ lost.push(primary);
       }
       pending.push(bangalore, "review.create");
       cluster.healLink();
-cluster.awaitState(primary, "detached");
-cluster.promoteSite(primary, bangalore, cluster.site("austin"));
-cluster.rejoinSite(bangalore);
-cluster.killSite(primary);
-cluster.startSite(primary);
-cluster.rejoinSite(cluster.site("austin"));
+      cluster.awaitState(primary, "detached");
+      cluster.promoteSite(primary, bangalore, cluster.site("austin"));
+      cluster.rejoinSite(bangalore);
+      cluster.killSite(primary);
+      cluster.startSite(primary);
+      cluster.rejoinSite(cluster.site("austin"));
 
-cluster.awaitConvergence();
+      cluster.awaitConvergence();
 
       for (TrackedBranch branch : List.of(kept, lost, pending)) {
-cluster.sites().forEach(branch::verifyContent);
-}
+        cluster.sites().forEach(branch::verifyContent);
+      }
       var reviews = bangalore.api(admin).get(project.apiPath("/pulls"));
       assertThat(reviews).hasSize(1);
       int rescuedNumber = reviews.get(0).path("number").asInt();
@@ -71,5 +68,4 @@ cluster.sites().forEach(branch::verifyContent);
       primary.runCli(admin, "site", "verify").requireSuccess();
     }
   }
-
 }

@@ -24,31 +24,34 @@ class SimulationTest {
   }
 
   @Test
-void keepsPromisesThroughPromotionsAndRejoins() {
-assertThat(LongStream.range(0, 200).parallel().mapToInt(Simulation::runWithFailovers).sum()).isGreaterThan(5_000);
-}
+  void keepsPromisesThroughPromotionsAndRejoins() {
+    assertThat(LongStream.range(0, 200).parallel().mapToInt(Simulation::runWithFailovers).sum())
+        .isGreaterThan(5_000);
+  }
 
-@Test
-void keepsPromisesInAllShortSchedulesOfFailovers() {
-assertThat(ModelSearch.searchFailovers(2, 3)).isGreaterThan(1000);
-assertThat(ModelSearch.searchFailovers(3, 2)).isGreaterThan(1000);
-}
+  @Test
+  void keepsPromisesInAllShortSchedulesOfFailovers() {
+    assertThat(ModelSearch.searchFailovers(2, 3)).isGreaterThan(1000);
+    assertThat(ModelSearch.searchFailovers(3, 2)).isGreaterThan(1000);
+  }
 
-@Test
-void appliesEachPushAtMostOnceWhateverCopiesArrive() {
+  @Test
+  void appliesEachPushAtMostOnceWhateverCopiesArrive() {
     assertThat(LongStream.range(0, 200).parallel().mapToInt(RepeatSimulation::run).sum())
         .isGreaterThan(5_000);
   }
 
   /**
- * A survivor's snapshot lacks the candidate's records, a site is admitted only in a competing history, and a restored project has a later fence than its catalog.
- */
-@Test
-void recoversFromPromotionsThatCannotFinish() {
-LongStream.of(6, 76, 297).forEach(seed -> assertThat(Simulation.runWithFailovers(seed)).isPositive());
-}
+   * A survivor's snapshot lacks the candidate's records, a site is admitted only in a competing
+   * history, and a restored project has a later fence than its catalog.
+   */
+  @Test
+  void recoversFromPromotionsThatCannotFinish() {
+    LongStream.of(6, 76, 297)
+        .forEach(seed -> assertThat(Simulation.runWithFailovers(seed)).isPositive());
+  }
 
-@Test
+  @Test
   void repeatsWholeTraceForSameSeed() {
     LongStream.range(0, 16)
         .parallel()

@@ -203,13 +203,15 @@ class MissingContentTest {
       assertThat(site.runCli(admin, "site", "verify").stdout())
           .contains("bangalore-1: LFS object or asset " + OID);
       // The site keeps asking, so it also gets an object that its peer regains later.
-cluster.cutLinkAndAwaitDetection();
-git.run("remote", "set-url", "origin", cluster.primary().node(0).remoteUrl(admin, project));
-uploadObject(git);
-cluster.healLink();
-await("the repair").atMost(TestCluster.TIMEOUT).until(() -> findObjectFile(site.node(0)).isPresent());
-cluster.awaitConvergence();
-site.runCli(admin, "site", "verify").requireSuccess();
+      cluster.cutLinkAndAwaitDetection();
+      git.run("remote", "set-url", "origin", cluster.primary().node(0).remoteUrl(admin, project));
+      uploadObject(git);
+      cluster.healLink();
+      await("the repair")
+          .atMost(TestCluster.TIMEOUT)
+          .until(() -> findObjectFile(site.node(0)).isPresent());
+      cluster.awaitConvergence();
+      site.runCli(admin, "site", "verify").requireSuccess();
     }
   }
 
@@ -230,10 +232,12 @@ site.runCli(admin, "site", "verify").requireSuccess();
       cluster.restoreSite(site, backup);
       cluster.promoteSite(site);
 
-// The first replica gets the object through the primary.
-for (TestNode node : cluster.nodes()) {
-await("the file of " + node.name()).atMost(TestCluster.TIMEOUT).until(() -> findObjectFile(node).isPresent());
-}
+      // The first replica gets the object through the primary.
+      for (TestNode node : cluster.nodes()) {
+        await("the file of " + node.name())
+            .atMost(TestCluster.TIMEOUT)
+            .until(() -> findObjectFile(node).isPresent());
+      }
       assertThat(findObjectFile(site.node(0)).orElseThrow()).hasContent(CONTENT);
     }
   }
@@ -276,10 +280,12 @@ await("the file of " + node.name()).atMost(TestCluster.TIMEOUT).until(() -> find
       cluster.restoreSite(site, backup);
       cluster.promoteSite(site);
 
-for (String name : fileNames.subList(0, 2)) {
-await(name).atMost(TestCluster.TIMEOUT).until(() -> site.nodes().stream().anyMatch(node -> findFile(node, name).isPresent()));
-}
-}
+      for (String name : fileNames.subList(0, 2)) {
+        await(name)
+            .atMost(TestCluster.TIMEOUT)
+            .until(() -> site.nodes().stream().anyMatch(node -> findFile(node, name).isPresent()));
+      }
+    }
   }
 
   @Test
