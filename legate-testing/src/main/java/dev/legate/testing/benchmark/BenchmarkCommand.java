@@ -8,6 +8,7 @@ import dev.legate.testing.benchmark.federation.BranchNameBenchmark;
 import dev.legate.testing.benchmark.federation.DiskBenchmark;
 import dev.legate.testing.benchmark.federation.DrainBenchmark;
 import dev.legate.testing.benchmark.federation.HandoffBenchmark;
+import dev.legate.testing.benchmark.federation.LinkBenchmark;
 import dev.legate.testing.benchmark.federation.NewBranchBenchmark;
 import dev.legate.testing.benchmark.federation.NumberBenchmark;
 import dev.legate.testing.benchmark.federation.ReplicationBenchmark;
@@ -58,6 +59,7 @@ import picocli.CommandLine.ScopeType;
       NumberBenchmark.class,
       BacklogBenchmark.class,
       DrainBenchmark.class,
+      LinkBenchmark.class,
       DiskBenchmark.class,
       ReplicationBenchmark.class,
       SharedBranchBenchmark.class,

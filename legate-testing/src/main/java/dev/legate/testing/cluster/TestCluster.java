@@ -24,6 +24,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -290,6 +291,8 @@ public final class TestCluster extends ClusterClient implements AutoCloseable {
         new NetworkConditions(
             Duration.ofMillis(10), NetworkConditions.UNLIMITED_BANDWIDTH, Set.of());
 
+    private Consumer<LocalCluster> preparation = _ -> {};
+
     private Builder() {}
 
     /** Sets the site names. The first is the primary. */
@@ -350,6 +353,12 @@ public final class TestCluster extends ClusterClient implements AutoCloseable {
       return this;
     }
 
+    /** Runs {@code action} on the provisioned cluster, before its first start. */
+    public Builder beforeStart(Consumer<LocalCluster> action) {
+      preparation = action;
+      return this;
+    }
+
     public Builder parentDirectory(Path directory) {
       parentDirectory = directory;
       return this;
@@ -375,6 +384,7 @@ public final class TestCluster extends ClusterClient implements AutoCloseable {
           cluster.enableDiskFaults();
         }
         cluster.local.updateNetwork(_ -> conditions);
+        preparation.accept(cluster.local);
         cluster.local.start(Lifetime.ATTACHED);
         return cluster;
       } catch (RuntimeException e) {

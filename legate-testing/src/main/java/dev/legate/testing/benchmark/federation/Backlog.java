@@ -99,6 +99,11 @@ final class Backlog {
     return site.api(cluster.admin()).get(STATUS_PATH).path("peers").path(0);
   }
 
+  /** Returns the size of the replica's outbox. */
+  long readPendingBytes() {
+    return readPeer(cluster.replica()).path("pendingBytes").asLong();
+  }
+
   boolean isConnected() {
     return readPeer(cluster.replica()).path("connected").asBoolean();
   }

@@ -2,6 +2,7 @@ package dev.legate.testing.benchmark.federation;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.legate.cli.local.network.NetworkConditions;
+import dev.legate.testing.benchmark.Latencies;
 import dev.legate.testing.cluster.TestCluster;
 import dev.legate.testing.cluster.TestProject;
 import dev.legate.testing.cluster.TestUser;
@@ -35,6 +36,9 @@ public final class BacklogBenchmark extends FederationBenchmark {
 
   @Option(names = "--megabits", description = "Bandwidth of the link per second; 0 is unlimited.")
   private long linkMegabits = 200;
+
+  @Option(names = "--restart", description = "Restarts every node before the drain.")
+  private boolean restartsNodes;
 
   @Option(names = "--git-rate", description = "Pushes of stock Git per second at each site.")
   private double gitRate = 10;
@@ -73,9 +77,16 @@ public final class BacklogBenchmark extends FederationBenchmark {
       report("connected", connected);
 
       cluster.cutLinkAndAwaitDetection();
-      Backlog.Shape shape = Backlog.Shape.ofSmallUpdates(totalMegabytes * 1e6 / updateCount);
+      double meanBytes = totalMegabytes * 1e6 / updateCount;
+      Backlog.Shape shape =
+          meanBytes < 1e6
+              ? Backlog.Shape.ofSmallUpdates(meanBytes)
+              : Backlog.Shape.ofLargeUpdates(meanBytes);
       backlog.pushUpdates(cluster.replica(), updateCount, shape);
       backlog.pushUpdates(cluster.primary(), updateCount / 5, shape);
+      if (restartsNodes) {
+        restartNodes(cluster);
+      }
       Phase cut = createPhase.get();
       cut.runFor(duration);
       report("cut", cut);
@@ -83,12 +94,26 @@ public final class BacklogBenchmark extends FederationBenchmark {
       Phase draining = createPhase.get();
       draining.addProbe("lag without backlog", PROBES_PER_SECOND, lagProbe);
       measureDrain(cluster, backlog, draining, urgent);
+      reportSlowdowns(connected, draining);
     }
 
     cluster.awaitConvergence();
     backlog.verifyBranches();
     urgent.verifyResults();
     load.verifyRefs();
+  }
+
+  private void reportSlowdowns(Phase connected, Phase draining) {
+    connected
+        .latenciesByName()
+        .forEach((operation, before) -> {
+          Latencies during = draining.latenciesByName().get(operation);
+          if (during != null) {
+            report(
+                "draining over connected, %s p99".formatted(operation),
+                during.getMillis(99) / before.getMillis(99));
+          }
+        });
   }
 
   private void measureDrain(
@@ -107,6 +132,9 @@ public final class BacklogBenchmark extends FederationBenchmark {
     report("sent MB", (cluster.sumMetric(cluster.replica(), SENT_BYTES) - sentBytesBefore) / 1e6);
     report("drain s", drain.join().toMillis() / 1e3);
     report("drain Mbit/s", pending.path("pendingBytes").asDouble() * 8e3 / drain.join().toNanos());
+    report(
+        "drain % of the link",
+        computeLinkPercent(cluster, pending.path("pendingBytes").asLong(), drain.join()));
     waits.forEach(
         (name, wait) -> report("busiest project, " + name + " s", wait.join().toMillis() / 1e3));
   }

@@ -8,6 +8,7 @@ import dev.legate.testing.benchmark.server.LegateServer;
 import dev.legate.testing.benchmark.server.ServerOptions;
 import dev.legate.testing.cluster.ClusterClient;
 import dev.legate.testing.cluster.TestCluster;
+import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
@@ -57,6 +58,20 @@ public abstract class FederationBenchmark implements Runnable {
     phase
         .latenciesByName()
         .forEach((operation, latencies) -> report(name + ", " + operation, latencies));
+  }
+
+  /** Returns the share of the link's bandwidth that {@code byteCount} take in {@code time}. */
+  static double computeLinkPercent(TestCluster cluster, long byteCount, Duration time) {
+    double bitsPerSecond = byteCount * 8e9 / time.toNanos();
+    return 100 * bitsPerSecond / cluster.local().getNetworkConditions().bitsPerSecond();
+  }
+
+  /** Replaces every node's JVM with a new one on the same processors. */
+  final void restartNodes(TestCluster cluster) {
+    cluster.sites().forEach(cluster::killSite);
+    cluster.nodes().forEach(cluster::startNode);
+    options.confineSites(cluster);
+    cluster.nodes().forEach(cluster::awaitReady);
   }
 
   static void waitUntil(String description, BooleanSupplier condition) {

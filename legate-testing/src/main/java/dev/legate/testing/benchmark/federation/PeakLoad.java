@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.legate.cluster.concurrent.Deadline;
 import dev.legate.testing.benchmark.ClosedLoop;
+import dev.legate.testing.benchmark.Latencies;
 import dev.legate.testing.benchmark.Parallel;
 import dev.legate.testing.benchmark.workload.Dataset;
 import dev.legate.testing.benchmark.workload.Remote;
@@ -13,10 +14,12 @@ import dev.legate.testing.cluster.TestProject;
 import dev.legate.testing.cluster.TestSite;
 import dev.legate.testing.cluster.TestUser;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import picocli.CommandLine.Option;
@@ -25,6 +28,7 @@ import picocli.CommandLine.Option;
 final class PeakLoad {
   private static final int MAX_OWNER_COUNT = 20;
   private static final int MONOREPO_FILE_COUNT = 1000;
+  private static final int MAX_REVIEW_COUNT = 100;
   private static final int WARM_UP_CLIENT_COUNT = 3;
 
   @Option(names = "--projects")
@@ -36,6 +40,12 @@ final class PeakLoad {
   @Option(names = "--fetches-per-push")
   private double fetchesPerPush = 5;
 
+  @Option(
+      names = "--mixed",
+      description = "Adds a comment for each push, and binary files of up to 10 MB to 3%% of them.")
+  private boolean isMixed;
+
+  private final Map<TestSite, List<Latencies.Operation>> commentersBySite = new HashMap<>();
   private final Map<TestSite, Dataset> datasets = new LinkedHashMap<>();
 
   /** Like {@link #createProjects}, with the link's delay turned off meanwhile. */
@@ -66,6 +76,14 @@ final class PeakLoad {
     datasets.put(
         cluster.replica(),
         dataset.addSite(cluster.replica().name(), remote -> moveRemote(remote, cluster.replica())));
+    if (isMixed) {
+      datasets.forEach((site, siteDataset) ->
+          commentersBySite.put(
+              site,
+              Parallel.map(
+                  Math.min(projectCount, MAX_REVIEW_COUNT),
+                  index -> siteDataset.createCommenter(index, site.name()))));
+    }
     return projects;
   }
 
@@ -92,13 +110,20 @@ final class PeakLoad {
       phase.addOperation(
           "fetch", pushRate * fetchesPerPush, () -> dataset.drawProject().fetchCommit());
     });
+    commentersBySite.forEach((_, commenters) ->
+        phase.addOperation(
+            "comment",
+            pushRate,
+            () -> commenters.get(ThreadLocalRandom.current().nextInt(commenters.size())).run()));
     return phase;
   }
 
   void addPushes(Phase phase, TestSite site, double ratePerSecond) {
     Dataset dataset = requireNonNull(datasets.get(site));
     phase.addOperation(
-        "push at " + site.name(), ratePerSecond, () -> dataset.drawProject().pushCommit(0));
+        "push at " + site.name(),
+        ratePerSecond,
+        () -> dataset.drawProject().pushCommit(isMixed ? Dataset.drawBinaryBytes() : 0));
   }
 
   void verifyRefs() {

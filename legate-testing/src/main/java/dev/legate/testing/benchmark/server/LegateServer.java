@@ -26,8 +26,7 @@ public final class LegateServer implements GitServer {
 
   public LegateServer(ServerOptions options, String... jvmOptions) {
     cluster = options.configureCluster().jvmOptions(jvmOptions).start();
-    listProcesses(cluster.replica()).forEach(options.getServerCores()::confine);
-    listProcesses(cluster.primary()).forEach(options.getPrimaryCores()::confine);
+    options.confineSites(cluster);
     users = Parallel.map(USER_COUNT, _ -> cluster.createUser("developer"));
     restoreLink();
   }

@@ -5,9 +5,11 @@ import static com.google.common.base.Preconditions.checkArgument;
 import com.google.common.base.Stopwatch;
 import dev.legate.testing.benchmark.ClosedLoop;
 import dev.legate.testing.benchmark.CoreSet;
+import dev.legate.testing.benchmark.link.PacketLinkOptions;
 import dev.legate.testing.benchmark.workload.Dataset;
 import dev.legate.testing.client.ProcessResult;
 import dev.legate.testing.cluster.TestCluster;
+import dev.legate.testing.cluster.TestNode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -17,6 +19,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** Where and on which processors the servers of a benchmark run. */
@@ -54,6 +57,8 @@ public final class ServerOptions {
           "Untimed pushes for each JVM, so that it compiles. Other servers get 1/200 of them.")
   private int warmUpPushCount = 25_000;
 
+  @Mixin private final PacketLinkOptions link = new PacketLinkOptions();
+
   private final int firstCore = CoreSet.readFirstAllowedCore();
   private final int machineCoreCount = Runtime.getRuntime().availableProcessors();
 
@@ -65,6 +70,15 @@ public final class ServerOptions {
         coreCount,
         machineCoreCount);
     getClientCores().confine(ProcessHandle.current());
+  }
+
+  /** Moves the running nodes of each site to that site's processors. */
+  public void confineSites(TestCluster cluster) {
+    for (TestNode node : cluster.nodes()) {
+      boolean isPrimary = node.site().equals(cluster.primary().name());
+      (isPrimary ? getPrimaryCores() : getServerCores())
+          .confine(cluster.process(node).findHandle().orElseThrow());
+    }
   }
 
   /** Fills the caches of {@code server} and lets it compile, on projects of their own. */
@@ -118,6 +132,7 @@ public final class ServerOptions {
             .productionJvm()
             .nodesPerSite(nodeCount)
             .parentDirectory(directory)
+            .beforeStart(link::connectSites)
             .jvmOptions("-XX:ActiveProcessorCount=" + Math.max(2, coreCount / nodeCount))
             .jvmOptions(jvmOptions.toArray(String[]::new));
     configOverrides.forEach(builder::config);

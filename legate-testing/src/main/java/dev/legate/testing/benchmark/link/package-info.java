@@ -1,0 +1,2 @@
+/** A link between the sites of a benchmark that carries real packets. */
+package dev.legate.testing.benchmark.link;
