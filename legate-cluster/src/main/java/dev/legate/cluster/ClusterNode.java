@@ -100,6 +100,7 @@ public final class ClusterNode implements SiteCluster, AutoCloseable {
     administration = new NodeAdministration(this, shards);
     administration.register(rpcServer);
     new TransferService(shards).register(rpcServer);
+    UpgradeCheck.register(rpcServer, context.store());
     context.store().setRepairSource(new PeerRepairSource(context, shards));
     tasks = new ClusterTasks(this, context, shards);
     tasks.addTask("catalog-refresh", catalog.getRefreshInterval(), catalog::sync);
@@ -143,6 +144,7 @@ public final class ClusterNode implements SiteCluster, AutoCloseable {
         new ProjectView(
             store.openShard(METADATA_SHARD_ID).reader(), settings.site(), ProjectView.CATALOG_ID);
     SiteTopology topology = new SiteTopology(settings, localCatalog);
+    UpgradeCheck.upgradeStore(settings, store, topology);
     NodeContext context =
         new NodeContext(
             settings,

@@ -1,6 +1,7 @@
 package dev.legate.storage;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
 import com.google.common.primitives.Ints;
 import dev.legate.core.FormatVersion;
@@ -117,6 +118,16 @@ public final class NodeStore implements AutoCloseable {
                 maintenance));
   }
 
+  public int getFormatVersion() {
+    return Ints.fromByteArray(
+        requireNonNull(resources.database().latest().get(Keyspace.NODE, FORMAT_VERSION_KEY)));
+  }
+
+  /** Marks the store as one of this release, which earlier releases then refuse. */
+  public void raiseFormatVersion() throws IOException {
+    writeCurrentFormat(resources.database());
+  }
+
   public ObjectEraser getEraser() {
     return eraser;
   }
@@ -189,9 +200,14 @@ public final class NodeStore implements AutoCloseable {
 
   private static void requireKnownFormat(Database database, Path root) throws IOException {
     byte[] stored = database.latest().get(Keyspace.NODE, FORMAT_VERSION_KEY);
-    if (stored != null) {
+    if (stored == null) {
+      writeCurrentFormat(database);
+    } else {
       FormatVersion.requireReadable(root.toString(), Ints.fromByteArray(stored));
     }
+  }
+
+  private static void writeCurrentFormat(Database database) throws IOException {
     try (DatabaseBatch batch = database.newBatch()) {
       batch
           .newWriter(Keyspace.NODE)

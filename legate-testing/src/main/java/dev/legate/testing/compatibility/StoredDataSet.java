@@ -37,7 +37,7 @@ public record StoredDataSet(
   static final String LFS_PATH = "model.bin";
   static final String LFS_CONTENT = "Stored outside Git";
 
-  private static final String DATABASE_DIRECTORY = "store/database";
+  static final String DATABASE_DIRECTORY = "store/database";
   private static final String MANIFEST = "manifest.json";
   private static final ObjectMapper MAPPER = new ObjectMapper();
 

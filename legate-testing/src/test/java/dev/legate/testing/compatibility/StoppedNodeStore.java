@@ -1,5 +1,7 @@
 package dev.legate.testing.compatibility;
 
+import dev.legate.cli.local.LocalCluster;
+import dev.legate.cluster.concurrent.Parallel.IoConsumer;
 import dev.legate.server.config.NodeConfig;
 import dev.legate.storage.NodeStore;
 import dev.legate.storage.ShardStore;
@@ -20,7 +22,19 @@ final class StoppedNodeStore {
   static void editShard(
       TestCluster cluster, TestNode node, int shardId, Consumer<ShardStore> editor)
       throws IOException {
-    NodeConfig config = NodeConfig.load(cluster.local().getDirectory().configFile(node.name()));
+    useStore(
+        cluster.local(),
+        node,
+        store -> {
+          ShardStore shard = store.openShard(shardId);
+          editor.accept(shard);
+          shard.flush();
+        });
+  }
+
+  static void useStore(LocalCluster local, TestNode node, IoConsumer<NodeStore> user)
+      throws IOException {
+    NodeConfig config = NodeConfig.load(local.getDirectory().configFile(node.name()));
     SimpleMeterRegistry meters = new SimpleMeterRegistry();
     try (Scheduler scheduler = Scheduler.withSystemClock();
         NodeStore store =
@@ -30,9 +44,7 @@ final class StoppedNodeStore {
                 new Admission(AdmissionConfig.defaults(), meters),
                 scheduler,
                 meters)) {
-      ShardStore shard = store.openShard(shardId);
-      editor.accept(shard);
-      shard.flush();
+      user.accept(store);
     }
   }
 }

@@ -1,10 +1,12 @@
 package dev.legate.testing.compatibility;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.legate.cli.local.ClusterSpec;
 import dev.legate.cli.local.LocalCluster;
+import dev.legate.cli.local.LocalFiles;
 import dev.legate.testing.client.PushReport;
 import dev.legate.testing.client.StockGit;
 import dev.legate.testing.cluster.ClusterClient;
@@ -14,29 +16,21 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class StoredDataSetTest {
+  private static final Path DATA_SETS = Path.of("src/test/resources/compatibility");
+
   @TempDir Path directory;
 
   @ParameterizedTest
-  @ValueSource(strings = {"format-3.zip", "format-4.zip"})
+  @ValueSource(strings = {"format-3.zip", "format-4.zip", "format-5.zip"})
   void opensReleasedFormatAndDeliversItsOutbox(String fileName) throws Exception {
-    ClusterSpec spec =
-        new ClusterSpec(
-            StoredDataSet.SITES,
-            3,
-            0,
-            List.of(),
-            false,
-            Map.of(),
-            List.of("-XX:TieredStopAtLevel=1"));
-    LocalCluster local =
-        LocalCluster.create(directory.resolve("cluster"), spec, OptionalInt.empty());
-    StoredDataSet dataSet =
-        StoredDataSet.install(Path.of("src/test/resources/compatibility", fileName), local);
+    LocalCluster local = createCluster();
+    StoredDataSet dataSet = StoredDataSet.install(DATA_SETS.resolve(fileName), local);
     try {
       local.start(LocalCluster.Lifetime.ATTACHED);
       ClusterClient cluster = new ClusterClient(local.getDescriptor());
@@ -62,6 +56,42 @@ class StoredDataSetTest {
     } finally {
       local.kill();
     }
+  }
+
+  @Test
+  void refusesUpgradeAfterAPowerLossAndKeepsTheFormat() throws Exception {
+    LocalCluster local = createCluster();
+    StoredDataSet.install(DATA_SETS.resolve("format-5.zip"), local);
+    List<TestNode> nodes = new ClusterClient(local.getDescriptor()).replica().nodes();
+    // The first two nodes then have the last acknowledged writes only in their logs.
+    Path database = nodes.get(0).dataDirectory().resolve(StoredDataSet.DATABASE_DIRECTORY);
+    LocalFiles.deleteRecursively(database);
+    LocalFiles.copyRecursively(
+        nodes.get(1).dataDirectory().resolve(StoredDataSet.DATABASE_DIRECTORY), database);
+    try {
+      assertThatThrownBy(() -> local.start(LocalCluster.Lifetime.ATTACHED))
+          .hasMessageContainingAll("Refusing the upgrade", "Start the earlier release");
+    } finally {
+      local.kill();
+    }
+
+    for (TestNode node : nodes) {
+      StoppedNodeStore.useStore(
+          local, node, store -> assertThat(store.getFormatVersion()).isEqualTo(5));
+    }
+  }
+
+  private LocalCluster createCluster() {
+    ClusterSpec spec =
+        new ClusterSpec(
+            StoredDataSet.SITES,
+            3,
+            0,
+            List.of(),
+            false,
+            Map.of(),
+            List.of("-XX:TieredStopAtLevel=1"));
+    return LocalCluster.create(directory.resolve("cluster"), spec, OptionalInt.empty());
   }
 
   private void assertHasDataAndTakesWrites(TestSite site, StoredDataSet dataSet) {
