@@ -27,6 +27,8 @@
     <maven.compiler.release>25</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <argLine>--enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow -Xmx2g</argLine>
+    <!-- scripts/test narrows this, to run the modules' tests concurrently. -->
+    <testPackage>dev/legate</testPackage>
 
     <commonmark.version>0.33.0</commonmark.version>
     <grpc.version>1.85.1</grpc.version>
@@ -315,9 +317,12 @@
         </plugin>
         <plugin>
           <artifactId>maven-surefire-plugin</artifactId>
-          <version>3.5.4</version>
+          <version>3.5.6</version>
           <configuration>
             <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
+            <includes>
+              <include>${testPackage}/**/*Test.java</include>
+            </includes>
             <properties>
               <configurationParameters>
                 jqwik.database=

@@ -59,15 +59,10 @@ delete_generated_sources() {
   rm -rf "$repository_root"/legate-*/target/{generated-sources,protobuf-maven-plugin}
 }
 
-# Builds the module $1 into $1/target/lib, unless no source changed since the last build.
-build_if_stale() {
+# Builds the module $1 into $1/target/lib. The other arguments go to Maven.
+build_module() {
   local module=$1
   local stamp=$repository_root/$module/target/build.stamp
-  # Directories are compared too, which detects deleted files.
-  if [[ -e $stamp && -z $(find "$repository_root"/pom.xml "$repository_root"/legate-*/{pom.xml,src/main} \
-    -newer "$stamp" -print -quit) ]]; then
-    return
-  fi
   require_maven
   echo "Building $module..." >&2
   mkdir -p "${stamp%/*}"
@@ -77,9 +72,18 @@ build_if_stale() {
   rm -rf "$repository_root/$module/target/lib"
   delete_generated_sources
   local output
-  output=$(cd "$repository_root" &&
-    mvn --batch-mode --quiet -Dquick -Dmaven.test.skip --projects "$module" --also-make package 2>&1) ||
+  output=$(cd "$repository_root" && mvn --batch-mode --no-transfer-progress "${@:2}" package 2>&1) ||
     exit_with_error "the build of $module failed:"$'\n'"$output"
   cp "$repository_root/$module/target/$module"-*.jar "$repository_root/$module/target/lib/"
   mv "$stamp.pending" "$stamp"
+}
+
+# Builds the module $1 without linters and tests, unless no source changed since the last build.
+build_if_stale() {
+  local stamp=$repository_root/$1/target/build.stamp
+  # Directories are compared too, which detects deleted files.
+  if [[ ! -e $stamp || -n $(find "$repository_root"/pom.xml "$repository_root"/legate-*/{pom.xml,src/main} \
+    -newer "$stamp" -print -quit) ]]; then
+    build_module "$1" --quiet -Dquick -Dmaven.test.skip --projects "$1" --also-make
+  fi
 }

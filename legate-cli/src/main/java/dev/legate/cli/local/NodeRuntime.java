@@ -18,11 +18,11 @@ import java.util.Optional;
 import java.util.stream.Stream;
 
 /** The code and the JVM options that a node runs with. The launch scripts select the same. */
-record NodeRuntime(List<Path> classPath) {
+public record NodeRuntime(List<Path> classPath) {
   static final String JAVA_COMMAND =
       Path.of(System.getProperty("java.home"), "bin", "java").toString();
 
-  static NodeRuntime ofCurrentJvm() {
+  public static NodeRuntime ofCurrentJvm() {
     NodeRuntime runtime = parse(System.getProperty("java.class.path"));
     // Directories beside Legate's jars hold only tests, and would rule out an AOT cache.
     return runtime.locateAotCache().isEmpty()
@@ -40,12 +40,12 @@ record NodeRuntime(List<Path> classPath) {
             .toList());
   }
 
-  String formatClassPath() {
+  public String formatClassPath() {
     return classPath.stream().map(Path::toString).collect(joining(File.pathSeparator));
   }
 
   /** Returns the path for the {@link AotCache}, or nothing if Legate is not packaged in jars. */
-  Optional<Path> locateAotCache() {
+  public Optional<Path> locateAotCache() {
     return classPath.stream()
         .filter(entry -> String.valueOf(entry.getFileName()).matches("legate-cli-.*\\.jar"))
         .findFirst()

@@ -1,11 +1,9 @@
 package dev.legate.testing.cluster;
 
-import dev.legate.cli.LegateCommand;
 import dev.legate.cli.client.RestClient;
 import dev.legate.testing.client.ProcessResult;
 import dev.legate.testing.client.SmartHttpClient;
 import java.net.URI;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 
@@ -46,16 +44,7 @@ public sealed interface Endpoint permits TestSite, TestNode {
 
   /** Returns the process that {@link #runCli} runs, for a caller that sets its directory. */
   default ProcessBuilder prepareCli(TestUser user, String... arguments) {
-    ProcessBuilder builder =
-        new ProcessBuilder(
-            Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-            "--enable-native-access=ALL-UNNAMED",
-            "--sun-misc-unsafe-memory-access=allow",
-            "-XX:TieredStopAtLevel=1",
-            "-XX:+UseSerialGC",
-            LegateCommand.class.getName());
-    builder.command().addAll(List.of(arguments));
-    builder.environment().put("CLASSPATH", System.getProperty("java.class.path"));
+    ProcessBuilder builder = CliProcess.prepareProcess(List.of(arguments));
     builder.environment().put("LEGATE_URL", url().toString());
     builder.environment().put("LEGATE_TOKEN", user.token());
     return builder;
