@@ -29,6 +29,8 @@
     <argLine>--enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow -Xmx2g</argLine>
     <!-- scripts/test narrows this, to run the modules' tests concurrently. -->
     <testPackage>dev/legate</testPackage>
+    <!-- scripts/test changes this, to run the linters beside the tests. -->
+    <buildDirectory>target</buildDirectory>
 
     <commonmark.version>0.33.0</commonmark.version>
     <grpc.version>1.85.1</grpc.version>
@@ -281,6 +283,7 @@
   </dependencies>
 
   <build>
+    <directory>${buildDirectory}</directory>
     <pluginManagement>
       <plugins>
         <plugin>

@@ -23,7 +23,6 @@ import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
-import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -131,7 +130,7 @@ final class UpgradeCheck {
             return ownReport;
           });
       server.start();
-      Collection<String> loggedNodes = List.of();
+      List<String> loggedNodes = List.of();
       while (true) {
         // Read first, so that the refusal below rests on all reports.
         List<String> silentNodes = listSilentNodes();
