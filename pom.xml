@@ -362,7 +362,7 @@
         </property>
       </activation>
       <properties>
-        <errorprone.options>-XepDisableWarningsInGeneratedCode -XepExcludedPaths:.*/target/generated-.*</errorprone.options>
+        <errorprone.options>-XepDisableWarningsInGeneratedCode -XepExcludedPaths:.*/${buildDirectory}/generated-.*</errorprone.options>
       </properties>
       <build>
         <plugins>

@@ -29,6 +29,21 @@ One case is not exact. After a power loss of all nodes, directly followed by the
 can have been acknowledged and be applied on no disk. The new rules then evaluate it. If they write
 other bytes than a peer has received, the handshake stops that project, with both histories kept.
 
+## Format 6: refusing the inexact case
+
+Format 5 answered that case with 39 conditions on a command's format, in 20 files, and still left 11 of 380 sampled commands inexact.
+Format 6 deletes them all, and refuses the upgrade instead (`UpgradeCheck`).
+
+| Option | Result |
+|---|---|
+| Each node checks its own log | Rejected. A node that merely lagged would refuse after its peers had upgraded, and the old release would then have no majority. |
+| Stop the shard when it reaches such a command | Rejected. The other shards have written the new format by then, so the old release cannot finish the command. |
+| Refuse if any log has a command beyond the highest applied index | My first rule, dropped before it ran. A leader that stops last can keep a background command that it never committed, so a clean stop could be refused again and again. |
+| **Exchange reports before the store's format is raised, and refuse if a majority can hold such a command** | Chosen. A silent or empty node counts as holding it. |
+
+A command that only a minority holds was never acknowledged or sent, so the new rules may evaluate it. `StoredDataSetTest` builds the
+refused state from the data set of format 5, and checks that the stores keep their format. No test then starts the old release on them.
+
 ## `available = -1 < 0` in Ratis
 
 Seen once, in `StateMachineUpdater`, while a leader stepped down. It is a race inside Ratis 3.3.1, read

@@ -9,4 +9,5 @@
   order, summary and attention of a vote, the result of a check run's update, the flag for a queue's missed status, and the new fields.
 - **Test:** `Format4CommandsTest`, seen to fail. It runs no old build and compares no bytes. The cases of releases, check runs, summaries,
   missed statuses and refused renames have no test.
-- **Cost:** The state machine keeps those conditions.
+- **Cost:** The state machine kept those conditions.
+- **Replaced** in format 6, with its test: the nodes [refuse such an upgrade](../format-upgrade.md#format-6-refusing-the-inexact-case).
