@@ -1,6 +1,7 @@
 package dev.legate.core;
 
 import dev.legate.core.catalog.CatalogStateMachine;
+import dev.legate.core.catalog.ProvisionalCredentials;
 import dev.legate.core.kv.Key;
 import dev.legate.core.lease.Delegations;
 import dev.legate.core.lease.LeaseRows;
@@ -32,6 +33,8 @@ public final class ChangeAppliers {
         context.checkFromPrimary("a catalog change");
         CatalogStateMachine.apply(context, change.getCatalog());
       }
+      case PROVISIONAL_CREDENTIAL ->
+          ProvisionalCredentials.apply(context, change.getProvisionalCredential());
       case LFS_OBJECT ->
           context
               .tables()

@@ -40,10 +40,7 @@ final class CommandHandlers {
       case REVIEW ->
           ReviewStateMachine.handle(
               isPurge(command) ? context : requireOpen(context), command.getReview());
-      case CATALOG -> {
-        context.requirePrimary("the catalog");
-        CatalogStateMachine.handle(context, command.getCatalog());
-      }
+      case CATALOG -> CatalogStateMachine.handle(context, command.getCatalog());
       case PROTECT -> Protection.protect(requireOpen(context), command.getProtect());
       case PROTECT_DEFAULT_BRANCH ->
           Protection.protectDefaultBranch(requireOpen(context), command.getProtectDefaultBranch());

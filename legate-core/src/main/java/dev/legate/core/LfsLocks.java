@@ -1,9 +1,12 @@
 package dev.legate.core;
 
+import static dev.legate.core.InvariantViolationException.checkInvariant;
+
 import dev.legate.core.kv.Key;
 import dev.legate.core.kv.ScanOrder;
 import dev.legate.core.kv.Table;
 import dev.legate.core.kv.Tables;
+import dev.legate.core.lease.Scopes;
 import dev.legate.core.proto.Change;
 import dev.legate.core.proto.LfsLock;
 import dev.legate.core.proto.Refusal.Code;
@@ -11,7 +14,9 @@ import dev.legate.core.review.Reviews;
 import java.util.List;
 import java.util.Optional;
 
-/** A project's Git LFS locks. The primary alone grants them, so no path has two owners. */
+/**
+ * A project's Git LFS locks. Only the site that leases a path grants its lock, so no path has two.
+ */
 public final class LfsLocks {
   private static final int MAX_PATH_LENGTH = 4096;
 
@@ -42,7 +47,7 @@ public final class LfsLocks {
           Code.INVALID,
           "path must have 1 to %d characters other than NUL".formatted(MAX_PATH_LENGTH));
     }
-    context.requirePrimary("LFS locking");
+    requireOwner(context, path);
     Optional<LfsLock> existing = new LfsLocks(context.view()).findByPath(path);
     if (existing.isPresent()) {
       throw new RefusedException(Code.ALREADY_EXISTS, describeLock(existing.get()));
@@ -57,12 +62,14 @@ public final class LfsLocks {
   }
 
   static void releaseLock(CommandContext context, long id) {
-    context.requirePrimary("LFS locking");
-    LfsLock lock =
-        new LfsLocks(context.view())
-            .findById(id)
-            .orElseThrow(
-                () -> new RefusedException(Code.NOT_FOUND, "lock %d does not exist".formatted(id)));
+    Optional<LfsLock> found = new LfsLocks(context.view()).findById(id);
+    if (found.isEmpty()) {
+      // The primary may have a lock that has yet to arrive here.
+      context.requirePrimary("LFS locking");
+      throw new RefusedException(Code.NOT_FOUND, "lock %d does not exist".formatted(id));
+    }
+    LfsLock lock = found.get();
+    requireOwner(context, lock.getPath());
     if (lock.getOwner().getId() != context.actor().getUserId() && !context.actor().getAdmin()) {
       throw new RefusedException(
           Code.FORBIDDEN,
@@ -73,11 +80,25 @@ public final class LfsLocks {
   }
 
   static void apply(ChangeContext context, LfsLock lock) {
-    context.checkFromPrimary("an LFS lock");
+    String origin = context.record().getOrigin();
+    String owner = context.view().leases().getOwner(Scopes.ofLock(lock.getPath()));
+    checkInvariant(
+        owner.equals(origin),
+        "%s changed the lock on %s, which %s owns",
+        origin,
+        lock.getPath(),
+        owner);
     context.tables().putOrDelete(LOCKS, Key.of(lock.getId()), lock, !lock.getReleased());
     context
         .tables()
         .putOrDelete(IDS_BY_PATH, Key.of(lock.getPath()), lock.getId(), !lock.getReleased());
+  }
+
+  private static void requireOwner(CommandContext context, String path) {
+    String owner = context.view().leases().getOwner(Scopes.ofLock(path));
+    if (!owner.equals(context.site())) {
+      throw RefusedException.forOtherOwner("LFS locking of " + path, owner);
+    }
   }
 
   private static void emitLock(CommandContext context, LfsLock.Builder lock) {

@@ -2,33 +2,20 @@ package dev.legate.core.catalog;
 
 import static dev.legate.core.catalog.CatalogTransaction.requireAbsent;
 
-import com.google.common.collect.ArrayListMultimap;
-import com.google.common.collect.ImmutableSet;
-import com.google.common.collect.ListMultimap;
-import com.google.common.collect.Lists;
-import com.google.common.graph.Traverser;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.legate.core.RefusedException;
-import dev.legate.core.proto.AccessToken;
 import dev.legate.core.proto.Account;
 import dev.legate.core.proto.CatalogChange;
 import dev.legate.core.proto.CreateFirstAdmin;
 import dev.legate.core.proto.CreateOrganization;
-import dev.legate.core.proto.CredentialId;
 import dev.legate.core.proto.Membership;
-import dev.legate.core.proto.Project;
 import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.proto.RescueNotice;
-import dev.legate.core.proto.SshKey;
 import dev.legate.core.proto.UpdateAccount;
 import java.util.List;
-import java.util.Optional;
-import java.util.Set;
 
-/** Evaluates the commands for users, organizations and credentials. */
+/** Evaluates the commands for users and organizations. */
 final class AccountHandler {
-  private static final int MAX_CREDENTIAL_COUNT = 1000;
-
   /** Bounds the record that dismisses the notices of one user. */
   private static final int MAX_RESCUE_NOTICE_COUNT = 1000;
 
@@ -46,7 +33,8 @@ final class AccountHandler {
     }
     long id =
         createUser(Account.newBuilder().setLogin(command.getLogin()).setSiteAdmin(true).build());
-    createToken(command.getToken().toBuilder().setUserId(id).build());
+    new CredentialHandler(transaction)
+        .createToken(command.getToken().toBuilder().setUserId(id).build());
   }
 
   @CanIgnoreReturnValue
@@ -103,102 +91,6 @@ final class AccountHandler {
     }
   }
 
-  void createToken(AccessToken token) {
-    Account user = catalog.requireAccount(token.getUserId(), Account.Type.USER);
-    CatalogNames.checkText("note", token.getNote());
-    requireIssuer(user.getId(), token.getIssuerId());
-    requireAbsent(catalog.findToken(token.getHash()), "the token");
-    checkCredentialCount(user.getLogin(), catalog.listTokens(user.getId()).size(), "tokens");
-    AccessToken.Builder created =
-        token.toBuilder()
-            .setId(transaction.allocateId())
-            .setCreatedAtMillis(transaction.timeMillis());
-    transaction.put(CatalogChange.newBuilder().setToken(created));
-  }
-
-  void deleteToken(CredentialId id) {
-    removeCredential(id.getUserId(), catalog.requireToken(id.getUserId(), id.getId()).getId());
-  }
-
-  void deleteAllTokens(long userId) {
-    removeCredentials(userId, Lists.transform(catalog.listTokens(userId), AccessToken::getId));
-  }
-
-  void addSshKey(SshKey key) {
-    String holder =
-        key.getDeployKey()
-            ? CatalogNames.formatFullName(catalog.requireProject(key.getUserId()))
-            : catalog.requireAccount(key.getUserId(), Account.Type.USER).getLogin();
-    CatalogNames.checkText("title", key.getTitle());
-    requireIssuer(key.getUserId(), key.getIssuerId());
-    Optional<SshKey> previous = catalog.findSshKey(key.getFingerprint());
-    if (previous.isPresent() && isRenewal(previous.get(), key)) {
-      // The ID stays, because sessions and issued credentials refer to it.
-      SshKey.Builder renewed =
-          key.toBuilder()
-              .setId(previous.get().getId())
-              .setCreatedAtMillis(previous.get().getCreatedAtMillis());
-      transaction.context().result().getCatalogBuilder().setId(renewed.getId());
-      transaction.put(CatalogChange.newBuilder().setSshKey(renewed));
-      return;
-    }
-    previous
-        .filter(this::belongsToDeletedProject)
-        .ifPresent(unused -> removeCredential(unused.getUserId(), unused.getId()));
-    requireAbsent(catalog.findSshKey(key.getFingerprint()), "key " + key.getFingerprint());
-    checkCredentialCount(holder, catalog.listSshKeys(key.getUserId()).size(), "SSH keys");
-    SshKey.Builder added =
-        key.toBuilder()
-            .setId(transaction.allocateId())
-            .setCreatedAtMillis(transaction.timeMillis());
-    transaction.put(CatalogChange.newBuilder().setSshKey(added));
-  }
-
-  void deleteSshKey(CredentialId id) {
-    removeCredential(id.getUserId(), catalog.requireSshKey(id.getUserId(), id.getId()).getId());
-  }
-
-  private boolean belongsToDeletedProject(SshKey key) {
-    return key.getDeployKey()
-        && catalog.requireProject(key.getUserId()).getLifecycle() == Project.Lifecycle.DELETED;
-  }
-
-  /** A later expiry renews one's own key. */
-  private static boolean isRenewal(SshKey previous, SshKey key) {
-    return previous.getUserId() == key.getUserId()
-        && previous.getExpiresAtMillis() != 0
-        && (key.getExpiresAtMillis() == 0
-            || key.getExpiresAtMillis() > previous.getExpiresAtMillis());
-  }
-
-  private void removeCredential(long userId, long id) {
-    removeCredentials(userId, List.of(id));
-  }
-
-  /** Removes tokens or keys, and all that were created with them, directly or indirectly. */
-  private void removeCredentials(long userId, List<Long> ids) {
-    List<AccessToken> tokens = catalog.listTokens(userId);
-    List<SshKey> keys = catalog.listSshKeys(userId);
-    ListMultimap<Long, Long> idsByIssuer = ArrayListMultimap.create();
-    tokens.forEach(token -> idsByIssuer.put(token.getIssuerId(), token.getId()));
-    keys.forEach(key -> idsByIssuer.put(key.getIssuerId(), key.getId()));
-    Set<Long> removedIds =
-        ImmutableSet.copyOf(Traverser.<Long>forGraph(idsByIssuer::get).breadthFirst(ids));
-    tokens.stream()
-        .filter(token -> removedIds.contains(token.getId()))
-        .forEach(token -> transaction.remove(CatalogChange.newBuilder().setToken(token)));
-    keys.stream()
-        .filter(key -> removedIds.contains(key.getId()))
-        .forEach(key -> transaction.remove(CatalogChange.newBuilder().setSshKey(key)));
-  }
-
-  /** The caller authenticated from a copy of the catalog that may predate the issuer's removal. */
-  private void requireIssuer(long userId, long issuerId) {
-    if (issuerId != 0 && !catalog.hasCredential(userId, issuerId)) {
-      throw new RefusedException(Code.FORBIDDEN, "credential %d was revoked".formatted(issuerId));
-    }
-  }
-
   void putRescueNotice(RescueNotice notice) {
     if (catalog.findAccount(notice.getUserId()).isPresent()
         && catalog.listRescueNotices(notice.getUserId()).size() < MAX_RESCUE_NOTICE_COUNT) {
@@ -230,13 +122,5 @@ final class AccountHandler {
             .filter(other -> other.getId() != account.getId()),
         "a user with this external identity");
     transaction.put(CatalogChange.newBuilder().setAccount(account));
-  }
-
-  private static void checkCredentialCount(String holder, int count, String kind) {
-    if (count >= MAX_CREDENTIAL_COUNT) {
-      throw new RefusedException(
-          Code.INVALID,
-          "%s has reached the limit of %d %s".formatted(holder, MAX_CREDENTIAL_COUNT, kind));
-    }
   }
 }

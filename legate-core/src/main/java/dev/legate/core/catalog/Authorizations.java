@@ -3,7 +3,6 @@ package dev.legate.core.catalog;
 import com.google.common.collect.Comparators;
 import dev.legate.core.ProjectView;
 import dev.legate.core.RefusedException;
-import dev.legate.core.proto.Account;
 import dev.legate.core.proto.Actor;
 import dev.legate.core.proto.Authorization;
 import dev.legate.core.proto.Grant;
@@ -32,15 +31,9 @@ public record Authorizations(CatalogView catalog) {
   public boolean isRevoked(Actor actor) {
     Authorization used = actor.getAuthorization();
     long userId = actor.getUserId();
-    Account user = catalog.findAccount(userId).orElse(Account.getDefaultInstance());
-    if (user.getSuspended()
-        || (used.getCredentialId() != 0
-            && !catalog.hasCredential(used.getHolderId(), used.getCredentialId()))) {
-      return true;
-    }
-    return used.getSiteAdmin()
-        ? !user.getSiteAdmin()
-        : !hasProjectRole(userId, used) || !hasMembership(userId, used);
+    return catalog.credentials().isIdentityRevoked(actor)
+        || (!used.getSiteAdmin()
+            && (!hasProjectRole(userId, used) || !hasMembership(userId, used)));
   }
 
   /** Returns the role of a user who does not act as a site administrator. */

@@ -1,15 +1,26 @@
 package dev.legate.core.catalog;
 
+import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.Sets;
 import dev.legate.core.ChangeContext;
 import dev.legate.core.CommandContext;
 import dev.legate.core.ProjectView;
 import dev.legate.core.RefusedException;
 import dev.legate.core.proto.CatalogChange;
 import dev.legate.core.proto.CatalogCommand;
+import dev.legate.core.proto.CatalogCommand.KindCase;
 import dev.legate.core.proto.Refusal.Code;
 
-/** Evaluates catalog commands at the primary and applies catalog changes at every site. */
+/** Evaluates catalog commands and applies catalog changes at every site. */
 public final class CatalogStateMachine {
+  private static final ImmutableSet<KindCase> CREDENTIAL_KINDS =
+      Sets.immutableEnumSet(
+          KindCase.CREATE_TOKEN,
+          KindCase.DELETE_TOKEN,
+          KindCase.DELETE_ALL_TOKENS,
+          KindCase.ADD_SSH_KEY,
+          KindCase.DELETE_SSH_KEY);
+
   private CatalogStateMachine() {}
 
   public static void handle(CommandContext context, CatalogCommand command) {
@@ -21,16 +32,25 @@ public final class CatalogStateMachine {
     AccountHandler accounts = new AccountHandler(transaction);
     TeamHandler teams = new TeamHandler(transaction);
     ProjectHandler projects = new ProjectHandler(transaction);
+    CredentialHandler credentials = new CredentialHandler(transaction);
+    if (!command.getProvisional() || !CREDENTIAL_KINDS.contains(command.getKindCase())) {
+      context.requirePrimary("the catalog");
+    }
+    // A command for a credential then meets none that is provisional.
+    if (context.view().isPrimary() && CREDENTIAL_KINDS.contains(command.getKindCase())) {
+      credentials.adoptProvisionalCredentials();
+    }
     switch (command.getKindCase()) {
+      case ADOPT_CREDENTIALS -> credentials.adoptProvisionalCredentials();
       case CREATE_FIRST_ADMIN -> accounts.createFirstAdmin(command.getCreateFirstAdmin());
       case CREATE_USER -> accounts.createUser(command.getCreateUser());
       case CREATE_ORGANIZATION -> accounts.createOrganization(command.getCreateOrganization());
       case UPDATE_ACCOUNT -> accounts.updateAccount(command.getUpdateAccount());
-      case CREATE_TOKEN -> accounts.createToken(command.getCreateToken());
-      case DELETE_TOKEN -> accounts.deleteToken(command.getDeleteToken());
-      case DELETE_ALL_TOKENS -> accounts.deleteAllTokens(command.getDeleteAllTokens());
-      case ADD_SSH_KEY -> accounts.addSshKey(command.getAddSshKey());
-      case DELETE_SSH_KEY -> accounts.deleteSshKey(command.getDeleteSshKey());
+      case CREATE_TOKEN -> credentials.createToken(command.getCreateToken());
+      case DELETE_TOKEN -> credentials.deleteToken(command.getDeleteToken());
+      case DELETE_ALL_TOKENS -> credentials.deleteAllTokens(command.getDeleteAllTokens());
+      case ADD_SSH_KEY -> credentials.addSshKey(command.getAddSshKey());
+      case DELETE_SSH_KEY -> credentials.deleteSshKey(command.getDeleteSshKey());
       case PUT_RESCUE_NOTICE -> accounts.putRescueNotice(command.getPutRescueNotice());
       case DISMISS_RESCUE_NOTICES ->
           accounts.dismissRescueNotices(command.getDismissRescueNotices());

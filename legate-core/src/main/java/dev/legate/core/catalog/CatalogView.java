@@ -104,32 +104,35 @@ public final class CatalogView {
     return tables.streamRange(CatalogTables.ACCOUNTS, Key.of(afterId + 1), Key.EMPTY);
   }
 
+  CredentialView credentials() {
+    return new CredentialView(tables);
+  }
+
+  /** Returns whether the primary has yet to adopt a replica's credentials or withdrawals. */
+  public boolean hasProvisionalCredentials() {
+    return credentials().hasProvisionalRows();
+  }
+
   public Optional<AccessToken> findToken(String hash) {
-    return tables.find(CatalogTables.TOKENS_BY_HASH, Key.of(hash));
+    return credentials().findToken(hash);
   }
 
   public AccessToken requireToken(long userId, long id) {
     return requireFound(
-        tables.find(CatalogTables.TOKENS_BY_USER, Key.of(userId).add(id)), "token", id);
+        listTokens(userId).stream().filter(token -> token.getId() == id).findFirst(), "token", id);
   }
 
   public List<AccessToken> listTokens(long userId) {
-    return tables.list(CatalogTables.TOKENS_BY_USER, Key.of(userId));
-  }
-
-  /** Returns whether the user or project {@code holderId} has a token or a key with {@code id}. */
-  boolean hasCredential(long holderId, long id) {
-    Key key = Key.of(holderId).add(id);
-    return tables.find(CatalogTables.TOKENS_BY_USER, key).isPresent()
-        || tables.find(CatalogTables.KEYS_BY_USER, key).isPresent();
+    return credentials().listTokens(userId);
   }
 
   public Optional<SshKey> findSshKey(String fingerprint) {
-    return tables.find(CatalogTables.KEYS_BY_FINGERPRINT, Key.of(fingerprint));
+    return credentials().findSshKey(fingerprint);
   }
 
   public SshKey requireSshKey(long userId, long id) {
-    return requireFound(tables.find(CatalogTables.KEYS_BY_USER, Key.of(userId).add(id)), "key", id);
+    return requireFound(
+        listSshKeys(userId).stream().filter(key -> key.getId() == id).findFirst(), "key", id);
   }
 
   public List<RescueNotice> listRescueNotices(long userId) {
@@ -137,7 +140,7 @@ public final class CatalogView {
   }
 
   public List<SshKey> listSshKeys(long userId) {
-    return tables.list(CatalogTables.KEYS_BY_USER, Key.of(userId));
+    return credentials().listSshKeys(userId);
   }
 
   public Optional<Team> findTeam(long id) {

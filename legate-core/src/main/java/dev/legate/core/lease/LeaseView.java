@@ -55,7 +55,7 @@ public final class LeaseView {
   }
 
   private <V> Optional<V> findLongestMatch(Function<String, Optional<V>> findExact, String name) {
-    if (Scopes.isBranchScope(name) || Scopes.isReview(name)) {
+    if (Scopes.isTreeScope(name) || Scopes.isReview(name)) {
       for (String scope : Scopes.listSelfAndAncestors(name)) {
         Optional<V> row = findExact.apply(scope);
         if (row.isPresent()) {

@@ -159,14 +159,14 @@ public final class Leases {
           && ScopeQueries.findBranchReview(view, scope).isEmpty()) {
         throw new RefusedException(Code.NOT_FOUND, "%s names no review".formatted(scope));
       }
-    } else if (!Scopes.isBranchScope(scope)
+    } else if (!Scopes.isTreeScope(scope)
         || scope.length() > RefNames.MAX_LENGTH
         || (scope + "/").contains("//")
         || Scopes.getNamePrefix(scope).contains("*")
         || !Scopes.listSelfAndAncestors(scope).contains(scope)) {
       throw new RefusedException(
           Code.INVALID,
-          "scope \"%s\" is not refs/heads, refs/heads/PATH, a prefix of up to four words that ends in -* or _*, or reviews/NUMBER"
+          "scope \"%s\" is not refs/heads, refs/tags or lfs/locks, a path below them, a prefix of up to four words that ends in -* or _*, or reviews/NUMBER"
               .formatted(scope));
     }
   }

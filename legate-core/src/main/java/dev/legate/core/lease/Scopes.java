@@ -8,13 +8,16 @@ import java.util.List;
 import java.util.Optional;
 
 /**
- * Names of lease scopes: a review, a subtree of the branch namespace, or a prefix such as {@code
- * refs/heads/PAY-*}. No ref name contains the asterisk, so a prefix never shares a branch's row.
+ * Names of lease scopes: a review, a subtree of the branches, the tags or the lockable paths, or a
+ * prefix such as {@code refs/heads/PAY-*}. No ref name contains the asterisk, so a prefix never
+ * shares a branch's row.
  */
 public final class Scopes {
   /** Confers the right to create any branch that no narrower row covers. */
   public static final String ALL_BRANCHES = "refs/heads";
 
+  private static final String ALL_TAGS = "refs/tags";
+  private static final String ALL_LOCKS = "lfs/locks";
   private static final String REVIEW_PREFIX = "reviews/";
 
   private static final String PREFIX_MARKER = "*";
@@ -77,6 +80,28 @@ public final class Scopes {
 
   public static boolean isReview(String scope) {
     return scope.startsWith(REVIEW_PREFIX);
+  }
+
+  /** Returns the name whose owner grants the LFS lock on {@code path}. */
+  public static String ofLock(String path) {
+    return ALL_LOCKS + "/" + path;
+  }
+
+  public static boolean isLockScope(String scope) {
+    return isWithin(scope, ALL_LOCKS);
+  }
+
+  public static boolean isTagScope(String scope) {
+    return isWithin(scope, ALL_TAGS);
+  }
+
+  /** Returns whether {@code scope} is in one of the trees of names that a replica can lease. */
+  public static boolean isTreeScope(String scope) {
+    return isBranchScope(scope) || isTagScope(scope) || isLockScope(scope);
+  }
+
+  private static boolean isWithin(String scope, String root) {
+    return scope.equals(root) || scope.startsWith(root + "/");
   }
 
   public static boolean isBranchScope(String scope) {

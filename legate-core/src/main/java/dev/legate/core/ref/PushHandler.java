@@ -7,6 +7,7 @@ import dev.legate.core.RefusedException;
 import dev.legate.core.lease.Handoff;
 import dev.legate.core.lease.Placement;
 import dev.legate.core.lease.ScopeQueries;
+import dev.legate.core.lease.Scopes;
 import dev.legate.core.proto.Push;
 import dev.legate.core.proto.RefChange;
 import dev.legate.core.proto.RefState;
@@ -200,9 +201,9 @@ public final class PushHandler {
         && (context.command().hasForwarding() || !canBorrow(view, context.site(), ownersByName))) {
       context.requirePrimary(foreignNames.getFirst());
     }
-    List<String> branches = foreignNames.stream().filter(RefNames::isBranch).toList();
-    if (!branches.isEmpty()) {
-      context.requestLeases(branches, () -> handleUpdates(context, context.command().getPush()));
+    List<String> leasable = foreignNames.stream().filter(Scopes::isTreeScope).toList();
+    if (!leasable.isEmpty()) {
+      context.requestLeases(leasable, () -> handleUpdates(context, context.command().getPush()));
     }
   }
 

@@ -51,6 +51,7 @@ class CatalogCostTest {
     measure(command -> command.getDeleteSshKeyBuilder().setUserId(userId).setId(keyId));
     measure(command -> command.getCreateTokenBuilder().setUserId(userId).setHash(name));
     measure(command -> command.setDeleteAllTokens(userId));
+    measure(command -> command.setAdoptCredentials(true));
     long teamId =
         measure(command -> command.getCreateTeamBuilder().setOrganizationId(ownerId).setName(name));
     measure(command -> command.getUpdateTeamBuilder().setId(teamId).setDescription(name));

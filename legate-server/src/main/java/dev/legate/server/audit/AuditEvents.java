@@ -8,15 +8,18 @@ import com.google.common.base.Ascii;
 import dev.legate.core.SiteSettings;
 import dev.legate.core.catalog.CatalogNames;
 import dev.legate.core.catalog.CatalogView;
+import dev.legate.core.catalog.ProvisionalCredentials;
 import dev.legate.core.proto.Account;
 import dev.legate.core.proto.CatalogChange;
 import dev.legate.core.proto.Change;
 import dev.legate.core.proto.Comment;
 import dev.legate.core.proto.CommitStatus;
+import dev.legate.core.proto.CredentialId;
 import dev.legate.core.proto.Lease;
 import dev.legate.core.proto.Membership;
 import dev.legate.core.proto.ProtectionChange;
 import dev.legate.core.proto.ProtectionRule;
+import dev.legate.core.proto.ProvisionalChange;
 import dev.legate.core.proto.RefChange;
 import dev.legate.core.proto.ReviewChange;
 import dev.legate.core.proto.ReviewEvent;
@@ -67,6 +70,11 @@ final class AuditEvents {
               // The hook's own setting has the entry.
               .filter(setting -> !SiteSettings.getFeature(setting).equals(StartPoints.FEATURE))
               .map(this::describeSetting);
+      case PROVISIONAL_CREDENTIAL ->
+          Stream.of(change.getProvisionalCredential())
+              // An adoption has the entry of the token or key.
+              .filter(provisional -> !provisional.getRemoved())
+              .map(this::describeProvisionalChange);
       case LFS_LOCK ->
           Stream.of(
               createEvent(change.getLfsLock().getReleased() ? "lfs.unlock" : "lfs.lock")
@@ -76,6 +84,16 @@ final class AuditEvents {
       // An early record has an entry of its own.
       case NUMBERS, DRAFT, LFS_OBJECT, EARLY_RECORD, KIND_NOT_SET -> Stream.empty();
     };
+  }
+
+  private ObjectNode describeProvisionalChange(ProvisionalChange change) {
+    CredentialId id =
+        change.hasIssued()
+            ? ProvisionalCredentials.getId(change.getIssued())
+            : change.getWithdrawn();
+    return createEvent(change.hasIssued() ? "credential.issue" : "credential.withdraw")
+        .put("user", getName(id.getUserId()))
+        .put("id", id.getId());
   }
 
   private static ObjectNode describeRef(RefChange ref) {

@@ -151,6 +151,13 @@ public final class Catalog {
     return createdId;
   }
 
+  /** Like {@link #execute}, but a disconnected replica runs a user's credential command itself. */
+  @CanIgnoreReturnValue
+  public long executeProvisionally(Actor actor, CatalogCommand.Builder command, String requestId) {
+    boolean isCutOff = !federation.isPrimary() && !federation.isConnected(federation.primary());
+    return execute(actor, command.setProvisional(isCutOff), requestId);
+  }
+
   /** Returns the first change of {@code kind} that an earlier request with this ID made. */
   public Optional<CatalogChange> findEarlierChange(
       String requestId, CatalogChange.EntityCase kind) {

@@ -78,6 +78,10 @@ final class CatalogMaintenance implements AutoCloseable {
       }
       hasFirstAdmin = true;
     }
+    if (isCoordinator() && catalog.view().hasProvisionalCredentials()) {
+      catalog.execute(
+          Actor.getDefaultInstance(), CatalogCommand.newBuilder().setAdoptCredentials(true), "");
+    }
     if (nextPurge.isExpired()) {
       nextPurge =
           Deadline.after(Comparators.min(config.deletedProjectRetention(), MAX_PURGE_INTERVAL));

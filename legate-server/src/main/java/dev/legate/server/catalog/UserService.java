@@ -147,7 +147,9 @@ public final class UserService {
             .addAllScopes(request.scopes())
             .setIssuerId(issuer.id())
             .setExpiresAtMillis(issuer.limitExpiry(resolveExpiry(request)));
-    long id = catalog.execute(actor, CatalogCommand.newBuilder().setCreateToken(token), requestId);
+    long id =
+        catalog.executeProvisionally(
+            actor, CatalogCommand.newBuilder().setCreateToken(token), requestId);
     AccessToken stored = catalog.syncView().requireToken(userId, id);
     if (!stored.getHash().equals(token.getHash())) {
       throw new RefusedException(
@@ -166,7 +168,8 @@ public final class UserService {
   public void deleteToken(Principal caller, long userId, long tokenId, String requestId) {
     requireSelfOrSiteAdmin(caller, userId);
     CredentialId.Builder id = CredentialId.newBuilder().setUserId(userId).setId(tokenId);
-    catalog.execute(caller.toActor(), CatalogCommand.newBuilder().setDeleteToken(id), requestId);
+    catalog.executeProvisionally(
+        caller.toActor(), CatalogCommand.newBuilder().setDeleteToken(id), requestId);
   }
 
   /** Uses one command, because the caller's own token can be among the deleted ones. */
@@ -197,7 +200,8 @@ public final class UserService {
         .findSshKey(key.getFingerprint())
         .ifPresent(previous -> requireIssuedScopes(caller, previous));
     long id =
-        catalog.execute(caller.toActor(), CatalogCommand.newBuilder().setAddSshKey(key), requestId);
+        catalog.executeProvisionally(
+            caller.toActor(), CatalogCommand.newBuilder().setAddSshKey(key), requestId);
     return catalog.syncView().requireSshKey(caller.id(), id);
   }
 
@@ -209,7 +213,8 @@ public final class UserService {
   public void deleteSshKey(Principal caller, long userId, long keyId, String requestId) {
     requireSelfOrSiteAdmin(caller, userId);
     CredentialId.Builder id = CredentialId.newBuilder().setUserId(userId).setId(keyId);
-    catalog.execute(caller.toActor(), CatalogCommand.newBuilder().setDeleteSshKey(id), requestId);
+    catalog.executeProvisionally(
+        caller.toActor(), CatalogCommand.newBuilder().setDeleteSshKey(id), requestId);
   }
 
   /** Refuses a renewal that would leave {@code key} with fewer scopes than what it has issued. */

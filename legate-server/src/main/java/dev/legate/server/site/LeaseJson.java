@@ -48,14 +48,18 @@ public final class LeaseJson {
           ? "no such scope; a review with a source branch follows that branch's lease"
           : "the review has its own lease";
     }
-    if (!Scopes.isBranchScope(scope)) {
-      return "refs outside refs/heads always belong to the primary";
+    if (!Scopes.isTreeScope(scope)) {
+      return "refs other than branches and tags always belong to the primary";
     }
     if (view.isProtected(scope)) {
-      return "protected branches always belong to the primary";
+      return "protected branches and tags always belong to the primary";
     }
     if (row.getScope().isEmpty()) {
       return "no lease covers the name, so it belongs to the primary";
+    }
+    if (!Scopes.isBranchScope(scope)) {
+      return "the lease of %s covers all %s in it"
+          .formatted(row.getScope(), Scopes.isTagScope(scope) ? "tags" : "locks");
     }
     if (ScopeQueries.isSiteScope(view, row.getScope())) {
       return "new names under %s/ are reserved for that site"

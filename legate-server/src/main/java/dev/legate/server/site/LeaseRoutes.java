@@ -10,6 +10,7 @@ import dev.legate.cluster.SiteLog;
 import dev.legate.core.OutcomeUnknownException;
 import dev.legate.core.RefusedException;
 import dev.legate.core.lease.DelegationView;
+import dev.legate.core.lease.Scopes;
 import dev.legate.core.proto.CommandResult;
 import dev.legate.core.proto.Lease;
 import dev.legate.core.proto.LeasePin;
@@ -69,6 +70,10 @@ final class LeaseRoutes {
     }
     boolean prefix = name.matches(".*[-_]\\*?");
     String trimmed = CharMatcher.is(prefix ? '*' : '/').trimTrailingFrom(name);
+    // A file's path need not be a valid ref name.
+    if (Scopes.isLockScope(trimmed)) {
+      return prefix ? trimmed + "*" : trimmed;
+    }
     String scope =
         trimmed.startsWith("refs/") || trimmed.matches("reviews/\\d+")
             ? trimmed
