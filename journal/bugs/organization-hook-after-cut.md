@@ -5,3 +5,5 @@
 - **Cause:** The hook skipped the earlier records once, at the transfer. Those in a backlog arrived afterwards.
 - **Fix:** It also skips each record that was written while the project had another owner.
 - **Test:** `WebhookContentTest.sendsOrganizationNoEarlierPushThatACutDelayed`.
+- **Later:** That compared two sites' clocks. A replica's concurrent pushes now [count from their arrival](../events-by-version-vectors.md#transfers),
+  and the test became `sendsOrganizationNoEarlierPushOfThePrimaryThatACutDelayed`.

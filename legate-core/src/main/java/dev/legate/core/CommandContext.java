@@ -1,5 +1,6 @@
 package dev.legate.core;
 
+import dev.legate.core.stream.ArrivalStamp;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.legate.core.kv.Key;
 import dev.legate.core.kv.MutableTables;
@@ -213,7 +214,7 @@ public final class CommandContext {
                 finished.toByteString(),
                 command.getObjects(),
                 site(),
-                /* arrivalMillis= */ 0);
+                ArrivalStamp.NONE);
     return new Outcome(finished.getResult(), List.of(logged), command.hasObjects());
   }
 }

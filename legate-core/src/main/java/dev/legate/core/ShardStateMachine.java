@@ -1,5 +1,6 @@
 package dev.legate.core;
 
+import dev.legate.core.stream.ArrivalStamp;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNullElse;
 
@@ -190,7 +191,7 @@ public final class ShardStateMachine {
           receiver::rescue);
     }
     List<LoggedRecord> records = new ArrayList<>();
-    records.add(receiver.apply(command.getObjects(), command.getArrivalMillis()));
+    records.add(receiver.apply(command.getObjects(), ArrivalStamp.of(command)));
     if (receiver.needsResponse()) {
       records.addAll(runHandler(tables, response.build(), receiver::respond).records());
     }

@@ -50,7 +50,7 @@ public final class LogWriter {
       ByteString encoded,
       ObjectPayload payload,
       String sender,
-      long arrivalMillis) {
+      ArrivalStamp arrival) {
     LogState previous = log.state();
     long position = previous.getPosition() + 1;
     long transferBytes =
@@ -60,7 +60,7 @@ public final class LogWriter {
             + encoded.size();
     LoggedRecord logged =
         new LoggedRecord(
-            position, record, encoded, transferBytes, payload.getFilesCount() == 0, arrivalMillis);
+            position, record, encoded, transferBytes, payload.getFilesCount() == 0, arrival);
     StreamHead head = logged.computeHead();
 
     tables.put(
@@ -69,7 +69,8 @@ public final class LogWriter {
         LogEntry.newBuilder()
             .setPosition(position)
             .setEncodedRecord(encoded)
-            .setArrivalMillis(arrivalMillis)
+            .setArrivalMillis(arrival.timeMillis())
+.setArrivalCatalogVersion(arrival.catalogVersion())
             .setWithoutFiles(logged.withoutFiles())
             .setTransferBytes(transferBytes)
             .build());

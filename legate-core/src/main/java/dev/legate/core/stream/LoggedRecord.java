@@ -15,7 +15,6 @@ import java.io.UncheckedIOException;
  * @param encoded the bytes that the hash chain covers, which peers must receive unchanged
  * @param transferBytes the size of the record, its payload and the files that the payload names
  * @param withoutFiles if true, the payload is known to name no file
- * @param arrivalMillis when a peer delivered the record, by this site's clock, or 0
  */
 public record LoggedRecord(
     long position,
@@ -23,7 +22,7 @@ public record LoggedRecord(
     ByteString encoded,
     long transferBytes,
     boolean withoutFiles,
-    long arrivalMillis) {
+    ArrivalStamp arrival) {
   static LoggedRecord fromEntry(LogEntry entry) {
     try {
       return new LoggedRecord(
@@ -32,7 +31,7 @@ public record LoggedRecord(
           entry.getEncodedRecord(),
           entry.getTransferBytes(),
           entry.getWithoutFiles(),
-          entry.getArrivalMillis());
+          new ArrivalStamp(entry.getArrivalMillis(), entry.getArrivalCatalogVersion()));
     } catch (InvalidProtocolBufferException e) {
       throw new UncheckedIOException("Corrupt log entry: position=" + entry.getPosition(), e);
     }
@@ -52,8 +51,8 @@ public record LoggedRecord(
   }
 
   /** The origin's clock alone could be far behind, and end the retention early. */
-  long getRetentionStartMillis() {
-    return Math.max(record.getTimeMillis(), arrivalMillis);
+  public long getRetentionStartMillis() {
+    return Math.max(record.getTimeMillis(), arrival.timeMillis());
   }
 
   public RecordHeader computeHeader() {

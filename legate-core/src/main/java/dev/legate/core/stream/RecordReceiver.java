@@ -106,7 +106,7 @@ public final class RecordReceiver {
     return view.findSite(record.getOrigin()).filter(SiteState::getRetired).isPresent();
   }
 
-  public LoggedRecord apply(ObjectPayload payload, long arrivalMillis) {
+  public LoggedRecord apply(ObjectPayload payload, ArrivalStamp arrival) {
     checkInvariant(
         record
             .getPreviousHash()
@@ -127,7 +127,7 @@ public final class RecordReceiver {
       MissedStatuses.deferMerges(context, changes);
     }
     return new LogWriter(context.tables(), view.site())
-        .append(record, delivery.getEncodedRecord(), payload, delivery.getSender(), arrivalMillis);
+        .append(record, delivery.getEncodedRecord(), payload, delivery.getSender(), arrival);
   }
 
   /** Returns whether the applied record may ask this site for a record of its own. */

@@ -56,13 +56,13 @@ final class SnapshotHistory {
     return parts;
   }
 
-  static void installPart(MutableTables tables, String site, HistoryPart part, long arrivalMillis) {
+  static void installPart(MutableTables tables, String site, HistoryPart part, ArrivalStamp arrival) {
     if (!part.getLast()) {
       tables.put(PARTS, Key.of(part.getOffset()), part);
       return;
     }
     ByteString start = part.getOffset() == 0 ? ByteString.EMPTY : removeParts(tables);
-    appendRecord(tables, site, start.concat(part.getData()), arrivalMillis);
+    appendRecord(tables, site, start.concat(part.getData()), arrival);
   }
 
   /** Deletes the stored parts, and returns their data. */
@@ -74,7 +74,7 @@ final class SnapshotHistory {
   }
 
   private static void appendRecord(
-      MutableTables tables, String site, ByteString encoded, long arrivalMillis) {
+      MutableTables tables, String site, ByteString encoded, ArrivalStamp arrival) {
     LogState state = new LogView(tables).state();
     ProjectRecord record = LoggedRecord.decode(encoded);
     // A snapshot that starts again repeats its records.
@@ -87,7 +87,8 @@ final class SnapshotHistory {
         LogEntry.newBuilder()
             .setPosition(position)
             .setEncodedRecord(encoded)
-            .setArrivalMillis(arrivalMillis)
+            .setArrivalMillis(arrival.timeMillis())
+.setArrivalCatalogVersion(arrival.catalogVersion())
             .build();
     tables.put(LogView.ENTRIES, Key.of(position), entry);
     Records.flatten(record)

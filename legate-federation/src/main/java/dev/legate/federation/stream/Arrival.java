@@ -1,5 +1,6 @@
 package dev.legate.federation.stream;
 
+import dev.legate.core.stream.ArrivalStamp;
 import com.google.protobuf.ByteString;
 import dev.legate.core.Messages;
 import dev.legate.core.proto.ApplyEarly;
@@ -141,7 +142,7 @@ final class Arrival {
     ByteString encoded = delivered.getEncodedRecord();
     ProjectRecord record = Messages.parse(ProjectRecord.parser(), encoded);
     return new LoggedRecord(
-            0, record, encoded, 0, /* withoutFiles= */ false, /* arrivalMillis= */ 0)
+            0, record, encoded, 0, /* withoutFiles= */ false, ArrivalStamp.NONE)
         .computeHeader();
   }
 }

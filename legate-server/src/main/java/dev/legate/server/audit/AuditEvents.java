@@ -30,7 +30,7 @@ import dev.legate.core.proto.StatusReporter;
 import dev.legate.core.proto.Team;
 import dev.legate.server.catalog.DeployKeyService;
 import dev.legate.server.http.Json;
-import dev.legate.server.webhook.StartPoints;
+import dev.legate.server.webhook.PeriodStore;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -68,7 +68,8 @@ final class AuditEvents {
       case SETTING ->
           Stream.of(change.getSetting())
               // The hook's own setting has the entry.
-              .filter(setting -> !SiteSettings.getFeature(setting).equals(StartPoints.FEATURE))
+              .filter(setting -> !PeriodStore.FEATURES.contains(SiteSettings.getFeature(setting)))
+.filter(setting -> !SiteSettings.getFeature(setting).equals(ConcurrentWrites.FEATURE))
               .map(this::describeSetting);
       case PROVISIONAL_CREDENTIAL ->
           Stream.of(change.getProvisionalCredential())

@@ -1,5 +1,6 @@
 package dev.legate.server.audit;
 
+import dev.legate.core.stream.ArrivalStamp;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.legate.cluster.ProjectHandle;
 import dev.legate.cluster.SiteLog;
@@ -18,7 +19,7 @@ import dev.legate.server.http.RequestContext;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.Function;
+import java.util.function.BiFunction;
 
 /** Reads a log newest first. Pages are addressed by position, so new records do not shift them. */
 public final class AuditLog {
@@ -103,7 +104,7 @@ public final class AuditLog {
       this.catalogLog = new LogCursor(catalog.log(), query.start().catalogBefore());
       this.ownEntries = new AuditEntries(view, project);
       this.catalogEntries = new AuditEntries(view, catalog);
-      this.revokedWrites = new RevokedWrites(view);
+      this.revokedWrites = new RevokedWrites(view, new ConcurrentWrites(catalog));
     }
 
     /** Merges the catalog's records since {@code catalogSinceMillis} into the log, by time. */
@@ -125,7 +126,7 @@ public final class AuditLog {
     }
 
     private void addEntry(
-        LoggedRecord logged, Function<ProjectRecord, Optional<ObjectNode>> renderer) {
+        LoggedRecord logged, BiFunction<ProjectRecord, ArrivalStamp, Optional<ObjectNode>> renderer) {
       scannedBytes += logged.encoded().size();
       for (ProjectRecord record :
           EarlyRecords.listWithUndelivered(project, logged.record()).reversed()) {
@@ -134,7 +135,7 @@ public final class AuditLog {
           continue;
         }
         renderer
-            .apply(record)
+            .apply(record, logged.arrival())
             .filter(entry -> !entry.path("events").isEmpty())
             .ifPresent(entry -> {
               entries.add(entry.put("position", ownLog.before()));
@@ -143,22 +144,22 @@ public final class AuditLog {
       }
     }
 
-    private Optional<ObjectNode> renderOwnRecord(ProjectRecord record) {
-      return renderChanges(ownEntries, record, record.getChangesList());
+    private Optional<ObjectNode> renderOwnRecord(ProjectRecord record, ArrivalStamp arrival) {
+      return renderChanges(ownEntries, record, arrival, record.getChangesList());
     }
 
     private Optional<ObjectNode> renderChanges(
-        AuditEntries renderer, ProjectRecord record, List<Change> changes) {
-      return Optional.of(revokedWrites.listMissedRevocations(record))
+        AuditEntries renderer, ProjectRecord record, ArrivalStamp arrival, List<Change> changes) {
+      return Optional.of(revokedWrites.listMissedRevocations(record, arrival))
           .filter(
               missed -> !query.flaggedOnly() || !AuditEntries.listFlags(record, missed).isEmpty())
           .map(missed -> renderer.renderEntry(record, changes, missed));
     }
 
-    private Optional<ObjectNode> renderCatalogRecord(ProjectRecord record) {
+    private Optional<ObjectNode> renderCatalogRecord(ProjectRecord record, ArrivalStamp arrival) {
       return Optional.of(record.getChangesList().stream().filter(this::concernsProject).toList())
           .filter(changes -> !changes.isEmpty())
-          .flatMap(changes -> renderChanges(catalogEntries, record, changes));
+          .flatMap(changes -> renderChanges(catalogEntries, record, arrival, changes));
     }
 
     private boolean concernsProject(Change change) {

@@ -1,5 +1,11 @@
 package dev.legate.server.audit;
 
+import dev.legate.core.proto.Refusal.Code;
+import dev.legate.core.proto.CommandResult;
+import dev.legate.core.proto.Command;
+import dev.legate.core.proto.LocalMutation;
+import static dev.legate.core.RefusedException.requireAccepted;
+import static dev.legate.core.ProjectView.CATALOG_ID;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.primitives.Longs;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
@@ -90,7 +96,9 @@ final class RevocationChecker {
     long start =
         Longs.max(
             storedPosition, log.getTrimmedPosition(), checkedPositions.getOrDefault(projectId, 0L));
-    RevokedWrites revokedWrites = new RevokedWrites(catalog);
+    ConcurrentWrites concurrentWrites = new ConcurrentWrites(cluster.catalog());
+    RevokedWrites revokedWrites = new RevokedWrites(catalog, concurrentWrites);
+    Map<String, LocalMutation> boundsByKey = new HashMap<>();
     List<FlaggedWrite> writes = new ArrayList<>();
     AtomicLong position = new AtomicLong(start);
     AtomicInteger revokedCount = new AtomicInteger();
@@ -104,7 +112,12 @@ final class RevocationChecker {
                       new LogPosition(projectId, logged.position()),
                       () -> {
                         List<Revocation> missed =
-                            revokedWrites.listMissedRevocations(logged.record());
+                            revokedWrites.listMissedRevocations(logged.record(), logged.arrival());
+                        for (Revocation revocation : missed) {
+                          concurrentWrites
+                              .planPublication(logged.record(), logged.arrival(), revocation)
+                              .ifPresent(bound -> boundsByKey.putIfAbsent(bound.getKey(), bound));
+                        }
                         if (!AuditEntries.listFlags(logged.record(), missed).isEmpty()) {
                           writes.add(describeWrite(catalog, project, logged.record(), missed));
                         }
@@ -120,12 +133,23 @@ final class RevocationChecker {
               return logged.position() < start + RECORDS_PER_BATCH
                   && writes.size() < MAX_WRITES_PER_BATCH;
             });
+    boundsByKey.values().forEach(this::publishBound);
     if (!writes.isEmpty() || position.get() >= storedPosition + RECORDS_PER_BATCH) {
       index.appendWrites(projectId, storedPosition, position.get(), writes);
       flaggedCount.increment(revokedCount.get());
     }
     checkedPositions.put(projectId, position.get());
     return position.get() >= log.getPosition();
+  }
+
+  private void publishBound(LocalMutation bound) {
+    CommandResult result =
+        federation.execute(
+            Command.newBuilder().setProjectId(CATALOG_ID).setWriteSetting(bound).build());
+    // After a conflict, an earlier record is already the bound.
+    if (result.getRefusal().getCode() != Code.CONFLICT) {
+      requireAccepted(result);
+    }
   }
 
   private static void logRevokedWrite(

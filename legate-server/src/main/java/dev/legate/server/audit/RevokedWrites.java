@@ -1,5 +1,6 @@
 package dev.legate.server.audit;
 
+import dev.legate.core.stream.ArrivalStamp;
 import static dev.legate.core.ProjectView.CATALOG_ID;
 
 import com.google.common.collect.Sets;
@@ -22,11 +23,12 @@ final class RevokedWrites {
   private record Authorization(long userId, long resourceId, long catalogVersion) {}
 
   private final CatalogView catalog;
-
+  private final ConcurrentWrites concurrentWrites;
   private final Map<Authorization, List<Revocation>> laterRevocations = new HashMap<>();
 
   /** Creates a checker for one scan of a project's records. It caches what it reads. */
-  RevokedWrites(CatalogView catalog) {
+  RevokedWrites(CatalogView catalog, ConcurrentWrites concurrentWrites) {
+    this.concurrentWrites = concurrentWrites;
     this.catalog = catalog;
   }
 
@@ -42,10 +44,10 @@ final class RevokedWrites {
   }
 
   /**
-   * Returns the revocations of the actor's access that precede {@code record} in time, but that the
-   * catalog version which authorized it lacks.
+   * Returns the revocations of the actor's access that are concurrent with {@code record}: neither
+   * site knew of the other's write. {@code arrival} is that of the record's log entry.
    */
-  List<Revocation> listMissedRevocations(ProjectRecord record) {
+  List<Revocation> listMissedRevocations(ProjectRecord record, ArrivalStamp arrival) {
     // A draft is private, and changes nothing for others.
     if (record.getChangesCount() == 1 && record.getChanges(0).hasDraft()) {
       return List.of();
@@ -56,7 +58,10 @@ final class RevokedWrites {
                 record.getActor().getUserId(), getResourceId(record), record.getCatalogVersion()),
             this::listLaterRevocations)
         .stream()
-        .filter(revocation -> revocation.getTimeMillis() <= record.getTimeMillis())
+        // Clocks only add flags: for the primary's own records, and those of earlier formats.
+        .filter(revocation ->
+            revocation.getTimeMillis() <= record.getTimeMillis()
+                || concurrentWrites.isUnknownAtRevocation(record, arrival, revocation))
         .filter(revocation ->
             !revocation.getReason().equals("visibility_reduced") || mayRelyOnVisibility(record))
         .toList();

@@ -1,5 +1,7 @@
 package dev.legate.server.webhook;
 
+import dev.legate.core.stream.LoggedRecord;
+import java.util.function.Predicate;
 import static dev.legate.core.RefusedException.requireAccepted;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -81,20 +83,11 @@ final class EventEnqueuer {
       if (hook.getTargetId() != project.getId()
           && cursor.getTransferVersion() < project.getTransferVersion()) {
         // The project may have returned, with records that belong to another owner.
-        long startPosition = findStartPosition(log, project);
-        if (startPosition > cursor.getLogPosition()) {
-          cursor.setLogPosition(startPosition).clearEventIndex().clearProcessed();
-        }
+        skipTo(cursor, findPositionAfter(log, logged -> ProjectTransfers.isAppliedBefore(project, logged)));
         cursor.setTransferVersion(project.getTransferVersion());
       }
       if (!cursor.hasProcessed()) {
-        // An empty point precedes all records, unless the project came from another owner.
-        boolean hasExactStart =
-            cursor.getStartPoint().getSequencesCount() > 0
-                || (cursor.hasStartPoint() && project.getTransferVersion() == 0);
-        cursor
-            .setProcessed(log.computeLoggedThrough(cursor.getLogPosition()))
-            .setRebuildFromMillis(hasExactStart ? 0 : hook.getActivatedAtMillis());
+        deriveProcessed(cursor, log, project, hook);
       }
       Batch batch = new Batch(project, hook, handle, cursor);
       reader.readBatch(project, handle.view(), queue.order(), cursor, batch);
@@ -109,18 +102,46 @@ final class EventEnqueuer {
   /** Starts a cursor that the activation did not set, or that a restore has lost. */
   private void startCursor(
       DeliveryCursor.Builder cursor, LogView log, Project project, Webhook hook) {
-    // The incarnation changes at the end of a recovery.
+    // A recovering site may still lack periods.
     catalog.requireSiteReadable();
-    if (hook.getIncarnation() < hooks.getSite().getIncarnation()) {
-      StartPoints.findPoint(catalog.syncSettings(), hook, project.getId())
-          .ifPresentOrElse(
-              point -> cursor.setStartPoint(point).clearSkipBeforeMillis(),
-              () -> cursor.setSkipBeforeMillis(hook.getActivatedAtMillis()));
-    }
+    cursor.setActivePeriods(PeriodStore.readPeriods(catalog.syncSettings(), hook, project.getId()));
+    // A hook that lacks periods gets all that a restored site has received since its backup.
+    long startPosition =
+        findPositionAfter(
+            log,
+            logged ->
+                !hook.getHasAllPeriods()
+                    && logged.getRetentionStartMillis() < hook.getActivatedAtMillis());
     if (cursor.getActivatedAtMillis() == 0) {
-      cursor.setLogPosition(findStartPosition(log, project)).clearEventIndex();
+      cursor.setLogPosition(startPosition).clearEventIndex();
+    } else if (!hook.getHasAllPeriods()) {
+      skipTo(cursor, startPosition);
     }
     cursor.setActivatedAtMillis(hook.getActivatedAtMillis());
+  }
+
+  private static void skipTo(DeliveryCursor.Builder cursor, long position) {
+    if (position > cursor.getLogPosition()) {
+      cursor.setLogPosition(position).clearEventIndex().clearProcessed();
+    }
+  }
+
+  /** Decides which of the records that the log lacks are done, for a cursor that has just moved. */
+  private void deriveProcessed(
+      DeliveryCursor.Builder cursor, LogView log, Project project, Webhook hook) {
+    boolean isTransferred = cursor.getTransferVersion() > 0;
+    if (hook.getHasAllPeriods() && cursor.hasActivePeriods() && !isTransferred) {
+      cursor.setProcessed(ActivePeriods.getCommonStart(cursor.getActivePeriods()));
+      return;
+    }
+    cursor
+        .setProcessed(log.computeLoggedThrough(cursor.getLogPosition()))
+        .setRebuildFromMillis(
+            Math.max(
+                hook.getHasAllPeriods() ? 0 : hook.getActivatedAtMillis(),
+                isTransferred
+                    ? ProjectTransfers.findTimeMillis(catalog.view(), project).orElse(0L)
+                    : 0));
   }
 
   /** Completes {@code event} with the fields that all events share. */
@@ -225,9 +246,10 @@ final class EventEnqueuer {
     public boolean consumeRecords(List<ProjectRecord> records, boolean rebuilt) {
       int index = -1;
       for (ProjectRecord record : records) {
-        if (record.getTimeMillis() < cursor.getSkipBeforeMillis()
-            || StartPoints.coversRecord(cursor.getStartPoint(), record)
-            || belongsToFormerOwner(project, hook, record)) {
+        if (!ActivePeriods.containsRecord(cursor.getActivePeriods(), record)
+            || (hook.getTargetId() != project.getId()
+                && ProjectTransfers.belongsToFormerOwner(
+                    catalog.view(), project, handle.view(), record))) {
           continue;
         }
         for (WebhookEvent event : createEvents(project, hook, handle, record)) {
@@ -248,21 +270,6 @@ final class EventEnqueuer {
     }
   }
 
-  /** A backlog can bring such records after the cursor has skipped those before the transfer. */
-  private boolean belongsToFormerOwner(Project project, Webhook hook, ProjectRecord record) {
-    if (hook.getTargetId() == project.getId()
-        || record.getCatalogVersion() >= project.getTransferVersion()) {
-      return false;
-    }
-    // A transfer that preceded the record does not count, even if a cut hid it from the writer.
-    return catalog.view().listRevocationsAfter(project.getId(), record.getCatalogVersion()).stream()
-        .filter(transfer ->
-            transfer.getFormerOwnerId() != 0 && transfer.getTimeMillis() > record.getTimeMillis())
-        .findFirst()
-        .filter(transfer -> transfer.getFormerOwnerId() != hook.getTargetId())
-        .isPresent();
-  }
-
   private static boolean isSubscribed(Webhook hook, WebhookEvent event) {
     return hook.getEventsList().contains(event.name()) || hook.getEventsList().contains("*");
   }
@@ -279,13 +286,13 @@ final class EventEnqueuer {
     return events;
   }
 
-  /** Returns the position at which a project joined an organization that already had the hook. */
-  private static long findStartPosition(LogView log, Project project) {
+  /** Returns the position of the last of the leading entries that match {@code isSkipped}. */
+  private static long findPositionAfter(LogView log, Predicate<LoggedRecord> isSkipped) {
     AtomicLong position = new AtomicLong(log.state().getTrimmedPosition());
     log.scan(
         1,
         logged -> {
-          if (logged.record().getCatalogVersion() >= project.getTransferVersion()) {
+          if (!isSkipped.test(logged)) {
             return false;
           }
           position.set(logged.position());

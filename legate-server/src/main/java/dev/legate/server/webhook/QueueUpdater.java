@@ -13,8 +13,8 @@ import dev.legate.core.proto.Project;
 import dev.legate.core.proto.Refusal.Code;
 import dev.legate.server.auth.Catalog;
 import dev.legate.server.webhook.proto.QueueUpdate;
-import dev.legate.server.webhook.proto.StartPoint;
-import dev.legate.server.webhook.proto.StartPointMap;
+import dev.legate.server.webhook.proto.LogPoint;
+import dev.legate.server.webhook.proto.LogPointMap;
 import dev.legate.server.webhook.proto.Webhook;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -26,11 +26,11 @@ import java.util.stream.Stream;
 
 /** Starts and deletes a hook's queues, which for an organization are spread over all shards. */
 final class QueueUpdater {
-  private static final RpcMethod<QueueUpdate, StartPointMap> UPDATE_QUEUES =
+  private static final RpcMethod<QueueUpdate, LogPointMap> UPDATE_QUEUES =
       RpcMethod.unary(
           "Webhooks/UpdateQueues",
           QueueUpdate.getDefaultInstance(),
-          StartPointMap.getDefaultInstance());
+          LogPointMap.getDefaultInstance());
   private static final Duration NODE_TIMEOUT = Duration.ofSeconds(10);
   private static final int PROJECTS_PER_CALL = 100;
 
@@ -47,9 +47,17 @@ final class QueueUpdater {
    * Moves the cursors of the inactive {@code hook} to the end of each project's log, and returns
    * those ends by project ID.
    */
-  Map<Long, StartPoint> startQueues(Webhook hook) {
+  Map<Long, LogPoint> startQueues(Webhook hook) {
     return updateQueues(
         QueueUpdate.Action.START,
+        hook,
+        HookStore.streamProjects(catalog.syncView(), hook.getTargetId()));
+  }
+
+  /** Returns the end of each observed project's log, by project ID. */
+  Map<Long, LogPoint> readLogEnds(Webhook hook) {
+    return updateQueues(
+        QueueUpdate.Action.READ_END,
         hook,
         HookStore.streamProjects(catalog.syncView(), hook.getTargetId()));
   }
@@ -71,13 +79,13 @@ final class QueueUpdater {
   }
 
   @CanIgnoreReturnValue
-  private Map<Long, StartPoint> updateQueues(
+  private Map<Long, LogPoint> updateQueues(
       QueueUpdate.Action action, Webhook hook, Stream<Project> projects) {
     Map<Integer, List<Long>> idsByShard =
         projects
             .map(Project::getId)
             .collect(Collectors.groupingBy(id -> cluster.locate(id).shardId()));
-    Map<Long, StartPoint> points = new HashMap<>();
+    Map<Long, LogPoint> points = new HashMap<>();
     idsByShard.forEach((shardId, ids) -> {
       for (List<Long> batch : Lists.partition(ids, PROJECTS_PER_CALL)) {
         points.putAll(
@@ -94,7 +102,7 @@ final class QueueUpdater {
     return points;
   }
 
-  private StartPointMap sendUpdate(QueueUpdate update) {
+  private LogPointMap sendUpdate(QueueUpdate update) {
     RefusedException unavailable =
         new RefusedException(
             Code.UNAVAILABLE,
@@ -109,17 +117,18 @@ final class QueueUpdater {
     throw unavailable;
   }
 
-  private StartPointMap applyUpdate(QueueUpdate update) {
-    StartPointMap.Builder points = StartPointMap.newBuilder();
+  private LogPointMap applyUpdate(QueueUpdate update) {
+    LogPointMap.Builder points = LogPointMap.newBuilder();
     List<Command> commands = new ArrayList<>();
     for (long projectId : update.getProjectIdsList()) {
       try (ProjectHandle project = cluster.read(projectId)) {
         DeliveryQueue queue = new DeliveryQueue(project.view(), update.getHook());
-        points.putPoints(projectId, StartPoints.readCurrent(project.view()));
-        commands.addAll(
-            update.getAction() == QueueUpdate.Action.DELETE
-                ? queue.deleteAll()
-                : List.of(queue.skipToEnd(update.getHook().getActivatedAtMillis())));
+        points.putPoints(projectId, ActivePeriods.readEnd(project.view()));
+        if (update.getAction() == QueueUpdate.Action.DELETE) {
+          commands.addAll(queue.deleteAll());
+        } else if (update.getAction() == QueueUpdate.Action.START) {
+          commands.add(queue.skipToEnd(update.getHook().getActivatedAtMillis()));
+        }
       }
     }
     cluster.submitAll(commands).forEach(RefusedException::requireAccepted);

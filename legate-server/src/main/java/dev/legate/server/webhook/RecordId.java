@@ -23,7 +23,12 @@ record RecordId(String origin, long sequence, long timeMillis) {
     return new RecordId(stamp.getSite(), stamp.getSequence(), stamp.getTimeMillis());
   }
 
+  /** Returns the key of the record's stream in version vectors. */
+  String getStream() {
+    return origin;
+  }
+
   boolean isCoveredBy(VersionVector vector) {
-    return sequence <= VersionVectors.getSequence(vector, origin);
+    return sequence <= VersionVectors.getSequence(vector, getStream());
   }
 }

@@ -86,7 +86,7 @@ final class RecordReader {
                 catalog.view(),
                 id ->
                     id.timeMillis() >= cursor.getRebuildFromMillis()
-                        && !StartPoints.coversId(cursor.getStartPoint(), id)
+                        && ActivePeriods.containsId(cursor.getActivePeriods(), id)
                         && !order.isProcessed(
                             id, cursor.getProcessed(), cursor.getLogPosition() + 1))
             .rebuildRecords(project);

@@ -1,5 +1,6 @@
 package dev.legate.server.webhook;
 
+import dev.legate.core.proto.RefHistoryEntry;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.node.ArrayNode;
@@ -128,16 +129,24 @@ final class RefEvents implements WebhookEvent.Source {
     refs.scanHistoryBackward(
         name,
         entry -> {
-          boolean later =
-              entry.getSite().equals(record.getOrigin())
-                  ? entry.getSequence() > record.getSequence()
-                  : entry.getTimeMillis() > record.getTimeMillis();
+          boolean later = isUnknownToWriter(entry, record);
           if (later) {
             tipId.set(entry.getOldId());
           }
           return later;
         });
     return requireNonNull(tipId.get());
+  }
+
+  private static boolean isUnknownToWriter(RefHistoryEntry entry, ProjectRecord record) {
+    RecordId id = RecordId.of(entry);
+    if (id.origin().equals(RecordId.of(record).origin())) {
+      return id.sequence() > record.getSequence();
+    }
+    // A rebuilt record has neither a logical time nor dependencies.
+    return record.getLogicalTime() == 0
+        ? id.timeMillis() > record.getTimeMillis()
+        : id.sequence() > record.getDependenciesOrDefault(id.getStream(), 0);
   }
 
   private static void putCommits(

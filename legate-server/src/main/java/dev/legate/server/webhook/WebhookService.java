@@ -1,5 +1,7 @@
 package dev.legate.server.webhook;
 
+import org.slf4j.LoggerFactory;
+import org.slf4j.Logger;
 import static dev.legate.core.ProjectView.CATALOG_ID;
 import static dev.legate.core.RefusedException.requireAccepted;
 
@@ -50,6 +52,8 @@ public final class WebhookService {
           "status",
           "repository");
 
+  private static final Logger logger = LoggerFactory.getLogger(WebhookService.class);
+
   private static final int MAX_HOOKS_PER_TARGET = 20;
   private static final int MAX_HOOK_BYTES = 8 << 10;
   private static final int MAX_APPEND_ATTEMPTS = 20;
@@ -62,6 +66,7 @@ public final class WebhookService {
   private final EventEnqueuer enqueuer;
   private final WebhookDispatcher dispatcher;
   private final QueueUpdater queues;
+  private final PeriodStore periods;
   private final Clock clock;
 
   /** A null component keeps the current value, or selects the default for a new hook. */
@@ -111,6 +116,7 @@ public final class WebhookService {
     this.enqueuer = enqueuer;
     this.dispatcher = dispatcher;
     this.queues = queues;
+    this.periods = new PeriodStore(federation, catalog);
     this.clock = clock;
   }
 
@@ -166,6 +172,7 @@ public final class WebhookService {
             .setSshBaseUrl(sshBaseUrl)
             .addEvents("push")
             .setActive(true)
+            .setHasAllPeriods(true)
             .setCreatedAtMillis(clock.millis())
             .setActivatedAtMillis(clock.millis());
     applySettings(hook, settings);
@@ -173,8 +180,7 @@ public final class WebhookService {
     requireAccepted(
         federation.execute(
             Command.newBuilder().setProjectId(CATALOG_ID).setAdoptIncarnation(true).build()));
-    SiteState site = hooks.getSite();
-    hook.setId(hooks.allocateId(site)).setIncarnation(site.getIncarnation());
+    hook.setId(hooks.allocateId(hooks.getSite()));
     // The cursors come first, so that no clock has to decide which records predate the hook.
     startQueues(hook);
     hooks.insertHook(target.actor, hook.build());
@@ -183,8 +189,16 @@ public final class WebhookService {
 
   private void startQueues(Webhook.Builder hook) {
     Webhook started = hook.build();
-    hook.setStartBucketCount(
-        StartPoints.storePoints(federation, started, queues.startQueues(started)));
+    periods.storeStarts(started, queues.startQueues(started));
+  }
+
+  /** Runs after the deactivation, so that each period has every record that caused an event. */
+  private void endPeriods(Webhook hook) {
+    try {
+      periods.storeEnds(hook, queues.readLogEnds(hook));
+    } catch (RefusedException | OutcomeUnknownException e) {
+      logger.warn("A restore can send the events of an inactive hook: hookId={}", hook.getId(), e);
+    }
   }
 
   public Webhook updateHook(Target target, int hookId, Settings settings, String requestId) {
@@ -197,14 +211,14 @@ public final class WebhookService {
     applySettings(hook, settings);
     boolean activated = hook.getActive() && !previous.getActive();
     if (activated) {
-      hook.setActivatedAtMillis(clock.millis()).setIncarnation(hooks.getSite().getIncarnation());
+      hook.setActivatedAtMillis(Math.max(clock.millis(), previous.getActivatedAtMillis() + 1));
       startQueues(hook);
-    } else if (previous.getActive() && !hook.getActive()) {
-      StartPoints.addEndedPeriod(hook);
     }
     hooks.replaceHook(target.actor, previous, hook.build(), requestId);
     if (activated) {
       dispatcher.wakeLeaders(target.id);
+    } else if (previous.getActive() && !hook.getActive()) {
+      endPeriods(previous);
     }
     return hook.build();
   }
@@ -219,7 +233,7 @@ public final class WebhookService {
         target.actor, hook, hook.toBuilder().setActive(false).build(), /* requestId= */ "");
     try {
       queues.deleteQueues(hook);
-      StartPoints.deletePoints(federation, hook);
+      periods.deletePeriods(hook);
       hooks.deleteHook(target.actor, hook, requestId);
     } catch (RefusedException e) {
       throw new OutcomeUnknownException(
@@ -335,7 +349,7 @@ public final class WebhookService {
         .noneMatch(name -> name.equals("*") || EVENT_NAMES.contains(name))) {
       throw new RefusedException(Code.INVALID, "events must include * or one of " + EVENT_NAMES);
     }
-    if (hook.clone().clearEarlierPeriods().build().getSerializedSize() > MAX_HOOK_BYTES) {
+    if (hook.build().getSerializedSize() > MAX_HOOK_BYTES) {
       throw new RefusedException(
           Code.INVALID, "a webhook's settings are limited to %d bytes".formatted(MAX_HOOK_BYTES));
     }

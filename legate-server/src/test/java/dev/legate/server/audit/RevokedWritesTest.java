@@ -1,5 +1,6 @@
 package dev.legate.server.audit;
 
+import dev.legate.core.stream.ArrivalStamp;
 import static dev.legate.core.ProjectView.CATALOG_ID;
 import static dev.legate.core.RefusedException.requireAccepted;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -19,7 +20,6 @@ import dev.legate.core.proto.Project;
 import dev.legate.core.proto.ProjectRecord;
 import dev.legate.core.proto.Revocation;
 import dev.legate.core.proto.UpdateAccount;
-import dev.legate.testsupport.ExpectedFailure;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -29,22 +29,26 @@ class RevokedWritesTest {
 
   private final WriteBuffer store = new WriteBuffer(new MemoryStore());
   private final ShardStateMachine machine = new ShardStateMachine("frankfurt", 0);
-  private final CatalogView catalog =
-      new CatalogView(new ProjectView(store, "frankfurt", CATALOG_ID));
+  private final ProjectView catalogProject = new ProjectView(store, "frankfurt", CATALOG_ID);
+  private final CatalogView catalog = new CatalogView(catalogProject);
 
   @Test
   void flagsWriteAfterSuspension() {
-    assertThat(listFlagsOfLaterWrite(Duration.ZERO)).containsExactly("user_suspended");
+    assertThat(listFlagsOfWrite(Duration.ZERO, /* versionsBeforeArrival= */ 1)).containsExactly("user_suspended");
   }
 
   @Test
-  @ExpectedFailure(journal = "bugs/fast-clock-drops-events.md", message = "user_suspended")
   void flagsWriteAfterSuspensionThatAFastClockStamped() {
-    assertThat(listFlagsOfLaterWrite(Duration.ofMinutes(10))).containsExactly("user_suspended");
+    assertThat(listFlagsOfWrite(Duration.ofMinutes(10), /* versionsBeforeArrival= */ 1)).containsExactly("user_suspended");
   }
 
-  /** Returns the flags of a write that a disconnected site accepts a minute after a suspension. */
-  private List<String> listFlagsOfLaterWrite(Duration primaryClockOffset) {
+  @Test
+  void omitsWriteThatThePrimaryHadReceived() {
+    assertThat(listFlagsOfWrite(Duration.ofMinutes(10), /* versionsBeforeArrival= */ 0)).isEmpty();
+  }
+
+  /** Returns the flags of a replica's write whose time is a minute after a suspension. */
+  private List<String> listFlagsOfWrite(Duration primaryClockOffset, int versionsBeforeArrival) {
     executeCommand(
         Command.newBuilder()
             .setJoinSites(JoinSites.newBuilder().addSites("frankfurt").addSites("bangalore")));
@@ -66,8 +70,9 @@ class RevokedWritesTest {
     executeCommand(
         toCommand(CatalogCommand.newBuilder().setUpdateAccount(suspension))
             .setTimeMillis(SUSPENSION_MILLIS + primaryClockOffset.toMillis()));
-    return new RevokedWrites(catalog)
-        .listMissedRevocations(write).stream().map(Revocation::getReason).toList();
+    ArrivalStamp arrival = new ArrivalStamp(0, write.getCatalogVersion() + versionsBeforeArrival);
+    return new RevokedWrites(catalog, new ConcurrentWrites(catalogProject))
+        .listMissedRevocations(write, arrival).stream().map(Revocation::getReason).toList();
   }
 
   private static Command.Builder toCommand(CatalogCommand.Builder command) {

@@ -277,7 +277,9 @@ class AccessControlTest {
     cluster.healLink();
     cluster.awaitConvergence();
     JsonNode flagged = admin.getAllPages(project.legateApiPath("/audit-log?flagged=true"));
-    assertThat(flagged.findValuesAsText("ref")).containsExactly("refs/heads/bangalore/after");
+    // The primary lacked both pushes when it suspended the user.
+    assertThat(flagged.findValuesAsText("ref"))
+        .containsExactly("refs/heads/bangalore/after", "refs/heads/bangalore/before");
     assertThat(flagged.at("/0/flags/0").asText()).isEqualTo("user_suspended");
     assertThat(admin.get(internal.legateApiPath("/audit-log?flagged=true")))
         .singleElement()

@@ -57,8 +57,8 @@ class AuditThroughCutTest {
     cluster.cutLinkAndAwaitDetection();
     admin.delete(grant);
     git.run("push", "origin", "HEAD:refs/heads/bangalore/late");
-    admin.delete(membership);
     healLink();
+    admin.delete(membership);
 
     assertFlagged(project, "grant_reduced");
   }
@@ -78,6 +78,29 @@ class AuditThroughCutTest {
     admin.put(transferred.apiPath("/collaborators/" + user.login()), Map.of("permission", "push"));
 
     assertFlagged(transferred, "project_transferred");
+  }
+
+  @Test
+  void everySiteFlagsExactlyTheWritesThatThePrimaryLacked(@TempDir Path directory) {
+    TestProject project = cluster.createProject(user);
+    StockGit git = StockGit.init(directory, cluster.replica().remoteUrl(user, project));
+    git.commitFile("file", "text", "Add a file");
+    git.run("push", "origin", "HEAD:refs/heads/bangalore/delivered");
+    cluster.awaitConvergence();
+    cluster.cutLinkAndAwaitDetection();
+    // By its time, this push is like a later one after a revocation by a fast clock.
+    git.run("push", "origin", "HEAD:refs/heads/bangalore/concurrent");
+    admin.put("/api/v3/users/" + user.login() + "/suspended", null);
+    healLink();
+
+    String path = project.legateApiPath("/audit-log?flagged=true");
+    for (RestClient site : List.of(admin, cluster.replica().api(cluster.admin()))) {
+      await()
+          .atMost(TestCluster.TIMEOUT)
+          .untilAsserted(() ->
+              assertThat(site.getAllPages(path).findValuesAsText("ref"))
+                  .containsExactly("refs/heads/bangalore/concurrent"));
+    }
   }
 
   @Test

@@ -73,6 +73,46 @@ class RestoreSettingsTest {
   }
 
   @Test
+  void reactivatedHookGetsTheBacklogsThatArrivedWhileItWasActive(@TempDir Path directory)
+      throws IOException {
+    try (TestCluster cluster = TestCluster.builder().nodesPerSite(1).start();
+        WebhookReceiver receiver = new WebhookReceiver()) {
+      TestSite site = cluster.replica();
+      TestUser admin = cluster.admin();
+      TestProject project = cluster.createProject(admin);
+      RestClient api = site.api(admin);
+      StockGit git =
+          StockGit.init(directory.resolve("work"), cluster.primary().remoteUrl(admin, project));
+      pushCommit(git, "before the hook");
+      cluster.awaitConvergence();
+      Path backup = directory.resolve("backup");
+      site.runCli(admin, "backup", "create", backup.toString()).requireSuccess();
+      cluster.cutLinkAndAwaitDetection();
+      String arrivedActiveId = pushCommit(git, "written before the period, and arrives in it");
+      String hooksPath = project.apiPath("/hooks");
+      JsonNode hook = api.post(hooksPath, Map.of("config", Map.of("url", receiver.getUrl())));
+      String hookPath = hooksPath + "/" + hook.path("id");
+      cluster.healLink();
+      cluster.awaitConvergence();
+      cluster.cutLinkAndAwaitDetection();
+      pushCommit(git, "written in the period, and arrives after it");
+      api.patch(hookPath, Map.of("active", false));
+      cluster.healLink();
+      cluster.awaitConvergence();
+      api.patch(hookPath, Map.of("active", true));
+      String lastId = pushCommit(git, "reactivated");
+      cluster.awaitConvergence();
+
+      cluster.restoreSite(site, backup);
+      receiver.clearDeliveries();
+      cluster.startSite(site);
+
+      var _ = receiver.awaitBodyContaining(lastId);
+      assertThat(receiver.listPushedIds(REF)).containsExactly(arrivedActiveId, lastId);
+    }
+  }
+
+  @Test
   void organizationHookRebuildsTheBacklogOfAProjectCreatedInACut(@TempDir Path directory)
       throws IOException {
     try (TestCluster cluster =

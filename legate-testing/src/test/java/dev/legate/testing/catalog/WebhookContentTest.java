@@ -65,7 +65,7 @@ class WebhookContentTest {
   }
 
   @Test
-  void sendsOrganizationNoEarlierPushThatACutDelayed() throws IOException {
+  void sendsOrganizationTheBacklogThatArrivesAfterTheTransfer() throws IOException {
     String organization = "org-" + user.login();
     admin.post("/api/v3/admin/organizations", Map.of("login", organization));
     TestProject project = cluster.createProject(user);
@@ -82,17 +82,41 @@ class WebhookContentTest {
       cluster.cutLinkAndAwaitDetection();
       git.run("push", "replica", "HEAD:refs/heads/bangalore/earlier");
       admin.post(project.apiPath("/transfer"), Map.of("new_owner", organization));
-      pushCommit(git, "transferred");
-      receiver.awaitDeliveries(200, 1);
       git.run("push", "replica", "HEAD:refs/heads/bangalore/later");
       cluster.healLink();
 
       await()
           .atMost(TestCluster.TIMEOUT)
           .until(() -> !receiver.listPushedIds("refs/heads/bangalore/later").isEmpty());
-      assertThat(receiver.listPushedIds("refs/heads/bangalore/earlier"))
-          .as("pushes of the earlier owner")
-          .isEmpty();
+      assertThat(receiver.listPushedIds("refs/heads/bangalore/earlier")).hasSize(1);
+      assertThat(receiver.listPushedIds("refs/heads/main")).as("earlier owner's pushes").isEmpty();
+    }
+  }
+
+  @Test
+  void sendsOrganizationNoEarlierPushOfThePrimaryThatACutDelayed() throws IOException {
+    String organization = "org-" + user.login();
+    admin.post("/api/v3/admin/organizations", Map.of("login", organization));
+    TestProject project = cluster.createProject(user);
+    cluster.awaitConvergence();
+    try (WebhookReceiver receiver = new WebhookReceiver()) {
+      cluster
+          .replica()
+          .api(cluster.admin())
+          .post(
+              "/api/v3/orgs/" + organization + "/hooks",
+              Map.of("config", Map.of("url", receiver.getUrl())));
+      StockGit git =
+          StockGit.init(directory, cluster.primary().remoteUrl(cluster.admin(), project));
+
+      cluster.cutLinkAndAwaitDetection();
+      pushCommit(git, "private");
+      admin.post(project.apiPath("/transfer"), Map.of("new_owner", organization));
+      String laterId = pushCommit(git, "transferred");
+      cluster.healLink();
+
+      var _ = receiver.awaitBodyContaining(laterId);
+      assertThat(receiver.listPushedIds("refs/heads/main")).containsExactly(laterId);
     }
   }
 

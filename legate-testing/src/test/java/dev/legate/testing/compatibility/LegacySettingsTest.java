@@ -150,9 +150,6 @@ class LegacySettingsTest {
   }
 
   @Test
-  @ExpectedFailure(
-      journal = "bugs/restored-hook-skips-events.md",
-      message = "pushes that the restored hook received")
   void restoredHookWithoutStartPointsGetsPushFromBacklog(@TempDir Path directory)
       throws IOException {
     try (TestCluster cluster = TestCluster.builder().nodesPerSite(1).start();
