@@ -1,5 +1,10 @@
 package dev.legate.server.config;
 
+import com.fasterxml.jackson.databind.type.TypeFactory;
+import java.math.BigDecimal;
+import java.util.regex.Pattern;
+import static com.google.common.base.Preconditions.checkArgument;
+import static dev.legate.server.config.YamlDocument.joinKeys;
 import static java.util.stream.Collectors.joining;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
@@ -35,32 +40,24 @@ import org.jspecify.annotations.Nullable;
  * messages name Java classes instead of keys.
  */
 final class ConfigFile {
-  private static final ObjectMapper YAML =
-      YAMLMapper.builder().enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION).build();
+  /** YAML 1.1 reads such a number as octal, and YAML 1.2 as decimal. */
+  private static final Pattern LEADING_ZERO = Pattern.compile("[+-]?0[0-9]+");
 
   private final Path file;
+  private final YamlDocument document;
 
-  private ConfigFile(Path file) {
+  private ConfigFile(Path file, YamlDocument document) {
     this.file = file;
+    this.document = document;
   }
 
   static <T extends Record> T load(Path file, Class<T> type) throws ConfigException {
+    YamlDocument document = YamlDocument.read(file);
     try {
-      return type.cast(new ConfigFile(file).bindRecord("", parse(file), type, null));
+      return type.cast(
+          new ConfigFile(file, document).bindRecord("", document.getRoot(), type, null));
     } catch (ReflectiveOperationException e) {
       throw new IllegalStateException("Configuration records must be public: type=" + type, e);
-    }
-  }
-
-  private static JsonNode parse(Path file) throws ConfigException {
-    try {
-      return YAML.readTree(Files.readString(file));
-    } catch (JsonProcessingException e) {
-      throw new ConfigException(file, "invalid YAML: " + e.getOriginalMessage(), e);
-    } catch (NoSuchFileException e) {
-      throw new ConfigException(file, "the file does not exist", e);
-    } catch (IOException e) {
-      throw new ConfigException(file, "cannot read the file as UTF-8: " + e, e);
     }
   }
 
@@ -75,7 +72,7 @@ final class ConfigFile {
     for (Map.Entry<String, JsonNode> property : node.properties()) {
       if (!names.contains(property.getKey())) {
         throw createError(
-            join(key, property.getKey()),
+            joinKeys(key, property.getKey()),
             "unknown key; expected one of " + String.join(", ", names));
       }
     }
@@ -85,7 +82,7 @@ final class ConfigFile {
       Object defaultValue = defaults == null ? null : components[i].getAccessor().invoke(defaults);
       values[i] =
           bindComponent(
-              join(key, names.get(i)), node.path(names.get(i)), components[i], defaultValue);
+              joinKeys(key, names.get(i)), node.path(names.get(i)), components[i], defaultValue);
     }
     try {
       return type.getConstructor(
@@ -110,7 +107,7 @@ final class ConfigFile {
     if (component.getType().isRecord()) {
       return bindRecord(key, node, component.getType(), defaultValue);
     }
-    return bindValue(key, node, YAML.constructType(component.getGenericType()));
+    return bindValue(key, node, TypeFactory.defaultInstance().constructType(component.getGenericType()));
   }
 
   private Object bindValue(String key, JsonNode node, JavaType type)
@@ -139,7 +136,7 @@ final class ConfigFile {
       for (Map.Entry<String, JsonNode> entry : node.properties()) {
         entries.put(
             entry.getKey(),
-            bindValue(join(key, entry.getKey()), entry.getValue(), type.getContentType()));
+            bindValue(joinKeys(key, entry.getKey()), entry.getValue(), type.getContentType()));
       }
       return entries;
     }
@@ -160,6 +157,10 @@ final class ConfigFile {
   }
 
   private Object parseScalar(String text, Class<?> type) {
+    checkArgument(
+        !type.isPrimitive() || !LEADING_ZERO.matcher(text).matches(),
+        "%s could be octal or decimal; write a decimal number without leading zeros",
+        text);
     if (type == String.class) {
       return text;
     } else if (type == int.class) {
@@ -167,7 +168,7 @@ final class ConfigFile {
     } else if (type == long.class) {
       return Units.parseSize(text);
     } else if (type == double.class) {
-      return Double.parseDouble(text);
+      return new BigDecimal(text).doubleValue();
     } else if (type == boolean.class) {
       return parseChoice(text, List.of(true, false));
     } else if (type.isEnum()) {
@@ -208,11 +209,7 @@ final class ConfigFile {
     return node.isMissingNode() || node.isNull();
   }
 
-  private static String join(String parentKey, String name) {
-    return parentKey.isEmpty() ? name : parentKey + "." + name;
-  }
-
   private ConfigException createError(String key, @Nullable String problem) {
-    return new ConfigException(file, (key.isEmpty() ? "" : key + ": ") + problem);
+    return document.createError(key, String.valueOf(problem));
   }
 }

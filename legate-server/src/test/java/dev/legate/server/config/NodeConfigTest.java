@@ -1,5 +1,6 @@
 package dev.legate.server.config;
 
+import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -46,6 +47,27 @@ class NodeConfigTest {
   }
 
   @Test
+  void refusesASecondDocument() throws IOException {
+    assertThatThrownBy(() -> load(MINIMAL + "---\nstorage:\n  maxPackBytes: 1MiB\n"))
+        .isInstanceOf(ConfigException.class)
+        .hasMessageContaining("line 8: a second YAML document");
+    assertThat(load("---\n" + MINIMAL + "---\n# Nothing\n")).isEqualTo(load(MINIMAL));
+  }
+
+  @Test
+  void keepsTextThatLooksLikeANumber() throws IOException {
+    for (String name : List.of("010", "1.10", "1e3", "1_0", "True")) {
+      assertThat(load(MINIMAL.replace("data\n", name + "\n")).dataDirectory())
+          .isEqualTo(directory.resolve(name));
+    }
+  }
+
+  @Test
+  void readsAnEmptySectionAsItsDefaults() throws IOException {
+    assertThat(load(MINIMAL + "git:\n  # cacheBytes: 1GiB\n")).isEqualTo(load(MINIMAL));
+  }
+
+  @Test
   void namesAMissingKey() {
     assertThatThrownBy(() -> load(MINIMAL.replace(", rpcPort: 7001", "")))
         .hasMessageEndingWith("nodes[0].rpcPort: a value is required");
@@ -77,6 +99,12 @@ class NodeConfigTest {
           git: {cacheBytes: 1MB}          | git.cacheBytes: expected an integer, optionally
           site: bangalore                 | Duplicate field 'site'
           http: {port: 80                 | invalid YAML
+          http: {port: 025402}            | line 7: http.port: 025402 could be octal or decimal
+          git: {cacheBytes: 0100}         | line 7: git.cacheBytes: 0100 could be octal or decimal
+          http: {port: 0x50}              | line 7: http.port: expected an integer
+          git: {targetUtilization: 1d}    | line 7: git.targetUtilization: expected a number
+          http: {port: &p 80, host: *p}   | line 7: http.host: the alias *p is not supported
+          node: other                     | line 7: invalid YAML: Duplicate field 'node'
           """)
   void namesTheKeyOfAnInvalidValue(String line, String expectedMessage) {
     assertThatThrownBy(() -> load(MINIMAL + line))
