@@ -38,7 +38,7 @@ record FetchResponder(
   void writeTo(OutputStream output) throws IOException {
     PacketLineOut packets = PacketLines.newWriter(output);
     ObjectFilter filter = request.parseFilter();
-    Optional<HistoryLimit> limit = parseHistoryLimit();
+    Optional<HistoryLimit> limit = parseHistoryLimit(/* spansRequests= */ false);
     try (TieredObjectReader reader = project.objects().newReader()) {
       FetchPlanner planner = createPlanner(reader);
       if (request.hasArgument("done") || acknowledge(planner, packets)) {
@@ -158,7 +158,11 @@ record FetchResponder(
     }
   }
 
-  Optional<HistoryLimit> parseHistoryLimit() throws IOException {
+  /**
+   * With {@code spansRequests}, Git applies the boundary of the first response to the pack of the
+   * last one. The limit then deepens all shallow commits, so that no change of a ref affects it.
+   */
+  Optional<HistoryLimit> parseHistoryLimit(boolean spansRequests) throws IOException {
     if (request.hasArgument("deepen-since") || request.hasArgument("deepen-not")) {
       return Optional.of(
           new HistoryLimit.Exclusion(request.parseNumber("deepen-since"), resolveExcludedTips()));
@@ -173,7 +177,7 @@ record FetchResponder(
     return Optional.of(
         request.hasArgument("deepen-relative")
             ? new HistoryLimit.RelativeDepth(
-                depth, listing.list("").stream().map(ListedRef::id).toList())
+                depth, spansRequests ? request.parseIds("shallow") : listing.list("").stream().map(ListedRef::id).toList())
             : new HistoryLimit.Depth(depth));
   }
 

@@ -80,7 +80,7 @@ final class V0FetchSession {
 
   void writeResponse(FetchResponder responder) throws IOException {
     ObjectFilter filter = responder.request().parseFilter();
-    Optional<HistoryLimit> limit = responder.parseHistoryLimit();
+    Optional<HistoryLimit> limit = responder.parseHistoryLimit(/* spansRequests= */ stateless);
     try (TieredObjectReader reader = responder.project().objects().newReader()) {
       FetchPlanner planner = responder.createPlanner(reader);
       if (limit.isPresent()) {

@@ -84,9 +84,6 @@ class UploadPackComparisonTest {
 
   /** Git applies the boundary of the first response to the pack of the last one. */
   @Test
-  @ExpectedFailure(
-      journal = "bugs/deepen-races-with-deletion.md",
-      message = "parent of the unshallowed commit in the pack")
   void deepeningSendsTheAnnouncedHistoryOfADeletedBranch() throws IOException {
     git.run("switch", "--create", "topic");
     String parentId = git.commitFile("file", "first", "First");
