@@ -5,7 +5,7 @@
 - **Cause:** Java's charset names and tables differ from those of glibc's iconv, and an unknown name was ignored.
 - **Fix:** `TextEncoding` lists the encodings that were compared with iconv, and the characters whose codes differ. Any other file stays
   unconverted, and `X-Legate-Unapplied-Attributes` says so.
-- **Open:** EBCDIC, ISO 2022 and unlisted names are not converted. `FileConverterTest.encodesEbcdic` is expected to fail.
+- **Fixed:** The header is gone. An archive with such a file, as in EBCDIC or ISO 2022, is refused with 422.
 - **Cost:** A file with an encoding is also read before the response begins.
 - **Test:** `FileConverterTest.encodesEveryAcceptedCharacterAsIconvDoes`, `resolvesEncodingNameAsIconvDoes` and
-  `reportsFileThatItCannotEncodeAsIconvDoes`; `ClientAnswersTest.namesTheAttributesThatAnArchiveDoesNotApply`.
+  `refusesFileThatItCannotEncodeAsIconvDoes`; `ClientAnswersTest.refusesArchiveThatWouldDifferFromGits`.

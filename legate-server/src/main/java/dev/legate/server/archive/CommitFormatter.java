@@ -1,5 +1,6 @@
 package dev.legate.server.archive;
 
+import dev.legate.core.RefusedException;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -47,7 +48,6 @@ final class CommitFormatter {
   private @Nullable Description description;
   private Optional<Mailmap> mailmap = Optional.empty();
   private boolean hasReadMailmap;
-  private boolean hasUnexpandedKeyword;
 
   /** Git expands only the first {@code %(describe)} of an archive, which is in {@code path}. */
   private record Description(String path, Optional<String> text) {}
@@ -60,10 +60,6 @@ final class CommitFormatter {
   /** Returns an expander for one pass over the file {@code path}. */
   KeywordOutputStream.Expander newExpander(String path) {
     return new FileExpander(path);
-  }
-
-  boolean hasUnexpandedKeyword() {
-    return hasUnexpandedKeyword;
   }
 
   private boolean isSupported(String keyword) throws IOException {
@@ -132,20 +128,26 @@ final class CommitFormatter {
         return false;
       }
       if (!isSupported(keyword)) {
-        hasUnexpandedKeyword = true;
-        return false;
+        throw createRefusal(keyword);
       }
       // Git's format ends at a NUL.
       String format = keyword.split("\0", 2)[0];
       FormatBuffer buffer = new FormatBuffer();
       expandFormat(format, needsBuffer(format) ? buffer : output, buffer);
-      Optional<byte[]> buffered = buffer.finishExpansion();
-      if (buffered.isEmpty()) {
-        hasUnexpandedKeyword = true;
-        return false;
-      }
-      output.write(buffered.get());
+      output.write(buffer.finishExpansion().orElseThrow(() -> createRefusal(keyword)));
       return true;
+    }
+
+    @Override
+    public void checkTruncatedKeyword(String start) {
+      if (start.startsWith(PREFIX)) {
+        throw FileConverter.createRefusal(path, "a $Format:...$ above 64 KiB");
+      }
+    }
+
+    private RefusedException createRefusal(String keyword) {
+      return FileConverter.createRefusal(
+          path, "$" + new String(keyword.getBytes(ISO_8859_1), UTF_8) + "$");
     }
 
     /** {@code output} is {@code buffer} if {@code format} needs one. */

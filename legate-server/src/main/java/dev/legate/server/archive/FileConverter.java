@@ -1,5 +1,8 @@
 package dev.legate.server.archive;
 
+import com.google.common.base.Ascii;
+import dev.legate.core.proto.Refusal.Code;
+import dev.legate.core.RefusedException;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.io.CountingOutputStream;
@@ -60,13 +63,16 @@ public final class FileConverter {
   }
 
   private final CommitFormatter formatter;
-  private boolean hasUnappliedEncoding;
 
   public FileConverter(Repository repository, RevCommit commit) {
     this.formatter = new CommitFormatter(repository, commit);
   }
 
-  /** Converts the current file of {@code walk}. Call it in the order of the tree. */
+  /**
+   * Converts the current file of {@code walk}. Call it in the order of the tree.
+   *
+   * @throws RefusedException if the result could differ from that of {@code git archive}
+   */
   public Content convertFile(TreeWalk walk, Conversions conversions) throws IOException {
     ObjectId blobId = walk.getObjectId(0);
     ObjectLoader blob = walk.getObjectReader().open(blobId);
@@ -81,11 +87,11 @@ public final class FileConverter {
     }
     if (!TextEncoding.isUtf8(conversions.encoding())) {
       Optional<TextEncoding> encoding = TextEncoding.findByName(conversions.encoding());
-      if (encoding.isPresent() && encoding.get().canEncode(blob)) {
-        source = encodeText(source, encoding.get().charset());
-      } else {
-        hasUnappliedEncoding = true;
+      if (encoding.isEmpty() || !encoding.get().canEncode(blob)) {
+        throw createRefusal(
+            walk.getPathString(), "its working-tree-encoding=" + conversions.encoding());
       }
+      source = encodeText(source, encoding.get().charset());
     }
     if (conversions.exportSubst()) {
       source = expandFormats(source, walk.getPathString());
@@ -93,14 +99,11 @@ public final class FileConverter {
     return new Content(source, source.equals(stored) ? blob.getSize() : countBytes(source));
   }
 
-  /** Returns whether a file so far has kept a keyword that Git would expand. */
-  public boolean hasUnexpandedKeyword() {
-    return formatter.hasUnexpandedKeyword();
-  }
-
-  /** Returns whether a file so far has not been converted to its {@code working-tree-encoding}. */
-  public boolean hasUnappliedEncoding() {
-    return hasUnappliedEncoding;
+  static RefusedException createRefusal(String path, String conversion) {
+    return new RefusedException(
+        Code.INVALID,
+        "%s cannot be archived, because Legate cannot apply %s as Git does; run git archive in a clone"
+            .formatted(path, Ascii.truncate(conversion, 200, "...")));
   }
 
   private static Source expandIdents(Source source, ObjectId blobId) {

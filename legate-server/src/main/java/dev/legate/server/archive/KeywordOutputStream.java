@@ -7,7 +7,7 @@ import java.io.OutputStream;
 
 /** Replaces keywords, which are texts between two dollar signs. */
 final class KeywordOutputStream extends OutputStream {
-  /** Bounds the buffer. A longer text is no keyword. */
+  /** Bounds the buffer. */
   private static final int MAX_KEYWORD_BYTES = 64 << 10;
 
   interface Expander {
@@ -16,11 +16,17 @@ final class KeywordOutputStream extends OutputStream {
      * keyword} holds each byte as one character.
      */
     boolean expandKeyword(String keyword, OutputStream output) throws IOException;
+
+    /** Sees the first bytes of a keyword that is too long to be expanded. */
+    default void checkTruncatedKeyword(String start) {}
   }
 
   private final OutputStream output;
   private final Expander expander;
   private final StringBuilder pending = new StringBuilder();
+
+  /** What followed the last dollar sign, if that exceeded the buffer. */
+  private String truncatedKeyword = "";
 
   KeywordOutputStream(OutputStream output, Expander expander) {
     this.output = output;
@@ -29,6 +35,12 @@ final class KeywordOutputStream extends OutputStream {
 
   @Override
   public void write(int value) throws IOException {
+    if (value == '$' && !truncatedKeyword.isEmpty()) {
+      expander.checkTruncatedKeyword(truncatedKeyword);
+      truncatedKeyword = "";
+    } else if (value != '$' && pending.length() > MAX_KEYWORD_BYTES && pending.charAt(0) == '$') {
+      truncatedKeyword = pending.substring(1);
+    }
     if (value == '$'
         && !pending.isEmpty()
         && pending.charAt(0) == '$'

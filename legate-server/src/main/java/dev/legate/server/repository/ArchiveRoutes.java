@@ -1,5 +1,8 @@
 package dev.legate.server.repository;
 
+import org.eclipse.jgit.treewalk.CanonicalTreeParser;
+import org.eclipse.jgit.errors.CorruptObjectException;
+import org.eclipse.jgit.lib.ObjectChecker;
 import static dev.legate.server.repository.RepositoryRequest.PATH;
 import static dev.legate.server.repository.RepositoryRequest.READ;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -157,6 +160,7 @@ final class ArchiveRoutes {
               "An archive has at most %d paths of at most %d bytes"
                   .formatted(MAX_ENTRY_COUNT, MAX_PATH_BYTES));
         }
+        requireSafeName(walk);
         pathLengthVisitor.accept(walk.getPathLength());
         if (walk.isSubtree()) {
           walk.enterSubtree();
@@ -165,16 +169,22 @@ final class ArchiveRoutes {
     }
   }
 
+  /** An administrator can allow a tree with such a name. Like Git, archives never have one. */
+  private static void requireSafeName(TreeWalk walk) {
+    try {
+      new ObjectChecker()
+          .checkPathSegment(
+              walk.getRawPath(), walk.getTree(0, CanonicalTreeParser.class).getNameOffset(), walk.getPathLength());
+    } catch (CorruptObjectException e) {
+      throw HttpError.invalid(
+          "%s cannot be archived: %s".formatted(walk.getPathString(), e.getMessage()));
+    }
+  }
+
   private static void startResponse(
       RepositoryRequest request, RevCommit commit, String mediaType, String extension)
       throws IOException {
-    List<String> attributes = listUnappliedAttributes(request, commit);
-    if (!attributes.isEmpty()) {
-      request
-          .context()
-          .http()
-          .header("X-Legate-Unapplied-Attributes", String.join(", ", attributes));
-    }
+    checkConversions(request, commit);
     request
         .context()
         .http()
@@ -184,7 +194,8 @@ final class ArchiveRoutes {
             "attachment; filename=" + formatName(request, commit) + extension);
   }
 
-  private static List<String> listUnappliedAttributes(RepositoryRequest request, RevCommit commit)
+  /** Tries each conversion that can be refused, before the response begins. */
+  private static void checkConversions(RepositoryRequest request, RevCommit commit)
       throws IOException {
     var converter = new FileConverter(request.repository(), commit);
     try (TreeWalk walk = new TreeWalk(request.repository())) {
@@ -199,14 +210,6 @@ final class ArchiveRoutes {
         }
       }
     }
-    List<String> attributes = new ArrayList<>();
-    if (converter.hasUnexpandedKeyword()) {
-      attributes.add("export-subst");
-    }
-    if (converter.hasUnappliedEncoding()) {
-      attributes.add("working-tree-encoding");
-    }
-    return attributes;
   }
 
   private static String formatName(RepositoryRequest request, ObjectId commitId) {

@@ -1,5 +1,7 @@
 package dev.legate.server.archive;
 
+import dev.legate.core.RefusedException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
@@ -172,27 +174,12 @@ class FileConverterTest {
 
   @ParameterizedTest
   @CsvSource({"IBM-1047, text", "UTF-7, a+b", "UCS-2, \ud83d\ude00", "GBK, €", "CP932, «"})
-  void reportsFileThatItCannotEncodeAsIconvDoes(String name, String text) throws IOException {
+  void refusesFileThatItCannotEncodeAsIconvDoes(String name, String text) throws IOException {
     ObjectId commitId = insertEncodedFile(name, text);
-    repository.inserter().flush();
-    RevCommit commit = repository.repository().parseCommit(commitId);
-    var converter = new FileConverter(repository.repository(), commit);
-    var actual = new ByteArrayOutputStream();
 
-    try (TreeWalk walk = TreeWalk.forPath(repository.repository(), "a", commit.getTree())) {
-      converter
-          .convertFile(walk, new ExportFilter.Conversions(false, false, false, name, false))
-          .copyTo(actual);
-    }
-
-    assertThat(actual.toString(UTF_8)).isEqualTo(text);
-    assertThat(converter.hasUnappliedEncoding()).isTrue();
-  }
-
-  @Test
-  @ExpectedFailure(journal = "bugs/archive-encoding-differs.md", message = "encoding=IBM-1047")
-  void encodesEbcdic() throws IOException {
-    assertSameAsGit(insertEncodedFile("IBM-1047", "text\n"));
+    assertThatThrownBy(() -> assertSameAsGit(commitId))
+        .isInstanceOf(RefusedException.class)
+        .hasMessageContainingAll("a cannot be archived", "working-tree-encoding=" + name);
   }
 
   private ObjectId insertEncodedFile(String encoding, String text) throws IOException {
@@ -250,10 +237,19 @@ class FileConverterTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"%(trailers)", "%ar", "%G?", "%<|(20)%s"})
+  void refusesPlaceholderThatItCannotExpand(String format) {
+    assertThatThrownBy(() -> assertFormatSameAsGit(format))
+        .isInstanceOf(RefusedException.class)
+        .hasMessageContaining("$Format:" + format + "$");
+  }
+
   @Test
-  @ExpectedFailure(journal = "bugs/archive-has-ignored-files.md", message = "Format:%\\(trailers")
-  void expandsTrailers() throws IOException {
-    assertFormatSameAsGit("%(trailers)");
+  void refusesKeywordThatExceedsTheBuffer() {
+    assertThatThrownBy(() -> assertFormatSameAsGit("%H" + "a".repeat(200_000)))
+        .isInstanceOf(RefusedException.class)
+        .hasMessageContaining("above 64 KiB");
   }
 
   private void assertFormatSameAsGit(String format) throws IOException {
@@ -282,7 +278,6 @@ class FileConverterTest {
       }
     }
     assertThat(expected).isEmpty();
-    assertThat(converter.hasUnexpandedKeyword()).isFalse();
   }
 
   private Map<String, String> readGitArchive(ObjectId commitId) throws IOException {

@@ -330,7 +330,7 @@ class ClientAnswersTest {
   }
 
   @Test
-  void namesTheAttributesThatAnArchiveDoesNotApply() {
+  void refusesArchiveThatWouldDifferFromGits() {
     fixture.git.commitFile(
         ".gitattributes",
         "version export-subst\n*.bat eol=crlf\n*.c ident export-ignore\n",
@@ -344,23 +344,15 @@ class ClientAnswersTest {
 
     fixture.git.commitFile(
         ".gitattributes",
-        "version export-subst\n*.bat working-tree-encoding=IBM-1047\n",
+        "*.bat working-tree-encoding=IBM-1047\n",
         "Use EBCDIC");
     fixture.push(fixture.primary, "HEAD:refs/heads/ebcdic");
 
-    Map.of(
-            "exact",
-            List.of(),
-            "inexact",
-            List.of("export-subst"),
-            "ebcdic",
-            List.of("export-subst, working-tree-encoding"))
-        .forEach((branch, expected) ->
-            assertThat(
-                    api.send("GET", project.apiPath("/tarball/" + branch), null)
-                        .headers()
-                        .allValues("X-Legate-Unapplied-Attributes"))
-                .isEqualTo(expected));
+    for (String path : List.of(project.apiPath("/tarball/"), project.apiPath("/zipball/"))) {
+      assertThat(api.send("GET", path + "exact", null).status()).isEqualTo(200);
+      ReviewFixture.assertRefused(api.send("GET", path + "inexact", null), 422, "$Format:%G?$");
+      ReviewFixture.assertRefused(api.send("GET", path + "ebcdic", null), 422, "IBM-1047");
+    }
   }
 
   @Test
