@@ -1,5 +1,8 @@
 package dev.legate.storage;
 
+import org.eclipse.jgit.lib.ObjectId;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Predicate;
 import dev.legate.storage.admission.Admission;
 import dev.legate.storage.admission.Task;
 import dev.legate.storage.db.Database;
@@ -21,7 +24,8 @@ record NodeResources(
     Admission.Job maintenanceJob,
     Admission.Job transferJob,
     StorageMeters meters,
-    List<BiConsumer<Long, Quarantine>> createdObjectChecks) {
+    List<BiConsumer<Long, Quarantine>> createdObjectChecks,
+    AtomicReference<Predicate<ObjectId>> allowedObjects) {
   Task startMaintenance() {
     return startStreamingTask(maintenanceJob);
   }

@@ -1,5 +1,8 @@
 package dev.legate.storage;
 
+import org.eclipse.jgit.lib.ObjectId;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Predicate;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -99,7 +102,7 @@ public final class NodeStore implements AutoCloseable {
               admission.newJob("maintenance", config.maintenanceProcessors()),
               admission.newJob("replication", Double.MAX_VALUE),
               StorageMeters.register(meters, database, disk),
-              new CopyOnWriteArrayList<>()));
+              new CopyOnWriteArrayList<>(), new AtomicReference<>(_ -> false)));
     } catch (IOException | RuntimeException e) {
       database.close();
       throw e;
@@ -148,6 +151,11 @@ public final class NodeStore implements AutoCloseable {
   /** Adds a check, by project ID, that can refuse the objects of a {@link WritableQuarantine}. */
   public void addCreatedObjectCheck(BiConsumer<Long, Quarantine> check) {
     resources.createdObjectChecks().add(check);
+  }
+
+  /** Selects the malformed or dangerous objects that a pack may contain. By default none. */
+  public void setAllowedObjects(Predicate<ObjectId> isAllowed) {
+    resources.allowedObjects().set(isAllowed);
   }
 
   /** Returns the space until uploads are refused, which is negative if they are. */

@@ -1,5 +1,6 @@
 package dev.legate.storage;
 
+import com.google.common.primitives.Bytes;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
@@ -343,6 +344,80 @@ class IngestTest extends StoreFixture {
     node.repackFully();
 
     node.verifyClone(commit);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "author A <a> 1 +0000\nauthor B <b> 1 +0000\ncommitter A <a> 1 +0000\n",
+        "committer A <a> 1 +0000\nauthor A <a> 1 +0000\n",
+        "encoding latin1\nauthor A <a> 1 +0000\ncommitter A <a> 1 +0000\n",
+        "author A <a> 1 +0000\n",
+        "committer A <a> 1 +0000\n",
+        ""
+      })
+  void acceptsCommitWithUnusualHeaders(String headers) throws IOException {
+    ObjectId commit = addCommit(pack.add(OBJ_TREE, new byte[0]), headers + "\nText\n");
+
+    node.updateBranch("old", commit.name(), node.ingest(pack.toByteArray(), commit));
+    node.repackFully();
+
+    node.verifyClone(commit);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "pgp x\n\nText\n", "parent 123\n\nText\n"})
+  void refusesUnparsableCommitEvenIfAllowed(String rest) throws IOException {
+    ObjectId commit = addCommit(pack.add(OBJ_TREE, new byte[0]), rest);
+    node.store.setAllowedObjects(_ -> true);
+
+    assertRefused(pack.toByteArray(), "invalid commit " + commit.name());
+  }
+
+  @Test
+  void acceptsMalformedTreeOnlyIfAllowed() throws IOException {
+    ObjectId first = pack.add(OBJ_BLOB, FIRST);
+    ObjectId second = pack.add(OBJ_BLOB, SECOND);
+    ObjectId tree =
+        pack.add(
+            OBJ_TREE,
+            Bytes.concat(
+                RawPack.encodeTree("100644", "b", first),
+                RawPack.encodeTree("100644", "b", second),
+                RawPack.encodeTree("100644", "a", first)));
+    ObjectId commit = addCommit(tree, "author A <a> 1 +0000\ncommitter A <a> 1 +0000\n\n");
+    byte[] bytes = pack.toByteArray();
+    node.store.setAllowedObjects(commit::equals);
+    assertRefused(bytes, "a site administrator can allow this object");
+
+    node.store.setAllowedObjects(tree::equals);
+    node.updateBranch("old", commit.name(), node.ingest(bytes, commit));
+    node.repackFully();
+
+    try (ObjectReader reader = node.objects.newReader()) {
+      assertThat(reader.has(first) && reader.has(second)).isTrue();
+    }
+  }
+
+  @Test
+  void requiresOnlyTheNewestCommitForManyTags() throws IOException {
+    ObjectId tree = pack.add(OBJ_TREE, new byte[0]);
+    RawPack tags = new RawPack();
+    String parentLine = "";
+    ObjectId tip = tree;
+    for (int index = 0; index <= 20_000; index++) {
+      tip = addCommit(tree, parentLine + "author A <a> 1 +0000\ncommitter A <a> 1 +0000\n\n");
+      parentLine = "parent " + tip.name() + "\n";
+      tags.add(OBJ_TAG, "object %s\ntype commit\ntag v\n\n".formatted(tip.name()).getBytes(UTF_8));
+    }
+    node.updateBranch("builds", tip.name(), node.ingest(pack.toByteArray(), tip));
+
+    assertThat(node.ingest(tags.toByteArray()).getRequiredIdsList())
+        .containsExactly(RawIds.encode(tip));
+  }
+
+  private ObjectId addCommit(ObjectId tree, String rest) throws IOException {
+    return pack.add(OBJ_COMMIT, ("tree " + tree.name() + "\n" + rest).getBytes(UTF_8));
   }
 
   @Test

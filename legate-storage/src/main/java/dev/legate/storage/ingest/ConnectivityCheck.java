@@ -1,5 +1,9 @@
 package dev.legate.storage.ingest;
 
+import org.eclipse.jgit.revwalk.RevCommit;
+import org.eclipse.jgit.revwalk.RevWalk;
+import java.util.Arrays;
+import java.util.function.Predicate;
 import static org.eclipse.jgit.lib.Constants.OBJECT_ID_LENGTH;
 import static org.eclipse.jgit.lib.Constants.OBJ_BAD;
 import static org.eclipse.jgit.lib.Constants.OBJ_COMMIT;
@@ -36,7 +40,10 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ConnectivityCheck implements PackReceiver.ObjectListener, AutoCloseable {
   /** Keeps the payload within one Raft entry. */
-  private static final int MAX_REQUIRED_ID_COUNT = 20_000;
+  private static final int MAX_REQUIRED_ID_COUNT = 100_000;
+
+  /** From this count on, a walk of the history pays, because each command repeats the IDs. */
+  private static final int MIN_COUNT_FOR_WALK = 10_000;
 
   private static final int OLD_TREES_PER_NEW_TREE = 4;
 
@@ -48,7 +55,7 @@ public final class ConnectivityCheck implements PackReceiver.ObjectListener, Aut
 
   private record Referent(ObjectId id, int type, @Nullable ObjectId referrer) {}
 
-  private final ObjectValidator validator = new ObjectValidator();
+  private final ObjectValidator validator;
   private final StagedPack pack;
 
   /** The objects that the pack did not have when another one pointed to them. */
@@ -56,7 +63,9 @@ public final class ConnectivityCheck implements PackReceiver.ObjectListener, Aut
 
   private int oldTreeBudget;
 
-  public ConnectivityCheck(StagedPack pack) {
+  /** {@code isAllowed} selects the objects that need only be parsable. */
+  public ConnectivityCheck(StagedPack pack, Predicate<ObjectId> isAllowed) {
+    validator = new ObjectValidator(isAllowed);
     this.pack = pack;
     referents = new ObjectIdTable(pack.getDisk(), IMPLIED_FIELD + Integer.BYTES);
   }
@@ -102,6 +111,9 @@ public final class ConnectivityCheck implements PackReceiver.ObjectListener, Aut
       }
     }
     markImplied(external, store);
+    if (external.stream().filter(index -> referents.records.getInt(index, IMPLIED_FIELD) == 0).count() >= MIN_COUNT_FOR_WALK) {
+      markAncestorsImplied(external, store);
+    }
     List<ObjectId> requiredIds = new ArrayList<>();
     int requiredCount = 0;
     for (int index = external.nextSetBit(0); index >= 0; index = external.nextSetBit(index + 1)) {
@@ -185,6 +197,26 @@ public final class ConnectivityCheck implements PackReceiver.ObjectListener, Aut
     for (int budget = oldTreeBudget; budget > 0 && !changedTrees.isEmpty(); budget--) {
       Referents.visitAll(
           OBJ_TREE, store.open(changedTrees.remove(), OBJ_TREE).getCachedBytes(), visitor);
+    }
+  }
+
+  /** Leaves only the newest of the commits on one branch, as a push of many tags names them. */
+  private void markAncestorsImplied(BitSet external, TieredObjectReader store) throws IOException {
+    try (RevWalk walk = new RevWalk(store)) {
+      walk.setRetainBody(false);
+      for (int index = external.nextSetBit(0); index >= 0; index = external.nextSetBit(index + 1)) {
+        ObjectId id = getReferent(index).id();
+        if (store.findType(id) == OBJ_COMMIT) {
+          walk.markStart(Arrays.asList(walk.parseCommit(id).getParents()));
+        }
+      }
+      for (RevCommit ancestor = walk.next(); ancestor != null; ancestor = walk.next()) {
+        int index = referents.findIndex(ancestor);
+        if (index >= 0) {
+          requireType(getReferent(index), OBJ_COMMIT);
+          referents.records.putInt(index, IMPLIED_FIELD, 1);
+        }
+      }
     }
   }
 

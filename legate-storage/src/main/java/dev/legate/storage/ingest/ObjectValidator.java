@@ -1,5 +1,7 @@
 package dev.legate.storage.ingest;
 
+import com.google.common.collect.ImmutableSet;
+import static org.eclipse.jgit.lib.Constants.OBJ_COMMIT;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.eclipse.jgit.lib.Constants.OBJECT_ID_LENGTH;
 import static org.eclipse.jgit.lib.Constants.OBJ_BLOB;
@@ -32,7 +34,8 @@ import org.eclipse.jgit.util.RawParseUtils;
 
 /**
  * Refuses objects that are malformed or dangerous to a client that checks them out. It accepts the
- * harmless oddities of old histories: zero-padded file modes, and odd author lines and dates.
+ * harmless oddities of old histories: zero-padded file modes, and odd, repeated or missing author
+ * and committer lines. An allowed object need only be parsable, as with {@code fsck.skipList}.
  */
 final class ObjectValidator {
   private static final int MAX_GITMODULES_BYTES = 1 << 20;
@@ -42,8 +45,19 @@ final class ObjectValidator {
   private static final Pattern NTFS_DOT_GIT =
       Pattern.compile("(^|\\\\)(\\.git|git~1)[. ]*($|[:\\\\])", Pattern.CASE_INSENSITIVE);
 
-  private final ObjectChecker checker =
-      new ObjectChecker().setAllowLeadingZeroFileMode(true).setAllowInvalidPersonIdent(true);
+  /** The errors that leave an object's referents well defined. */
+  private static final ImmutableSet<ErrorType> ALLOWABLE_ERRORS =
+      ImmutableSet.of(
+          ErrorType.DUPLICATE_ENTRIES,
+          ErrorType.TREE_NOT_SORTED,
+          ErrorType.NULL_SHA1,
+          ErrorType.FULL_PATHNAME,
+          ErrorType.HAS_DOT,
+          ErrorType.HAS_DOTDOT,
+          ErrorType.HAS_DOTGIT);
+
+  private final Predicate<ObjectId> isAllowed;
+  private final ObjectChecker checker = createChecker(ImmutableSet.of());
 
   /** Applied to single names only: on a tree it refuses names that differ in letter case. */
   private final ObjectChecker hfsChecker =
@@ -52,23 +66,39 @@ final class ObjectValidator {
   private final Set<ObjectId> gitmodulesIds = new HashSet<>();
   private final Set<ObjectId> gitattributesIds = new HashSet<>();
 
+  ObjectValidator(Predicate<ObjectId> isAllowed) {
+    this.isAllowed = isAllowed;
+  }
+
   /** Checks a commit, tree or tag, and passes its referents to {@code visitor}. */
   void validate(ObjectId id, int type, byte[] content, Referents.Visitor visitor)
       throws IOException {
     try {
-      checker.check(id, type, content);
-      if (type == OBJ_TREE) {
-        checkEntryNames(content);
-        collectGitmodules(content);
-      } else {
-        checkHeader(content);
+      try {
+        checkContent(id, type, content);
+      } catch (CorruptObjectException e) {
+        checker.getGitsubmodules().clear();
+        createChecker(ALLOWABLE_ERRORS).check(id, type, content);
+        requireAllowed(type, id, describeError(id, e));
+      }
+      if (type == OBJ_COMMIT) {
+        checkParentsEnd(content);
       }
       Referents.visitAll(type, content, visitor);
     } catch (CorruptObjectException e) {
-      throw refuse(
-          type, id, String.valueOf(e.getMessage()).replace("object " + id.name() + ": ", ""));
+      throw refuse(type, id, describeError(id, e), "");
     } catch (IndexOutOfBoundsException _) {
-      throw refuse(type, id, "truncated header");
+      throw refuse(type, id, "truncated header", "");
+    }
+  }
+
+  private void checkContent(ObjectId id, int type, byte[] content) throws IOException {
+    checker.check(id, type, content);
+    if (type == OBJ_TREE) {
+      checkEntryNames(content);
+      collectGitmodules(content);
+    } else {
+      checkHeader(content);
     }
   }
 
@@ -81,11 +111,10 @@ final class ObjectValidator {
     for (ObjectId id : Sets.filter(gitattributesIds, isNew::test)) {
       ObjectLoader object = reader.open(id);
       if (object.getType() != OBJ_BLOB) {
-        throw refuse(object.getType(), id, NOT_A_FILE);
-      }
-      Optional<String> danger = Gitattributes.findDanger(object);
-      if (danger.isPresent()) {
-        throw refuse(OBJ_BLOB, id, ".gitattributes: " + danger.get());
+        requireAllowed(object.getType(), id, NOT_A_FILE);
+      } else {
+        Gitattributes.findDanger(object)
+            .ifPresent(danger -> requireAllowed(OBJ_BLOB, id, ".gitattributes: " + danger));
       }
     }
     for (ObjectId id : gitmodulesIds) {
@@ -94,9 +123,27 @@ final class ObjectValidator {
           blob.getSize() > MAX_GITMODULES_BYTES
               ? Optional.of("larger than %d bytes".formatted(MAX_GITMODULES_BYTES))
               : Gitmodules.findDanger(new String(blob.getCachedBytes(), UTF_8));
-      if (danger.isPresent()) {
-        throw refuse(OBJ_BLOB, id, ".gitmodules: " + danger.get());
-      }
+      danger.ifPresent(reason -> requireAllowed(OBJ_BLOB, id, ".gitmodules: " + reason));
+    }
+  }
+
+  private static ObjectChecker createChecker(Set<ErrorType> ignoredErrors) {
+    return new ObjectChecker()
+        .setIgnore(ignoredErrors)
+        .setIgnore(ErrorType.MISSING_AUTHOR, true)
+        .setIgnore(ErrorType.MISSING_COMMITTER, true)
+        .setAllowLeadingZeroFileMode(true)
+        .setAllowInvalidPersonIdent(true);
+  }
+
+  /** JGit takes any line that starts with "p" for a parent, and reads beyond the last one. */
+  private static void checkParentsEnd(byte[] commit) throws CorruptObjectException {
+    int position = RawParseUtils.nextLF(commit, 0);
+    while (RawParseUtils.match(commit, position, ObjectChecker.parent) >= 0) {
+      position = RawParseUtils.nextLF(commit, position);
+    }
+    if (position == commit.length || commit[position] == 'p') {
+      throw new CorruptObjectException("no author after the parents");
     }
   }
 
@@ -152,11 +199,11 @@ final class ObjectValidator {
           tree,
           (id, type, mode) -> {
             if (type == OBJ_TREE && AnyObjectId.isEqual(id, entry.getBlobId())) {
-              throw refuse(OBJ_TREE, entry.getTreeId(), ".gitmodules is a directory");
+              throw new CorruptObjectException(".gitmodules is a directory");
             }
             if (type == OBJ_BLOB && AnyObjectId.isEqual(id, entry.getBlobId())) {
               if ((mode & FileMode.TYPE_MASK) == FileMode.TYPE_SYMLINK) {
-                throw refuse(OBJ_TREE, entry.getTreeId(), ".gitmodules is a symbolic link");
+                throw new CorruptObjectException(".gitmodules is a symbolic link");
               }
               gitmodulesIds.add(id.copy());
             }
@@ -165,14 +212,24 @@ final class ObjectValidator {
     checker.getGitsubmodules().clear();
   }
 
-  private static RefusedException refuse(int type, AnyObjectId id, String reason) {
+  private void requireAllowed(int type, ObjectId id, String reason) {
+    if (!isAllowed.test(id)) {
+      throw refuse(type, id, reason, "; a site administrator can allow this object");
+    }
+  }
+
+  private static String describeError(ObjectId id, CorruptObjectException error) {
+    return String.valueOf(error.getMessage()).replace("object " + id.name() + ": ", "");
+  }
+
+  private static RefusedException refuse(int type, AnyObjectId id, String reason, String advice) {
     // The reason can quote a file name, and ends up in one line of the Git protocol.
     return new RefusedException(
         Code.INVALID,
-        "invalid %s %s: %s"
+        "invalid %s %s: %s%s"
             .formatted(
                 Constants.typeString(type),
                 id.name(),
-                Ascii.truncate(CharMatcher.javaIsoControl().replaceFrom(reason, '?'), 500, "...")));
+                Ascii.truncate(CharMatcher.javaIsoControl().replaceFrom(reason, '?'), 500, "..."), advice));
   }
 }
