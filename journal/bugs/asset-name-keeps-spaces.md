@@ -1,7 +1,8 @@
-# Open: `gh release upload --clobber` fails for a name with a space
+# `gh release upload --clobber` failed for a name with a space
 
 - **Found by:** An independent tester, which was a model.
 - **Symptom:** With gh 2.102, replacing the asset `My App.zip` got 422.
-- **Cause:** Probably gh looks for the name that GitHub would have stored, `My.App.zip`. That was not confirmed.
-- **Open:** No fix was tried, because GitHub's rule for names could not be compared. Delete the asset first.
-- **Test:** `ClientAnswersTest.replacesSpaceInNameOfAsset` is expected to fail.
+- **Cause:** gh looks for the name that GitHub would have stored, `My.App.zip`, as its `pkg/cmd/release/upload/upload.go` shows.
+- **Fix:** `AssetNames` stores that name. It keeps characters outside ASCII, because GitHub's rule turns every Japanese ZIP file into `default.zip`.
+- **Cost:** gh 2.23 compares the name as typed, so `--clobber` now fails there for such names, as it would on GitHub. No newer gh was run.
+- **Test:** `AssetNamesTest` and `ClientAnswersTest.replacesSpaceInNameOfAsset`.

@@ -6,7 +6,9 @@
 - **Cause:** Only fields that differed from the local copy got a stamp. The tag and the release are two writes.
 - **Fix:** Each field that a request names gets a stamp, except an unchanged `draft: false`, whose stamp is the time of publication. If the release is refused
   after its tag was created, the answer is 504 and names the tag.
-- **Open:** So that edit loses to an earlier `draft: true` from another site. A fix needs a separate field for the time of publication, and was
-  not tried. `ClientAnswersTest.keepsLatestPublicationThatEqualsAStaleValue` is expected to fail.
+- **Left open then:** So that edit loses to an earlier `draft: true` from another site. A fix needs a separate field for the time of publication, and was
+  not tried.
 - **Test:** `ClientAnswersTest.keepsLatestEditToDraftThatEqualsAStaleValue` and
   `ClientAnswersTest.keepsLatestEditOfReleaseThatEqualsAStaleValue`. The refusal after the tag needs a race, and has no test.
+- **Fixed:** The time of publication is a field of its own, so every `draft` in a request is an edit
+  (`keepsLatestPublicationThatEqualsAStaleValue`). The stamps are hybrid logical times: an edit always beats those that its site had seen.

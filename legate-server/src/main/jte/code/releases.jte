@@ -25,7 +25,7 @@
         <div class="markdown">${Markdown.renderComment(release.getBody(), page.projectUrl(), List.of())}</div>
         @for(ReleaseAsset asset : assets.streamAssets(release.getId()).toList())
           <div>
-            <a href="${page.projectUrl()}/releases/download/${tag}/${Urls.encodePath(asset.getName())}?id=${asset.getId()}" download>${asset.getLabel().isBlank() ? asset.getName() : asset.getLabel()}</a>
+            <a href="${page.projectUrl()}/releases/download/${tag}/${Urls.encodePath(assets.getUniqueName(asset))}?id=${asset.getId()}" download>${asset.getLabel().isBlank() ? assets.getUniqueName(asset) : asset.getLabel()}</a>
             <span class="muted small">${Formats.formatBytes(asset.getSize())}</span>
           </div>
         @endfor

@@ -1,5 +1,7 @@
 package dev.legate.core.release;
 
+import dev.legate.core.proto.Release;
+import com.google.common.base.Ascii;
 import com.google.common.base.CharMatcher;
 import dev.legate.core.CommandContext;
 import dev.legate.core.ProjectView;
@@ -37,9 +39,11 @@ public final class ReleaseAssets {
   private static final Table<Long> IDS_BY_NAME = Table.ofLongs(0x3d);
 
   private final Tables tables;
+  private final Releases releases;
 
   public ReleaseAssets(ProjectView project) {
     this.tables = project.tables();
+    this.releases = new Releases(project);
   }
 
   /** Finds an asset by ID, even a deleted one. */
@@ -47,11 +51,37 @@ public final class ReleaseAssets {
     return tables.find(ASSETS, Key.of(id));
   }
 
-  /** Sites can each upload an asset with one name during a cut. All then return the same one. */
+  /**
+   * Returns the name under which clients see {@code asset}. Sites can each upload one name during a
+   * cut, and all but the first such asset then have their ID as a prefix.
+   */
+  public String getUniqueName(ReleaseAsset asset) {
+    if (streamNamesakes(asset).limit(1).allMatch(first -> first.getId() == asset.getId())) {
+      return asset.getName();
+    }
+    return Ascii.truncate(asset.getId() + "-" + asset.getName(), ReviewLimits.MAX_NAME_LENGTH, "");
+  }
+
+  /** Streams the assets with the name of {@code asset}, in all releases that its tag shows. */
+  public Stream<ReleaseAsset> streamNamesakes(ReleaseAsset asset) {
+    List<Long> releaseIds =
+        releases.findRelease(asset.getReleaseId()).stream()
+            .flatMap(release -> releases.listByTag(release.getTagName()).stream())
+            .map(Release::getId)
+            .toList();
+    return (releaseIds.contains(asset.getReleaseId())
+            ? releaseIds.stream()
+            : Stream.of(asset.getReleaseId()))
+        .flatMap(releaseId -> tables.list(IDS_BY_NAME, Key.of(releaseId).add(asset.getName())).stream())
+        .flatMap(id -> findAsset(id).stream());
+  }
+
+  /** Finds an asset by its {@linkplain #getUniqueName unique name}. */
   public Optional<ReleaseAsset> findByName(long releaseId, String name) {
-    return tables
-        .findFirst(IDS_BY_NAME, Key.of(releaseId).add(name), ScanOrder.ASCENDING)
-        .flatMap(this::findAsset);
+    return streamAssets(releaseId)
+        .filter(asset -> name.equals(asset.getName()) || name.startsWith(asset.getId() + "-"))
+        .filter(asset -> getUniqueName(asset).equals(name))
+        .findFirst();
   }
 
   /** Streams the assets of a release by name. */
@@ -66,13 +96,8 @@ public final class ReleaseAssets {
     ReviewLimits.checkLine("name", name, ReviewLimits.MAX_NAME_LENGTH);
     ReviewLimits.checkLine("label", asset.getLabel(), ReviewLimits.MAX_NAME_LENGTH);
     ReviewLimits.checkLine("content type", asset.getContentType(), ReviewLimits.MAX_NAME_LENGTH);
-    // Clients save an asset under its name.
-    if (CharMatcher.anyOf("/\\").or(CharMatcher.javaIsoControl()).matchesAnyOf(name)
-        || CharMatcher.is('.').matchesAllOf(name)) {
-      throw new RefusedException(Code.INVALID, "name must be a file name without a directory");
-    }
     if (findAsset(asset.getId()).filter(stored -> stored.getName().equals(name)).isEmpty()
-        && findByName(asset.getReleaseId(), name).isPresent()) {
+        && streamNamesakes(asset).findAny().isPresent()) {
       throw new RefusedException(
           Code.ALREADY_EXISTS, "the release already has an asset named " + name);
     }

@@ -69,7 +69,7 @@ public final class Releases {
 
   /** Returns when a release that is not a draft was published. */
   public static WriteStamp getPublication(Release release) {
-    return release.getFieldStampsOrDefault("draft", release.getCreated());
+    return release.hasPublished() ? release.getPublished() : release.getFieldStampsOrDefault("draft", release.getCreated());
   }
 
   /** Only writers see drafts. */
@@ -133,6 +133,16 @@ public final class Releases {
           .setId(context.allocateId())
           .setAuthor(Reviews.toUser(context.actor()))
           .setCreated(release.getUpdated());
+    } else if (input.containsFieldStamps("draft") && !input.getDraft()) {
+      // Repeating draft=false is an edit, but no new publication.
+      FieldStamps.editField(
+          release,
+          "published",
+          new Releases(context.view())
+              .findRelease(input.getId())
+              .filter(stored -> !stored.getDraft())
+              .map(Releases::getPublication)
+              .orElse(release.getUpdated()));
     }
     ReviewEmitter.emit(context, 0, ReviewChange.newBuilder().setRelease(release));
     context.result().addReviewsBuilder().addCreatedIds(release.getId());

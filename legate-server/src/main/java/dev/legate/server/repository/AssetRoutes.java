@@ -1,5 +1,6 @@
 package dev.legate.server.repository;
 
+import dev.legate.core.release.AssetNames;
 import static com.google.common.base.Strings.nullToEmpty;
 import static dev.legate.server.repository.RepositoryRequest.PATH;
 import static dev.legate.server.repository.RepositoryRequest.READ;
@@ -44,6 +45,14 @@ record AssetRoutes(ReviewStore store, LfsService lfs) {
   }
 
   static ObjectNode renderAsset(RepositoryRequest request, Release release, ReleaseAsset asset) {
+    return renderAsset(request, release, asset, getUniqueName(request, asset));
+  }
+
+  private static String getUniqueName(RepositoryRequest request, ReleaseAsset asset) {
+    return new ReleaseAssets(request.view()).getUniqueName(asset);
+  }
+
+  private static ObjectNode renderAsset(RepositoryRequest request, Release release, ReleaseAsset asset, String name) {
     RequestContext context = request.context();
     context.task().getWorkingSet().reserveResult(HEAP_BYTES_PER_ASSET);
     return Json.object()
@@ -54,10 +63,10 @@ record AssetRoutes(ReviewStore store, LfsService lfs) {
             "browser_download_url",
             request.getHtmlUrl()
                 + "/releases/download/"
-                + CommitJson.escapePath(release.getTagName() + "/" + asset.getName())
+                + CommitJson.escapePath(release.getTagName() + "/" + name)
                 + "?id="
                 + asset.getId())
-        .put("name", asset.getName())
+        .put("name", name)
         .put("label", asset.getLabel())
         .put("state", "uploaded")
         .put("content_type", asset.getContentType())
@@ -86,7 +95,7 @@ record AssetRoutes(ReviewStore store, LfsService lfs) {
     if (nullToEmpty(request.context().http().header("Accept"))
         .contains("application/octet-stream")) {
       LfsService.sendAttachment(
-          request.context(), request.project(), asset.getSha256(), asset.getName());
+          request.context(), request.project(), asset.getSha256(), getUniqueName(request, asset));
     } else {
       request.context().respond(renderAsset(request, requireRelease(request, asset), asset));
     }
@@ -102,7 +111,7 @@ record AssetRoutes(ReviewStore store, LfsService lfs) {
         ReleaseAsset.newBuilder()
             .setReleaseId(
                 ReleaseRoutes.requireVisible(request, ReleaseRoutes.findById(request)).getId())
-            .setName(context.queryParam("name").orElse(""))
+            .setName(AssetNames.normalizeName(context.queryParam("name").orElse("")))
             .setLabel(context.queryParam("label").orElse(""))
             .setContentType(
                 requireNonNullElse(
@@ -118,18 +127,40 @@ record AssetRoutes(ReviewStore store, LfsService lfs) {
 
   private void updateAsset(RepositoryRequest request) {
     AssetInput input = request.context().readBody(AssetInput.class);
-    ReleaseAsset.Builder asset = requireAsset(request).toBuilder().clearFieldStamps();
-    FieldStamps.editField(asset, "name", input.name());
+    ReleaseAsset original = requireAsset(request);
+    ReleaseAsset.Builder asset = original.toBuilder().clearFieldStamps();
+    String name = input.name();
+    FieldStamps.editField(
+        asset,
+        "name",
+        name == null || name.equals(original.getName()) ? name : AssetNames.normalizeName(name));
     FieldStamps.editField(asset, "label", input.label());
+    storeUniqueNames(request, original);
     request.context().respond(putAsset(request, asset));
   }
 
   private void deleteAsset(RepositoryRequest request) {
     if (request.view().log().findResult(request.context().requestId()).isEmpty()) {
       ReleaseAsset original = requireAsset(request);
+      storeUniqueNames(request, original);
       putAsset(request, markEdits(original, original.toBuilder().setDeleted(true)));
     }
     request.context().respondNoContent();
+  }
+
+  /** Keeps the namesakes of {@code asset} from inheriting its name. No client sees a change. */
+  private void storeUniqueNames(RepositoryRequest request, ReleaseAsset asset) {
+    RequestContext context = request.context();
+    for (ReleaseAsset other : new ReleaseAssets(request.view()).streamNamesakes(asset).skip(1).toList()) {
+      if (other.getId() != asset.getId()) {
+        var _ =
+            store.execute(
+                context.access(),
+                ReviewCommand.newBuilder()
+                    .setPutAsset(markEdits(other, other.toBuilder().setName(getUniqueName(request, other)))),
+                context.requestId() + "/name/" + other.getId());
+      }
+    }
   }
 
   private static ReleaseAsset.Builder markEdits(
@@ -143,14 +174,13 @@ record AssetRoutes(ReviewStore store, LfsService lfs) {
     CommandResult result =
         store.execute(
             access, ReviewCommand.newBuilder().setPutAsset(asset), request.context().requestId());
-    ReleaseAsset stored =
-        store.readResult(
-            access.projectId(),
-            snapshot ->
-                new ReleaseAssets(snapshot.project())
-                    .findAsset(result.getReviews(0).getCreatedIds(0))
-                    .orElseThrow());
-    return renderAsset(request, requireRelease(request, stored), stored);
+    return store.readResult(
+        access.projectId(),
+        snapshot -> {
+          ReleaseAssets assets = new ReleaseAssets(snapshot.project());
+          ReleaseAsset stored = assets.findAsset(result.getReviews(0).getCreatedIds(0)).orElseThrow();
+          return renderAsset(request, requireRelease(request, stored), stored, assets.getUniqueName(stored));
+        });
   }
 
   private static ReleaseAsset requireAsset(RepositoryRequest request) {

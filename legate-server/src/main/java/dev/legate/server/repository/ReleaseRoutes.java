@@ -44,12 +44,8 @@ final class ReleaseRoutes {
     Release applyTo(Release base) {
       Release.Builder release = base.toBuilder();
       Optional.ofNullable(tagName).ifPresent(release::setTagName);
-      Optional.ofNullable(draft).ifPresent(release::setDraft);
       Release.Builder edit = markEdits(base, release).toBuilder();
-      // An unchanged draft=false gets no stamp, because that is the time of publication.
-      if (Boolean.TRUE.equals(draft)) {
-        FieldStamps.editField(edit, "draft", true);
-      }
+      FieldStamps.editField(edit, "draft", draft);
       FieldStamps.editField(edit, "target_commitish", emptyToNull(targetCommitish));
       FieldStamps.editField(edit, "name", name);
       FieldStamps.editField(edit, "body", body);

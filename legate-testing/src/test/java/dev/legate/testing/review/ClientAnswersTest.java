@@ -216,19 +216,47 @@ class ClientAnswersTest {
   }
 
   @Test
-  @ExpectedFailure(journal = "bugs/release-edit-lost.md", message = "draft after the cut")
   void keepsLatestPublicationThatEqualsAStaleValue() {
     assertThat(editDraftInCut(/* isDraft= */ false)).as("draft after the cut").isFalse();
   }
 
   @Test
-  @ExpectedFailure(journal = "bugs/asset-name-keeps-spaces.md", message = "name of the asset")
   void replacesSpaceInNameOfAsset() {
     long id = createReleaseWithAsset(api, "v1", "My%20App.zip");
 
     assertThat(api.get(project.apiPath("/releases/" + id)).at("/assets/0/name").asText())
         .as("name of the asset")
         .isEqualTo("My.App.zip");
+  }
+
+  @Test
+  void listsAndServesEachOfTwoAssetsWithOneName() {
+    String path = project.apiPath("/releases/" + createReleaseWithAsset(api, "v1", "other.zip"));
+    fixture.cluster.awaitConvergence();
+    fixture.cluster.cutLinkAndAwaitDetection();
+    List<RestClient> sites = List.of(api, fixture.replica.api(fixture.asha));
+    List<Long> ids =
+        sites.stream()
+            .map(site -> site.post(path + "/assets?name=app.zip", site.baseUrl().toString()))
+            .map(asset -> asset.path("id").asLong())
+            .toList();
+    fixture.cluster.healLink();
+    fixture.cluster.awaitConvergence();
+
+    List<String> names = List.of("app.zip", ids.getLast() + "-app.zip");
+    WebSession browser = WebSession.signIn(fixture.primary.url(), fixture.asha.token());
+    for (int index = 0; index < 2; index++) {
+      assertThat(sites.get(index).get(path).path("assets").findValuesAsText("name"))
+          .containsAll(names);
+      assertThat(
+              browser.get("/" + project.fullName() + "/releases/download/v1/" + names.get(index)).body())
+          .contains(sites.get(index).baseUrl().toString());
+    }
+
+    // This is what gh does for --clobber.
+    api.delete(project.apiPath("/releases/assets/" + ids.getFirst()));
+    api.post(path + "/assets?name=app.zip", "replacement");
+    assertThat(api.get(path).path("assets").findValuesAsText("name")).containsAll(names);
   }
 
   /** The primary inverts {@code isDraft}, and the replica repeats it. Returns the merged value. */

@@ -70,10 +70,10 @@ public record ReleasePages(PageRenderer pages) {
                         .filter(release -> isVisible(request, release))
                         .isPresent())
             .orElseThrow(() -> HttpError.notFound("This release has no such file"));
-    LfsService.sendAttachment(request, project, asset.getSha256(), asset.getName());
+    LfsService.sendAttachment(request, project, asset.getSha256(), new ReleaseAssets(project.view()).getUniqueName(asset));
   }
 
-  /** Links carry the ID, because two sites can each upload an asset with one name. */
+  /** Links carry the ID, because an upload at another site can take over the name. */
   private static Optional<ReleaseAsset> findAsset(RequestContext request, ProjectView view) {
     Form query = Form.fromQuery(request);
     if (query.has("id")) {
