@@ -20,9 +20,9 @@ deletion reports `outcome unknown`. Outcomes stay 48 times as long. Longer is no
 **Tests.** `ProxiedPushTest`: `acknowledgesRepeatByGitWithCustomUserAgent`, `delayedCopyHasNoEffectAfterAnyNumberOfRefusals` and
 `acknowledgesOnlyOneOfTwoEqualDeletions`. `RequestTableTest.admitsTheNextRunOfAPushThatMayBeALateCopy`.
 
-## Still open
+## Not bugs
 
-In each case a copy and a new push are the same bytes. `RequestTableTest` has expected failures for the first two.
+In each case a copy and a new push are the same bytes. The guarantees state them, and `RequestTableTest` checks the first two.
 
 - **Two concurrent equal creations or updates** of one user are the same bytes as a push and Git's repeat of it. Both are acknowledged while
   the ref has the pushed value. That is the result of a serial order: had the second push started after the first, Git would have

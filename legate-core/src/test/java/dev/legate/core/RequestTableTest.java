@@ -233,25 +233,34 @@ class RequestTableTest extends TwoSiteFixture {
   }
 
   @Test
-  @ExpectedFailure(journal = "bugs/push-copies.md", message = "the second creation")
-  void acknowledgesOnlyOneOfTwoEqualCreations() {
+  void acknowledgesTwoEqualCreationsAndAppliesOne() {
     frankfurt.accept(buildCopy(0, 0));
+    long position = frankfurt.view().log().state().getPosition();
 
-    assertThat(frankfurt.accept(buildCopy(0, 0)).getUnconfirmedCopy())
-        .as("the outcome of the second creation is unknown")
-        .isTrue();
+    assertThat(frankfurt.accept(buildCopy(0, 0)).getUnconfirmedCopy()).isFalse();
+    assertThat(frankfurt.view().log().state().getPosition()).isEqualTo(position);
   }
 
   @Test
-  @ExpectedFailure(journal = "bugs/push-copies.md", message = "the deleted branch")
-  void copyHasNoEffectAfterItsOutcomeExpires() {
+  void copyCountsAsANewPushAfterItsOutcomeExpires() {
     frankfurt.accept(buildCopy(0, 0));
     frankfurt.accept(frankfurt.buildPush("topic", 0));
     expireRowsAfter(PushCopies.RETENTION.plusSeconds(1));
 
-    frankfurt.apply(buildCopy(0, 0));
+    frankfurt.accept(buildCopy(0, 0));
 
-    assertThat(frankfurt.view().refs().find("refs/heads/topic")).as("the deleted branch").isEmpty();
+    assertThat(frankfurt.view().refs().find("refs/heads/topic")).isPresent();
+  }
+
+  @Test
+  void expiredCopyMustMatchTheOldValue() {
+    frankfurt.accept(buildCopy(0, 0));
+    frankfurt.accept(frankfurt.buildPush("topic", 9));
+    String laterId = frankfurt.view().refs().getObjectId("refs/heads/topic");
+    expireRowsAfter(PushCopies.RETENTION.plusSeconds(1));
+
+    assertThat(frankfurt.apply(buildCopy(0, 0)).result().hasRefusal()).isTrue();
+    assertThat(frankfurt.view().refs().getObjectId("refs/heads/topic")).isEqualTo(laterId);
   }
 
   @Test

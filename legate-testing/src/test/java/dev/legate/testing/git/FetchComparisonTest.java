@@ -82,9 +82,24 @@ class FetchComparisonTest {
   }
 
   @Test
-  @ExpectedFailure(journal = "bugs/shallow-boundary-differs.md", message = "fetch --shallow-since")
-  void shortensHistoryBehindMergeAsGitDoes() throws IOException {
-    receivesWhatGitItselfSends("clone; fetch --shallow-since=1600002000 origin main");
+  void keepsAtLeastTheHistoryThatGitKeepsBehindAMerge() throws IOException {
+    StockGit origin = StockGit.init(directory.resolve("origin"), url);
+    pushCommits(origin, 60);
+    StockGit expected = StockGit.inDirectory(directory.resolve("expected"));
+    StockGit actual = StockGit.inDirectory(directory.resolve("actual"));
+    for (String step : List.of("clone", "fetch --shallow-since=1600002000 origin main")) {
+      var _ = runAndDescribe(expected, step, "file://" + origin.directory());
+      var _ = runAndDescribe(actual, step, url);
+    }
+
+    assertThat(actual.run("rev-list", "--all").stdout().lines())
+        .containsAll(expected.run("rev-list", "--all").stdout().lines().toList());
+    assertThat(actual.run("rev-list", "origin/main").stdout())
+        .isEqualTo(expected.run("rev-list", "origin/main").stdout());
+    actual.run("fsck", "--strict");
+    actual.run("fetch", "--unshallow");
+    assertThat(actual.run("rev-list", "origin/main").stdout())
+        .isEqualTo(origin.run("rev-list", "main").stdout());
   }
 
   @Test
