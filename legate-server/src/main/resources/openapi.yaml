@@ -475,6 +475,45 @@ paths:
         "204":
           description: Done
         default: {$ref: "#/components/responses/Error"}
+  /allowed-objects:
+    get:
+      operationId: listAllowedObjects
+      summary: List the malformed objects that pushes to this site may contain
+      tags: [Sites]
+      x-access: site_admin
+      parameters:
+        - $ref: "#/components/parameters/page"
+        - $ref: "#/components/parameters/per_page"
+      responses:
+        "200":
+          description: OK
+          content:
+            application/json:
+              schema:
+                type: array
+                items: {type: object, required: [objectId], properties: {objectId: {type: string}}}
+        default: {$ref: "#/components/responses/Error"}
+  /allowed-objects/{sha}:
+    parameters:
+      - {name: sha, in: path, required: true, schema: {type: string}}
+    put:
+      operationId: allowObject
+      summary: Accept a malformed or dangerous object in pushes to this site
+      tags: [Sites]
+      x-access: site_admin
+      responses:
+        "204":
+          description: Done
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      operationId: disallowObject
+      summary: Refuse pushes of the object again. Stored copies stay
+      tags: [Sites]
+      x-access: site_admin
+      responses:
+        "204":
+          description: Done
+        default: {$ref: "#/components/responses/Error"}
   /repos/{owner}/{repo}/leases:
     parameters:
       - $ref: "#/components/parameters/owner"

@@ -1,5 +1,7 @@
 package dev.legate.cli.transfer;
 
+import dev.legate.cli.transfer.HistorySummary.LfsPointer;
+import java.util.List;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectWriter;
 import com.fasterxml.jackson.databind.SequenceWriter;
@@ -111,16 +113,18 @@ public final class ExportCommand implements Callable<Integer> {
   /** Returns the number of refs. */
   private int writeRepository(ProjectName project, Path directory) throws IOException {
     GitProcess git = GitProcess.create(Files.createDirectory(directory), options);
-    git.run("clone", "--quiet", "--mirror", "--", git.formatRemoteUrl(project), ".");
+    git.runRemote("clone", "--quiet", "--mirror", "--", git.formatRemoteUrl(project), ".");
     // The server lists review refs only when it is asked for them by prefix.
-    git.run(
+    git.runRemote(
         "fetch", "--quiet", "origin", "+refs/pull/*:refs/pull/*", "+refs/changes/*:refs/changes/*");
-    if (!skipLfs && git.usesLfs()) {
+    List<LfsPointer> pointers = skipLfs ? List.of() : HistorySummary.listLfsPointers(git);
+    if (!pointers.isEmpty()) {
       git.run("config", "lfs.url", git.formatRemoteUrl(project) + "/info/lfs");
-      git.run("lfs", "fetch", "--all", "origin");
+      git.runRemote("lfs", "fetch", "--all", "origin");
       git.run("config", "--unset", "lfs.url");
+      LfsCopier.requireFiles(List.of(directory), pointers, /* cause= */ "");
     }
     git.run("config", "--remove-section", "remote.origin");
-    return RemoteRefs.list(git, ".").idsByName().size();
+    return RemoteRefs.listLocal(git).idsByName().size();
   }
 }

@@ -1,5 +1,7 @@
 package dev.legate.cli.transfer;
 
+import com.google.common.collect.ImmutableMap;
+import com.google.common.collect.ImmutableSet;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.CharMatcher;
@@ -20,13 +22,40 @@ import java.util.concurrent.Future;
 import java.util.regex.Pattern;
 import java.util.stream.Gatherers;
 
-/** Runs Git in one directory, with the site's token in its environment and not in its arguments. */
+/**
+ * Runs Git in one directory. Only a command that reaches another repository gets the operator's
+ * configuration, for credentials and proxies, and the site's token.
+ */
 record GitProcess(Path directory, String siteUrl, String token) {
   private static final Pattern USER_INFO = Pattern.compile("(?<=https?://)[^/\\s]*@");
   private static final int MAX_ERROR_LINES = 8;
-  private static final int MAX_LFS_POINTER_BYTES = 1024;
-  private static final Pattern LFS_POINTER =
-      Pattern.compile(" blob \\d+\nversion https?://(git-lfs|hawser)\\.github\\.com/spec/");
+
+  /** These would select another repository, or change its history. */
+  private static final ImmutableSet<String> REPOSITORY_VARIABLES =
+      ImmutableSet.of(
+          "GIT_ALTERNATE_OBJECT_DIRECTORIES",
+          "GIT_COMMON_DIR",
+          "GIT_DEFAULT_HASH",
+          "GIT_DIR",
+          "GIT_GRAFT_FILE",
+          "GIT_INDEX_FILE",
+          "GIT_NAMESPACE",
+          "GIT_OBJECT_DIRECTORY",
+          "GIT_SHALLOW_FILE",
+          "GIT_WORK_TREE");
+
+  /** Overrides the operator's settings that would change or stop a copy. */
+  private static final ImmutableMap<String, String> REMOTE_CONFIG =
+      ImmutableMap.of(
+          "clone.defaultRemoteName", "origin",
+          "core.hooksPath", "/dev/null",
+          "core.useReplaceRefs", "false",
+          // The server checks the objects.
+          "fetch.fsckObjects", "false",
+          "gc.auto", "0",
+          "lfs.storage", "lfs",
+          "maintenance.auto", "false",
+          "safe.bareRepository", "all");
 
   static GitProcess create(Path directory, ClientOptions options) {
     return new GitProcess(
@@ -62,17 +91,39 @@ record GitProcess(Path directory, String siteUrl, String token) {
 
   @CanIgnoreReturnValue
   String run(List<String> arguments, String input, ProcessBuilder.Redirect standardOutput) {
-    var builder =
-        new ProcessBuilder("git").directory(directory.toFile()).redirectOutput(standardOutput);
+    ProcessBuilder builder = createBuilder(arguments).redirectOutput(standardOutput);
+    builder.environment().keySet().removeIf(name -> name.startsWith("GIT_CONFIG"));
+    builder.environment().put("GIT_CONFIG_GLOBAL", "/dev/null");
+    builder.environment().put("GIT_CONFIG_NOSYSTEM", "1");
+    return runProcess(builder, input);
+  }
+
+  /** Like {@link #run}, for a command that reaches another repository. */
+  @CanIgnoreReturnValue
+  String runRemote(String... arguments) {
+    ProcessBuilder builder = createBuilder(List.of(arguments));
+    Map<String, String> environment = builder.environment();
+    addConfig(
+        environment, "http.%s/.extraHeader".formatted(siteUrl), "Authorization: Bearer " + token);
+    REMOTE_CONFIG.forEach((key, value) -> addConfig(environment, key, value));
+    return runProcess(builder, "");
+  }
+
+  private ProcessBuilder createBuilder(List<String> arguments) {
+    var builder = new ProcessBuilder("git").directory(directory.toFile());
     builder.command().addAll(arguments);
     Map<String, String> environment = builder.environment();
-    environment.remove("GIT_DIR");
+    environment.keySet().removeAll(REPOSITORY_VARIABLES);
+    // The work directory may be inside a repository of the operator.
+    environment.put("GIT_CEILING_DIRECTORIES", directory.resolve("..").normalize().toString());
+    environment.put("GIT_TEMPLATE_DIR", "");
     environment.put("GIT_TERMINAL_PROMPT", "0");
     environment.put("LC_ALL", "C");
     environment.put("GIT_NO_REPLACE_OBJECTS", "1");
-    addConfig(
-        environment, "http.%s/.extraHeader".formatted(siteUrl), "Authorization: Bearer " + token);
-    addConfig(environment, "gc.auto", "0");
+    return builder;
+  }
+
+  private static String runProcess(ProcessBuilder builder, String input) {
     try (ExecutorService readers = Executors.newVirtualThreadPerTaskExecutor()) {
       Process process = builder.start();
       Future<byte[]> output = readers.submit(process.getInputStream()::readAllBytes);
@@ -84,30 +135,13 @@ record GitProcess(Path directory, String siteUrl, String token) {
         throw new CommandException(
             "git %s failed: %s"
                 .formatted(
-                    arguments.getFirst(),
+                    builder.command().get(1),
                     summarize(new String(Futures.getUnchecked(errors), UTF_8))));
       }
       return new String(Futures.getUnchecked(output), UTF_8);
     } catch (IOException e) {
       throw new CommandException("Cannot run git: " + e.getMessage(), e);
     }
-  }
-
-  /** Returns whether a ref reaches an LFS pointer. Its attributes need not be committed. */
-  boolean usesLfs() {
-    String ids =
-        run(
-            "rev-list",
-            "--all",
-            "--objects",
-            "--no-object-names",
-            "--filter=object:type=blob",
-            "--filter=blob:limit=" + MAX_LFS_POINTER_BYTES);
-    return ids.lines().gather(Gatherers.windowFixed(10_000)).anyMatch(this::hasLfsPointer);
-  }
-
-  private boolean hasLfsPointer(List<String> ids) {
-    return LFS_POINTER.matcher(run(List.of("cat-file", "--batch"), String.join("\n", ids))).find();
   }
 
   @Override

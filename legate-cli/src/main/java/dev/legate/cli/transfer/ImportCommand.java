@@ -1,5 +1,7 @@
 package dev.legate.cli.transfer;
 
+import org.eclipse.jgit.lib.ObjectId;
+import java.net.URI;
 import dev.legate.cli.CommandException;
 import dev.legate.cli.client.ClientOptions;
 import dev.legate.cli.client.RestClient;
@@ -63,6 +65,33 @@ public final class ImportCommand implements Callable<Integer> {
   private boolean skipLfs;
 
   @Option(
+      names = "--force",
+      description = "Overwrite and delete the project's refs where the source differs.")
+  private boolean force;
+
+  @Option(names = "--ignore-head", description = "Accept a source whose HEAD is no branch.")
+  private boolean ignoreHead;
+
+  @Option(
+      names = "--issues-from",
+      paramLabel = "URL",
+      description =
+          "The old host's GitHub API, whose issue numbers new reviews skip. Reads LEGATE_SOURCE_TOKEN.")
+  private @Nullable URI issueApiUrl;
+
+  @Option(
+      names = "--last-number",
+      paramLabel = "N",
+      description = "The old host's highest issue or review number, which new reviews skip.")
+  private int lastNumber;
+
+  @Option(
+      names = "--allow-objects",
+      paramLabel = "FILE",
+      description = "IDs of malformed objects to accept, as in Git's fsck.skipList.")
+  private @Nullable Path skipListFile;
+
+  @Option(
       names = "--jobs",
       paramLabel = "N",
       defaultValue = "4",
@@ -79,7 +108,7 @@ public final class ImportCommand implements Callable<Integer> {
   @Option(
       names = "--work-dir",
       paramLabel = "DIR",
-      description = "Holds the clones of unfinished imports. Default: ${DEFAULT-VALUE}.")
+      description = "Holds summaries, and the clones of unfinished imports. Default: ${DEFAULT-VALUE}.")
   private Path workDirectory = Path.of(".legate", "import");
 
   @Override
@@ -88,8 +117,14 @@ public final class ImportCommand implements Callable<Integer> {
       throw new CommandException(
           "--jobs must be between 1 and %d, and --push-size positive".formatted(MAX_JOBS));
     }
+    if (lastNumber < 0) {
+      throw new CommandException("--last-number=%d must not be negative".formatted(lastNumber));
+    }
     List<Source> sources = collectSources();
     RestClient api = options.createClient();
+    if (skipListFile != null) {
+      readSkipList(skipListFile).forEach(id -> api.put("/api/legate/v1/allowed-objects/" + id, null));
+    }
     Map<String, String> errorsByOwner = prepareOwners(api, sources);
     // A clone's configuration holds the source's URL, which may contain credentials.
     Files.createDirectories(
@@ -99,7 +134,12 @@ public final class ImportCommand implements Callable<Integer> {
         new ProjectImporter(
             api,
             GitProcess.create(workDirectory.toAbsolutePath(), options),
-            new ProjectImporter.Options(keepHostRefs, skipLfs, (long) pushMebibytes << 20));
+            new HostNumbers(
+                issueApiUrl == null
+                    ? null
+                    : new RestClient(issueApiUrl, System.getenv("LEGATE_SOURCE_TOKEN")),
+                lastNumber),
+            new ProjectImporter.Options(keepHostRefs, skipLfs, force, ignoreHead, (long) pushMebibytes << 20));
     var report = new ImportReport(sources.size(), options.getErr());
     try (ExecutorService executor = Executors.newFixedThreadPool(jobCount)) {
       for (Source source : sources) {
@@ -144,6 +184,23 @@ public final class ImportCommand implements Callable<Integer> {
       throw new CommandException("Nothing to import: pass a SOURCE or --list");
     }
     return sources.toList();
+  }
+
+  private static List<String> readSkipList(Path file) {
+    List<String> ids = new ArrayList<>();
+    try {
+      ImportSources.readLines(
+          file,
+          line -> {
+            if (!ObjectId.isId(line)) {
+              throw new CommandException("expected an object ID of 40 digits, but found " + line);
+            }
+            ids.add(line);
+          });
+    } catch (IOException e) {
+      throw new CommandException("Cannot read --allow-objects %s: %s".formatted(file, e), e);
+    }
+    return ids;
   }
 
   /** Creates the missing owners, and returns an error for each login that the server refuses. */

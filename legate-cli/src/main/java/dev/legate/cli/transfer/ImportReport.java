@@ -39,7 +39,8 @@ final class ImportReport {
     addEntry(source, status)
         .put("refs", plan.idsByName().size())
         .put("omitted_refs", plan.omittedNames().size())
-        .put("last_review_number", plan.lastReviewNumber());
+        .put("skipped_lfs_objects", result.skippedLfsCount())
+        .put("last_review_number", result.lastNumber());
     var text =
         new StringJoiner("; ")
             .add("%s, %d refs verified".formatted(status, plan.idsByName().size()));
@@ -48,10 +49,13 @@ final class ImportReport {
           "left out %d refs of the old host, such as %s (--keep-host-refs keeps them)"
               .formatted(plan.omittedNames().size(), plan.omittedNames().getFirst()));
     }
-    if (ReviewNumbers.getRangeIndex(plan.lastReviewNumber()) > 0) {
+    if (result.skippedLfsCount() > 0) {
+      text.add("left out %d LFS objects".formatted(result.skippedLfsCount()));
+    }
+    if (ReviewNumbers.getRangeIndex(result.lastNumber()) > 0) {
       text.add("new reviews reuse none of the old host's numbers");
-    } else if (plan.lastReviewNumber() > 0) {
-      text.add("new reviews are numbered above " + plan.lastReviewNumber());
+    } else if (result.lastNumber() > 0) {
+      text.add("new reviews are numbered above " + result.lastNumber());
     }
     printStep(source, text.toString());
   }

@@ -28,10 +28,28 @@ final class ImportSources {
   /** Matches {@code scheme://host/path} and the scp-style {@code host:path}. */
   private static final Pattern URL = Pattern.compile("(?:[a-zA-Z+]+://[^/]*/|[^/]+:)(?<path>.*)");
 
+  /** A comment starts a line or follows a space, outside double quotes. */
+  private static final Pattern COMMENT = Pattern.compile("^(\\s*\"[^\"]*\".*?|.*?)(?:^|\\s)#.*");
+
+  private static final Pattern QUOTED_LINE =
+      Pattern.compile("\"(?<source>[^\"]+)\"(?:\\s+(?<name>\\S+))?");
+  private static final Pattern NAMED_LINE = Pattern.compile("(?<source>.*\\S)\\s+(?<name>\\S+)");
+
+  interface LineConsumer {
+    void accept(String line) throws IOException;
+  }
+
   /** A repository to import. {@code location} may contain credentials. */
   record Source(String location, ProjectName project) {
     String formatProject() {
       return project.owner() + "/" + project.name();
+    }
+
+    /** Returns where a local source can have its Git directory. */
+    List<Path> listGitDirectories() {
+      return URL.matcher(location).matches()
+          ? List.of()
+          : List.of(Path.of(location, ".git"), Path.of(location));
     }
   }
 
@@ -63,21 +81,21 @@ final class ImportSources {
         put(path.toString(), deriveName(path.toString(), root.relativize(path).toString())));
   }
 
-  /** Adds the lines {@code SOURCE [OWNER/NAME]} of a file. Blank lines and comments are skipped. */
+  /** Adds the lines {@code SOURCE [OWNER/NAME]} of a file. */
   void addList(Path file) throws IOException {
+    readLines(file, this::addLine);
+  }
+
+  /** Passes each line to {@code consumer} without its comment, unless that leaves it blank. */
+  static void readLines(Path file, LineConsumer consumer) throws IOException {
     List<String> lines = Files.readString(file).replace("\uFEFF", "").lines().toList();
     for (int index = 0; index < lines.size(); index++) {
-      List<String> fields =
-          Splitter.on(CharMatcher.whitespace())
-              .omitEmptyStrings()
-              .splitToStream(lines.get(index))
-              .takeWhile(field -> !field.startsWith("#"))
-              .toList();
-      if (fields.isEmpty()) {
-        continue;
-      }
+      String line =
+          CharMatcher.whitespace().trimFrom(COMMENT.matcher(lines.get(index)).replaceFirst("$1"));
       try {
-        addFields(fields);
+        if (!line.isEmpty()) {
+          consumer.accept(line);
+        }
       } catch (CommandException e) {
         throw new CommandException("%s:%d: %s".formatted(file, index + 1, e.getMessage()), e);
       }
@@ -88,17 +106,35 @@ final class ImportSources {
     return List.copyOf(sourcesByName.values());
   }
 
-  private void addFields(List<String> fields) throws IOException {
-    String location = fields.getFirst();
-    switch (fields.size()) {
-      case 1 -> add(location);
-      case 2 ->
-          put(
-              URL.matcher(location).matches() ? location : requireDirectory(location).toString(),
-              ProjectName.parse(fields.getLast()));
-      default ->
-          throw new CommandException(
-              "expected SOURCE [OWNER/NAME], but found %d fields".formatted(fields.size()));
+  /** A directory may have spaces, and needs quotes only if the line has two readings. */
+  private void addLine(String line) throws IOException {
+    Matcher quoted = QUOTED_LINE.matcher(line);
+    Matcher named = NAMED_LINE.matcher(line);
+    if (quoted.matches()) {
+      addSource(quoted.group("source"), quoted.group("name"));
+    } else if (!named.matches()) {
+      add(line);
+    } else if (!Files.isDirectory(Path.of(line))) {
+      if (URL.matcher(line).matches() && NAMED_LINE.matcher(named.group("source")).matches()) {
+        throw new CommandException("expected SOURCE [OWNER/NAME], but found more fields");
+      }
+      addSource(named.group("source"), named.group("name"));
+    } else if (Files.isDirectory(Path.of(named.group("source"))) && named.group("name").contains("/")) {
+      throw new CommandException(
+          "both %s and %s are directories; put the source in double quotes"
+              .formatted(named.group("source"), line));
+    } else {
+      add(line);
+    }
+  }
+
+  private void addSource(String location, @Nullable String name) throws IOException {
+    if (name == null) {
+      add(location);
+    } else if (!URL.matcher(location).matches()) {
+      put(requireDirectory(location).toString(), ProjectName.parse(name));
+    } else {
+      put(location, ProjectName.parse(name));
     }
   }
 

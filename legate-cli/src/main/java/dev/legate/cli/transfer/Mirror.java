@@ -1,5 +1,7 @@
 package dev.legate.cli.transfer;
 
+import dev.legate.cli.transfer.HistorySummary.LfsPointer;
+import dev.legate.cli.transfer.ImportSources.Source;
 import com.google.common.collect.Lists;
 import dev.legate.cli.CommandException;
 import dev.legate.cli.client.RestClient;
@@ -25,25 +27,28 @@ final class Mirror {
   private static final String PUSH_DIRECTORY = "push.git";
 
   private final GitProcess git;
+  private final Source source;
   private final String targetUrl;
 
-  private Mirror(GitProcess git, String targetUrl) {
+  private Mirror(GitProcess git, Source source, String targetUrl) {
     this.git = git;
+    this.source = source;
     this.targetUrl = targetUrl;
   }
 
-  /** Clones {@code location}, or updates the clone that an interrupted import left. */
-  static Mirror open(GitProcess parent, Path directory, String location, String targetUrl)
+  /** Clones {@code source}, or updates the clone that an earlier pass or import left. */
+  static Mirror open(GitProcess parent, Path directory, Source source, String targetUrl)
       throws IOException {
     GitProcess git = parent.inDirectory(directory);
     if (Files.isDirectory(directory)) {
-      git.run("remote", "set-url", "--", "origin", location);
-      git.run("fetch", "--quiet", "--prune", "origin");
+      git.run("remote", "set-url", "--", "origin", source.location());
+      git.runRemote("fetch", "--quiet", "--prune", "--update-shallow", "origin");
     } else {
       Path incomplete = Path.of(directory + ".incomplete");
       Disk.deleteRecursively(incomplete);
       // For a local source, --shared borrows the objects instead of copying them.
-      parent.run("clone", "--quiet", "--mirror", "--shared", "--", location, incomplete.toString());
+      parent.runRemote(
+          "clone", "--quiet", "--mirror", "--shared", "--", source.location(), incomplete.toString());
       Files.move(incomplete, directory);
     }
     if (Files.exists(directory.resolve("shallow"))) {
@@ -51,20 +56,22 @@ final class Mirror {
       throw new CommandException(
           "the source is a shallow clone; run 'git fetch --unshallow' in it first");
     }
-    git.run("init", "--quiet", "--bare", "--object-format=sha1", PUSH_DIRECTORY);
+    git.run("init", "--quiet", "--bare", PUSH_DIRECTORY);
     Files.writeString(
         directory.resolve(PUSH_DIRECTORY + "/objects/info/alternates"), "../../objects\n");
-    return new Mirror(git, targetUrl);
+    return new Mirror(git, source, targetUrl);
   }
 
   RemoteRefs listRefs() {
-    return RemoteRefs.list(git, ".");
+    return RemoteRefs.listLocal(git);
   }
 
-  void deleteRefs(List<String> names) {
+  /** Deletes the refs that {@code plan} omits, and reads the history of the others. */
+  HistorySummary summarizeHistory(ImportPlan plan) {
     git.run(
         List.of("update-ref", "--no-deref", "--stdin"),
-        names.stream().map(name -> "delete " + name + "\n").collect(Collectors.joining()));
+        plan.omittedNames().stream().map(name -> "delete " + name + "\n").collect(Collectors.joining()));
+    return HistorySummary.compute(git, plan);
   }
 
   boolean hasAnyObject(Collection<String> ids) {
@@ -73,25 +80,21 @@ final class Mirror {
         .anyMatch(line -> !line.endsWith(" missing"));
   }
 
-  void copyLfsObjects() {
-    if (!git.usesLfs()) {
-      return;
-    }
-    try {
-      // An explicit endpoint overrides a committed .lfsconfig, which names the old host.
-      git.run("config", "lfs.pushurl", targetUrl + "/info/lfs");
-      git.run("config", "lfs.locksverify", "false");
-      git.run("lfs", "fetch", "--all", "origin");
-      // By itself, git-lfs reads only branches and tags, and confuses refs with one short name.
-      List<String> tipIds = listRefs().idsByName().values().stream().distinct().toList();
-      for (List<String> ids : Lists.partition(tipIds, 500)) {
-        git.run(
-            Stream.concat(Stream.of("lfs", "push", "--all", targetUrl), ids.stream()).toList(), "");
+  /** Copies those of {@code pointers} that the source has, and then throws if it lacks one. */
+  void copyLfsObjects(LfsCopier copier, List<LfsPointer> pointers) {
+    List<Path> directories = new ArrayList<>(source.listGitDirectories());
+    directories.add(git.directory());
+    String fetchError = "";
+    if (pointers.stream().anyMatch(pointer -> LfsCopier.findFile(directories, pointer).isEmpty())) {
+      try {
+        git.runRemote("lfs", "fetch", "--all", "origin");
+      } catch (CommandException e) {
+        // The project may already have the objects that the source lacks.
+        fetchError = String.valueOf(e.getMessage());
       }
-    } catch (CommandException e) {
-      throw new CommandException(
-          e.getMessage() + "\n  (--skip-lfs imports the pointers without their content)", e);
     }
+    copier.uploadFiles(directories, pointers);
+    LfsCopier.requireFiles(directories, pointers, fetchError);
   }
 
   /** Pushes a large history in steps along the first parents of {@code branch}. */
@@ -102,6 +105,9 @@ final class Mirror {
       long maxPushBytes,
       Consumer<String> progress)
       throws IOException {
+    if (targetId != null && !hasAnyObject(List.of(targetId))) {
+      return;
+    }
     List<String> range = targetId == null ? List.of(branch) : List.of(branch, "^" + targetId);
     long objectCount = Long.parseLong(listRevisions(range, "--objects", "--count").strip());
     long bytes = Long.parseLong(listRevisions(range, "--objects", "--disk-usage").strip());
@@ -111,7 +117,15 @@ final class Mirror {
     if (stepCount <= 1) {
       return;
     }
-    List<String> commits = listRevisions(range, "--first-parent", "--reverse").lines().toList();
+    List<String> options = new ArrayList<>(List.of("--first-parent", "--reverse"));
+    if (targetId != null) {
+      // Each step must be a fast-forward.
+      options.add("--ancestry-path");
+    }
+    List<String> commits = listRevisions(range, options.toArray(String[]::new)).lines().toList();
+    if (commits.isEmpty()) {
+      return;
+    }
     List<List<String>> steps =
         Lists.partition(commits, (int) Math.ceilDiv(commits.size(), stepCount));
     for (int index = 0; index < steps.size(); index++) {
@@ -120,9 +134,9 @@ final class Mirror {
     }
   }
 
-  RefPusher createPusher(RestClient api, RemoteRefs target) {
+  RefPusher createPusher(RestClient api, RemoteRefs target, boolean force) {
     return new RefPusher(
-        git.inDirectory(git.directory().resolve(PUSH_DIRECTORY)), api, targetUrl, target);
+        git.inDirectory(git.directory().resolve(PUSH_DIRECTORY)), api, targetUrl, target, force);
   }
 
   void delete() throws IOException {
@@ -130,7 +144,7 @@ final class Mirror {
   }
 
   private String listRevisions(List<String> range, String... options) {
-    List<String> arguments = new ArrayList<>(List.of("rev-list", "--ignore-missing"));
+    List<String> arguments = new ArrayList<>(List.of("rev-list"));
     arguments.addAll(List.of(options));
     arguments.addAll(range);
     arguments.add("--");

@@ -1,5 +1,13 @@
 package dev.legate.cli.transfer;
 
+import dev.legate.cli.transfer.HistorySummary.LfsPointer;
+import dev.legate.storage.io.Disk;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import com.google.common.collect.Iterables;
+import java.util.SortedMap;
+import java.util.Optional;
+import java.util.ArrayList;
+import static java.util.stream.Collectors.partitioningBy;
 import dev.legate.cli.CommandException;
 import dev.legate.cli.catalog.ProjectName;
 import dev.legate.cli.client.RestClient;
@@ -14,72 +22,125 @@ import java.util.Map;
 import java.util.function.Consumer;
 
 /**
- * Imports one repository. Refs are pushed last, so a project that has all of them is complete,
- * unless a marker says that its LFS objects were skipped.
+ * Imports one repository. It succeeds only after a comparison has found the project equal to the
+ * source, in refs, HEAD and LFS objects. The server guarantees the history of each ref.
  */
-record ProjectImporter(RestClient api, GitProcess git, Options options) {
-  record Options(boolean keepHostRefs, boolean skipLfs, long maxPushBytes) {}
+record ProjectImporter(RestClient api, GitProcess git, HostNumbers numbers, Options options) {
+  /** Bounds the copies of a source that keeps changing. */
+  private static final int MAX_COPY_COUNT = 3;
 
-  /** {@code changed} is false if the project already had every ref. */
-  record Result(ImportPlan plan, boolean changed) {}
+  record Options(
+      boolean keepHostRefs,
+      boolean skipLfs,
+      boolean force,
+      boolean ignoreHead,
+      long maxPushBytes) {}
+
+  /**
+   * The outcome of a successful import.
+   *
+   * @param lastNumber the highest number of the old host, or 0
+   * @param changed false if the project already was equal to the source
+   */
+  record Result(ImportPlan plan, int skippedLfsCount, int lastNumber, boolean changed) {}
 
   Result importProject(Source source, Consumer<String> progress) throws IOException {
-    ProjectName project = source.project();
-    String targetUrl = git.formatRemoteUrl(project);
-    ImportPlan plan =
-        ImportPlan.create(RemoteRefs.list(git, source.location()), options.keepHostRefs());
-    boolean created = createProjectIfMissing(project, plan.defaultBranch());
-    RemoteRefs target = RemoteRefs.list(git, targetUrl);
-    String fileName = RestClient.encode(source.formatProject());
-    Path lfsMarker = git.directory().resolve(fileName + ".lfs-skipped");
-    if (plan.listPendingNames(target).isEmpty()
-        && (options.skipLfs() || !Files.exists(lfsMarker))) {
-      skipReviewNumbers(project, plan, /* confirm= */ true);
-      return new Result(plan, created);
+    requireNoGrafts(source);
+    String targetUrl = git.formatRemoteUrl(source.project());
+    RemoteRefs advertised = RemoteRefs.listSource(git, source.location());
+    ImportPlan plan = ImportPlan.create(advertised, options);
+    boolean changed = createProjectIfMissing(source.project(), plan.chooseDefaultBranch());
+    for (int copyCount = 0; ; copyCount++) {
+      RemoteRefs target = RemoteRefs.listProject(api, targetUrl);
+      List<String> differences = new ArrayList<>(plan.listDifferences(target));
+      Optional<HistorySummary> summary = HistorySummary.load(getPath(source, ".json"), plan);
+      List<LfsPointer> missingPointers =
+          new LfsCopier(api, targetUrl)
+              .listMissing(summary.map(HistorySummary::lfsPointers).orElse(List.of()));
+      if (!options.skipLfs()) {
+        missingPointers.forEach(pointer -> differences.add("the LFS object " + pointer.oid()));
+      }
+      if (differences.isEmpty() && summary.isPresent()) {
+        Disk.deleteRecursively(getPath(source, ".git"));
+        int lastNumber = skipNumbers(source, plan, summary.get(), /* confirm= */ true);
+        return new Result(plan, missingPointers.size(), lastNumber, changed);
+      }
+      if (copyCount == MAX_COPY_COUNT) {
+        throw new CommandException(
+            "after %d copies the project still differs in %s; stop the pushes to the source"
+                .formatted(copyCount, Iterables.getFirst(differences, "its refs")));
+      }
+      changed |= copyRepository(source, advertised, target, progress);
+      advertised = RemoteRefs.listSource(git, source.location());
+      plan = ImportPlan.create(advertised, options);
     }
+  }
 
+  /** Returns whether the project lacked anything. */
+  private boolean copyRepository(
+      Source source, RemoteRefs advertised, RemoteRefs target, Consumer<String> progress)
+      throws IOException {
     progress.accept("fetching");
-    Mirror mirror =
-        Mirror.open(git, git.directory().resolve(fileName + ".git"), source.location(), targetUrl);
-    // The source may have changed since it was listed.
-    plan = ImportPlan.create(mirror.listRefs(), options.keepHostRefs());
+    String targetUrl = git.formatRemoteUrl(source.project());
+    Mirror mirror = Mirror.open(git, getPath(source, ".git"), source, targetUrl);
+    // The source may have changed since it was listed, and a fetch does not update HEAD.
+    SortedMap<String, String> fetched = mirror.listRefs().idsByName();
+    Optional<String> headId = advertised.headTarget().map(fetched::get).or(advertised::headId);
+    ImportPlan plan =
+        ImportPlan.create(new RemoteRefs(fetched, headId, advertised.headTarget()), options);
     if (!target.idsByName().isEmpty() && !mirror.hasAnyObject(target.idsByName().values())) {
       throw new CommandException(
           "the project exists, and none of its refs is part of the source's history");
     }
-    mirror.deleteRefs(plan.omittedNames());
-    skipReviewNumbers(project, plan, /* confirm= */ false);
+    HistorySummary summary = mirror.summarizeHistory(plan);
+    summary.save(getPath(source, ".json"));
+    skipNumbers(source, plan, summary, /* confirm= */ false);
     progress.accept("pushing");
-    if (options.skipLfs()) {
-      Files.writeString(lfsMarker, "");
-    } else {
-      mirror.copyLfsObjects();
-      Files.deleteIfExists(lfsMarker);
-    }
-    pushRefs(mirror, plan, target, progress);
-
-    List<String> differing = plan.listPendingNames(RemoteRefs.list(git, targetUrl));
-    if (!differing.isEmpty()) {
-      throw new CommandException(
-          "verification failed: %d refs differ from the source, such as %s"
-              .formatted(differing.size(), differing.getFirst()));
-    }
-    mirror.delete();
-    skipReviewNumbers(project, plan, /* confirm= */ true);
-    return new Result(plan, true);
+    LfsCopier copier = new LfsCopier(api, targetUrl);
+    List<LfsPointer> missingPointers =
+        options.skipLfs() ? List.of() : copier.listMissing(summary.lfsPointers());
+    mirror.copyLfsObjects(copier, missingPointers);
+    updateRefs(source.project(), mirror, plan, target, progress);
+    return !missingPointers.isEmpty() || !plan.listDifferences(target).isEmpty();
   }
 
-  private void pushRefs(
-      Mirror mirror, ImportPlan plan, RemoteRefs target, Consumer<String> progress)
+  private void updateRefs(
+      ProjectName project,
+      Mirror mirror,
+      ImportPlan plan,
+      RemoteRefs target,
+      Consumer<String> progress)
       throws IOException {
-    RefPusher pusher = mirror.createPusher(api, target);
-    List<String> pending = plan.listPendingNames(target);
-    String branch = RefNames.BRANCH_PREFIX + plan.defaultBranch();
-    if (pending.contains(branch)) {
+    RefPusher pusher = mirror.createPusher(api, target, options.force());
+    // A deletion can free the name of a new ref, but the default branch cannot be deleted.
+    Map<Boolean, List<String>> extraNames =
+        plan.listExtraNames(target).stream()
+            .collect(partitioningBy(name -> target.headTarget().equals(Optional.of(name))));
+    pusher.deleteRefs(extraNames.getOrDefault(false, List.of()));
+    String branch = RefNames.BRANCH_PREFIX + plan.chooseDefaultBranch();
+    if (plan.listPendingNames(target).contains(branch)) {
       mirror.pushHistoryInSteps(
           pusher, branch, target.idsByName().get(branch), options.maxPushBytes(), progress);
     }
     pusher.pushRefs(plan.idsByName());
+    if (plan.hasOtherHead(target)) {
+      api.patch(project.toApiPath(), Map.of("default_branch", plan.chooseDefaultBranch()));
+    }
+    pusher.deleteRefs(extraNames.getOrDefault(true, List.of()));
+    pusher.requireNoRejections();
+  }
+
+  /** A clone would get other parents than the source shows, without an error. */
+  private static void requireNoGrafts(Source source) {
+    if (source.listGitDirectories().stream()
+        .anyMatch(directory -> directory.resolve("info/grafts").toFile().length() > 0)) {
+      throw new CommandException(
+          "the source has grafts, which no clone receives; run 'git replace --convert-graft-file' in it first");
+    }
+  }
+
+  private Path getPath(Source source, String extension) {
+    return git.directory().resolve(RestClient.encode(source.formatProject()) + extension);
   }
 
   private boolean createProjectIfMissing(ProjectName project, String defaultBranch) {
@@ -100,13 +161,17 @@ record ProjectImporter(RestClient api, GitProcess git, Options options) {
     return false;
   }
 
-  /** With {@code confirm}, fails unless every site has skipped the numbers. */
-  private void skipReviewNumbers(ProjectName project, ImportPlan plan, boolean confirm) {
-    for (int number : plan.lastReviewNumbers()) {
+  /** Returns the highest number, or 0. With {@code confirm}, every site must have skipped it. */
+  @CanIgnoreReturnValue
+  private int skipNumbers(Source source, ImportPlan plan, HistorySummary summary, boolean confirm) {
+    ProjectName project = source.project();
+    List<Integer> lastNumbers = numbers.listLastNumbers(source, plan, summary);
+    for (int number : lastNumbers) {
       api.post(
           "/api/legate/v1/repos/%s/%s/review-numbers/skip"
               .formatted(RestClient.encode(project.owner()), RestClient.encode(project.name())),
           Map.of("through", number, "confirm", confirm));
     }
+    return Iterables.getLast(lastNumbers, 0);
   }
 }

@@ -1,5 +1,6 @@
 package dev.legate.cli.transfer;
 
+import java.net.http.HttpRequest.BodyPublisher;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Splitter;
@@ -34,7 +35,7 @@ import org.eclipse.jgit.transport.PacketLineIn;
 import org.eclipse.jgit.transport.PacketLineOut;
 
 /**
- * Pushes refs in batches, without force. It sends the requests itself, because each {@code git
+ * Pushes refs in batches. It sends the requests itself, because each {@code git
  * push} would download and match every ref of the project, which makes an import quadratic.
  */
 final class RefPusher {
@@ -50,19 +51,43 @@ final class RefPusher {
   private final RestClient api;
   private final String url;
   private final Map<String, String> targetIdsByName;
+  private final boolean force;
+  private final List<String> rejections = new ArrayList<>();
 
   /**
    * {@code git} runs in the repository with the objects, and {@code target} has the project's
-   * current refs.
+   * current refs. Without {@code force}, it rejects each update that could lose a commit.
    */
-  RefPusher(GitProcess git, RestClient api, String targetUrl, RemoteRefs target) {
+  RefPusher(GitProcess git, RestClient api, String targetUrl, RemoteRefs target, boolean force) {
+    this.force = force;
     this.git = git;
     this.api = api.withTimeout(PUSH_TIMEOUT);
     this.url = targetUrl + "/git-receive-pack";
     this.targetIdsByName = new HashMap<>(target.idsByName());
   }
 
-  /** Pushes the new refs and the fast-forwards, and then throws if there are other updates. */
+  void deleteRefs(List<String> names) throws IOException {
+    if (!force) {
+      names.forEach(name -> rejections.add(name + " is not in the source; --force deletes it"));
+      return;
+    }
+    for (List<String> batch : Lists.partition(names, MAX_REFS_PER_PUSH)) {
+      sendCommands(Maps.toMap(batch, _ -> ObjectId.zeroId().name()), BodyPublishers.noBody());
+    }
+  }
+
+  /** Throws if an update so far was rejected. */
+  void requireNoRejections() {
+    requireNoRejectionsAfter(0);
+  }
+
+  private void requireNoRejectionsAfter(int count) {
+    if (rejections.size() > count) {
+      throw new CommandException(
+          "%d refs were rejected, such as %s".formatted(rejections.size(), rejections.get(count)));
+    }
+  }
+
   void pushRefs(Map<String, String> idsByName) throws IOException {
     Map<String, PeeledObject> objectsById =
         peelObjects(
@@ -71,17 +96,17 @@ final class RefPusher {
                 .addAll(targetIdsByName.values())
                 .build());
     List<String> names = new ArrayList<>();
-    List<String> rejections = new ArrayList<>();
     idsByName.forEach((name, newId) -> {
       String oldId = targetIdsByName.get(name);
       if (newId.equals(oldId)) {
         return;
       }
       if (oldId == null
+          || force
           || (!name.startsWith(Constants.R_TAGS) && isFastForward(oldId, newId, objectsById))) {
         names.add(name);
       } else {
-        rejections.add(name + " is not a fast-forward; push it by hand");
+        rejections.add(name + " is not a fast-forward; --force overwrites it");
       }
     });
     Map<String, List<String>> unsentParentsById =
@@ -95,7 +120,6 @@ final class RefPusher {
           batch, removeAncestors(selectCommits(batch.values(), objectsById), unsentParentsById));
       targetIdsByName.putAll(batch);
     }
-    requireNoRejections(rejections);
   }
 
   /** Follows tags to their targets. The result lacks the IDs that the repository lacks. */
@@ -146,14 +170,24 @@ final class RefPusher {
         List.of("pack-objects", "--quiet", "--revs", "--thin", "--delta-base-offset", "--stdout"),
         formatRange(idsByName.values(), boundaryIds),
         ProcessBuilder.Redirect.to(pack.toFile()));
+    int rejectionCount = rejections.size();
+    sendCommands(idsByName, BodyPublishers.ofFile(pack));
+    // Later packs could build on objects that the project has discarded.
+    requireNoRejectionsAfter(rejectionCount);
+  }
+
+  private void sendCommands(Map<String, String> idsByName, BodyPublisher pack) throws IOException {
     var commands = new ByteArrayOutputStream();
     var packets = new PacketLineOut(commands);
-    String capabilities = "\0report-status";
+    String capabilities = "\0report-status push-options";
     for (Map.Entry<String, String> ref : idsByName.entrySet()) {
       String oldId = targetIdsByName.getOrDefault(ref.getKey(), ObjectId.zeroId().name());
       packets.writeString(String.join(" ", oldId, ref.getValue(), ref.getKey()) + capabilities);
       capabilities = "";
     }
+    packets.end();
+    // A provisional branch would have its name only for the importing user.
+    packets.writeString("exclusive");
     packets.end();
     HttpRequest request =
         api.newRequest(url)
@@ -161,14 +195,14 @@ final class RefPusher {
             .POST(
                 BodyPublishers.concat(
                     BodyPublishers.ofByteArray(commands.toByteArray()),
-                    BodyPublishers.ofFile(pack)))
+                    pack))
             .build();
     try (InputStream report = api.openStream(request)) {
-      requireNoRejections(
-          Streams.stream(new PacketLineIn(report).readStrings())
-              .filter(line -> line.startsWith("ng "))
-              .map(line -> line.substring("ng ".length()))
-              .toList());
+      for (String line : new PacketLineIn(report).readStrings()) {
+        if (line.startsWith("ng ")) {
+          rejections.add(line.substring("ng ".length()));
+        }
+      }
     } catch (UncheckedIOException e) {
       throw new CommandException("The report of a push is incomplete: " + e.getMessage(), e);
     }
@@ -204,12 +238,5 @@ final class RefPusher {
   private static String formatRange(Collection<String> tips, Collection<String> excludedIds) {
     return Stream.concat(tips.stream(), excludedIds.stream().map(id -> "^" + id))
         .collect(Collectors.joining("\n", "", "\n"));
-  }
-
-  private static void requireNoRejections(List<String> rejections) {
-    if (!rejections.isEmpty()) {
-      throw new CommandException(
-          "%d refs were rejected, such as %s".formatted(rejections.size(), rejections.getFirst()));
-    }
   }
 }

@@ -2,20 +2,59 @@ package dev.legate.cli.transfer;
 
 import com.google.common.base.Splitter;
 import dev.legate.cli.CommandException;
+import dev.legate.cli.client.RestClient;
+import java.io.IOException;
+import java.io.InputStream;
 import java.util.List;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.eclipse.jgit.lib.Constants;
+import org.eclipse.jgit.transport.PacketLineIn;
 
-/** The refs that a repository advertises. */
-record RemoteRefs(SortedMap<String, String> idsByName, Optional<String> headTarget) {
-  static RemoteRefs list(GitProcess git, String location) {
-    return parse(git.run("ls-remote", "--symref", "--", location));
+/**
+ * The refs that a repository advertises.
+ *
+ * @param headId empty if HEAD is unborn
+ * @param headTarget empty if HEAD is unborn or detached
+ */
+record RemoteRefs(
+    SortedMap<String, String> idsByName, Optional<String> headId, Optional<String> headTarget) {
+  private static final String HEAD_CAPABILITY = "symref=HEAD:";
+
+  /** Lists a source, as a clone by the operator would see it. */
+  static RemoteRefs listSource(GitProcess git, String location) {
+    return parse(git.runRemote("ls-remote", "--symref", "--", location));
   }
 
+  static RemoteRefs listLocal(GitProcess git) {
+    return parse(git.run("ls-remote", "--symref", "."));
+  }
+
+  /** Lists a project without Git, whose {@code url.*.insteadOf} could select another repository. */
+  static RemoteRefs listProject(RestClient api, String url) throws IOException {
+    StringBuilder listing = new StringBuilder();
+    try (InputStream input =
+        api.openStream(api.newRequest(url + "/info/refs?service=git-upload-pack").build())) {
+      var packets = new PacketLineIn(input);
+      packets.readStrings().forEach(_ -> {});
+      for (String line : packets.readStrings()) {
+        List<String> words = Splitter.on(' ').splitToList(line.replace('\0', ' '));
+        listing.append(words.get(0)).append('\t').append(words.get(1)).append('\n');
+        words.stream()
+            .skip(2)
+            .filter(word -> word.startsWith(HEAD_CAPABILITY))
+            .forEach(word ->
+                listing.append("ref: %s\tHEAD\n".formatted(word.substring(HEAD_CAPABILITY.length()))));
+      }
+    }
+    return parse(listing.toString());
+  }
+
+  /** Parses the output of {@code git ls-remote --symref}. */
   static RemoteRefs parse(String listing) {
     SortedMap<String, String> idsByName = new TreeMap<>();
+    Optional<String> headId = Optional.empty();
     Optional<String> headTarget = Optional.empty();
     for (String line : listing.lines().toList()) {
       List<String> fields = Splitter.on('\t').splitToList(line);
@@ -29,10 +68,12 @@ record RemoteRefs(SortedMap<String, String> idsByName, Optional<String> headTarg
       } else if (value.length() != Constants.OBJECT_ID_STRING_LENGTH) {
         throw new CommandException(
             "the repository uses SHA-256 object IDs, and Legate stores only SHA-1 repositories");
+      } else if (name.equals(Constants.HEAD)) {
+        headId = Optional.of(value);
       } else if (name.startsWith(Constants.R_REFS) && !name.endsWith("^{}")) {
         idsByName.put(name, value);
       }
     }
-    return new RemoteRefs(idsByName, headTarget);
+    return new RemoteRefs(idsByName, headId, headTarget);
   }
 }

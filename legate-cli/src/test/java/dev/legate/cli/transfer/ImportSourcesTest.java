@@ -1,5 +1,6 @@
 package dev.legate.cli.transfer;
 
+import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -53,6 +54,27 @@ class ImportSourcesTest {
     assertThat(sources.toList())
         .extracting(ImportSources.Source::formatProject)
         .containsExactly("a/b", "acme/c");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"\"%s\" acme/app # \"x\"", "%s\tacme/app", "%s acme/app # x"})
+  void readsDirectoryWithSpaces(String format) throws IOException {
+    Path source = Files.createDirectory(directory.resolve("Billing  Service"));
+    var sources = new ImportSources(null);
+    sources.addList(Files.writeString(directory.resolve("list"), format.replace("%s", source.toString())));
+
+    assertThat(sources.toList())
+        .containsExactly(new ImportSources.Source(source.toString(), ProjectName.parse("acme/app")));
+  }
+
+  @Test
+  void refusesLineWithTwoReadings() throws IOException {
+    Files.createDirectory(directory.resolve("old"));
+    Path source = Files.createDirectories(directory.resolve("old acme/app"));
+    Path list = Files.writeString(directory.resolve("list"), source.toString());
+
+    assertThatThrownBy(() -> new ImportSources(null).addList(list))
+        .hasMessageContainingAll("list:1", "double quotes");
   }
 
   @Test

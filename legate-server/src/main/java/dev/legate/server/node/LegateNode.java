@@ -1,5 +1,6 @@
 package dev.legate.server.node;
 
+import dev.legate.server.transfer.AllowedObjects;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.legate.cluster.ClusterNode;
 import dev.legate.cluster.DataDirectory;
@@ -129,6 +130,8 @@ public final class LegateNode implements AutoCloseable {
         closeOnStop(
             new CatalogModule(config.catalog(), cluster, federation, scheduler, meters, clock));
     store.addCreatedObjectCheck(new PurgeList(catalog.catalog())::requireNoPurgedObject);
+    AllowedObjects allowedObjects = new AllowedObjects(catalog.catalog());
+    store.setAllowedObjects(allowedObjects::isAllowed);
     RescueNotices rescueNotices = new RescueNotices(catalog.catalog(), catalog.authorizer());
     DiffService diffs = new DiffService();
     ReviewModule reviews =
@@ -199,6 +202,7 @@ public final class LegateNode implements AutoCloseable {
     LfsModule lfs = new LfsModule(store, cluster, federation, catalog, meters, clock);
     lfs.registerRoutes(routes);
     new TransferRoutes(cluster, federation).register(routes);
+    allowedObjects.register(routes);
 
     Disk proxyDisk =
         new Disk(

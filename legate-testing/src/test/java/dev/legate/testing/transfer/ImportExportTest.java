@@ -110,7 +110,8 @@ class ImportExportTest {
             .requireSuccess();
 
     assertThat(result.output()).contains(original.fullName()).doesNotContain(user.token());
-    assertThat(workDirectory).isEmptyDirectory();
+    assertThat(workDirectory).isDirectoryNotContaining(Files::isDirectory);
+    assertThat(workDirectory.resolve(user.login() + "%2Fcopy.json")).content().doesNotContain(user.token());
     StockGit copy =
         StockGit.init(
             directory.resolve("copy"), site.remoteUrl(user, new TestProject(user.login(), "copy")));

@@ -149,6 +149,8 @@
 - routes: /purges/
   parameters: {sha: [536aca34dbae6b2b8af26bebdcba83543c9546f0]} # The blob of the resource "secret".
   order: 5
+- routes: /allowed-objects/
+  parameters: {sha: [aaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaa]}
 - routes: /git/blobs/
   parameters: {sha: [$content]}
 - routes: /git/tags/
