@@ -1,6 +1,5 @@
 package dev.legate.core;
 
-import dev.legate.core.stream.ArrivalStamp;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.legate.core.kv.Key;
 import dev.legate.core.kv.MutableTables;
@@ -16,6 +15,7 @@ import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.proto.SiteState;
 import dev.legate.core.proto.StreamHead;
 import dev.legate.core.review.LentReviews;
+import dev.legate.core.stream.ArrivalStamp;
 import dev.legate.core.stream.LogView;
 import dev.legate.core.stream.LogWriter;
 import dev.legate.core.stream.LoggedRecord;
@@ -210,11 +210,7 @@ public final class CommandContext {
     LoggedRecord logged =
         new LogWriter(changes.tables(), site())
             .append(
-                finished,
-                finished.toByteString(),
-                command.getObjects(),
-                site(),
-                ArrivalStamp.NONE);
+                finished, finished.toByteString(), command.getObjects(), site(), ArrivalStamp.NONE);
     return new Outcome(finished.getResult(), List.of(logged), command.hasObjects());
   }
 }

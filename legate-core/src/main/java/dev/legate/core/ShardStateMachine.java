@@ -1,6 +1,5 @@
 package dev.legate.core;
 
-import dev.legate.core.stream.ArrivalStamp;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNullElse;
 
@@ -28,6 +27,7 @@ import dev.legate.core.review.ReviewLoans;
 import dev.legate.core.site.HistoryRescue;
 import dev.legate.core.site.Membership;
 import dev.legate.core.site.Retirement;
+import dev.legate.core.stream.ArrivalStamp;
 import dev.legate.core.stream.Divergence;
 import dev.legate.core.stream.LogRetention;
 import dev.legate.core.stream.LogView;

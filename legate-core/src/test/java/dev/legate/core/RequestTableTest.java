@@ -259,7 +259,7 @@ class RequestTableTest extends TwoSiteFixture {
     String laterId = frankfurt.view().refs().getObjectId("refs/heads/topic");
     expireRowsAfter(PushCopies.RETENTION.plusSeconds(1));
 
-    assertThat(frankfurt.apply(buildCopy(0, 0)).result().hasRefusal()).isTrue();
+    assertThat(frankfurt.apply(buildCopy(0, 0)).hasRefusal()).isTrue();
     assertThat(frankfurt.view().refs().getObjectId("refs/heads/topic")).isEqualTo(laterId);
   }
 

@@ -1,8 +1,5 @@
 package dev.legate.storage;
 
-import org.eclipse.jgit.lib.ObjectId;
-import java.util.concurrent.atomic.AtomicReference;
-import java.util.function.Predicate;
 import dev.legate.storage.admission.Admission;
 import dev.legate.storage.admission.Task;
 import dev.legate.storage.db.Database;
@@ -12,6 +9,8 @@ import dev.legate.storage.pack.PackBuilder;
 import dev.legate.storage.scheduler.Scheduler;
 import java.util.List;
 import java.util.function.BiConsumer;
+import java.util.function.Predicate;
+import org.eclipse.jgit.lib.ObjectId;
 
 /** What the shards of a node share. */
 record NodeResources(
@@ -25,7 +24,11 @@ record NodeResources(
     Admission.Job transferJob,
     StorageMeters meters,
     List<BiConsumer<Long, Quarantine>> createdObjectChecks,
-    AtomicReference<Predicate<ObjectId>> allowedObjects) {
+    List<Predicate<ObjectId>> allowLists) {
+  boolean isAllowedObject(ObjectId id) {
+    return allowLists.stream().anyMatch(list -> list.test(id));
+  }
+
   Task startMaintenance() {
     return startStreamingTask(maintenanceJob);
   }

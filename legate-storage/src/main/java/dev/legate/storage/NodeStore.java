@@ -1,8 +1,5 @@
 package dev.legate.storage;
 
-import org.eclipse.jgit.lib.ObjectId;
-import java.util.concurrent.atomic.AtomicReference;
-import java.util.function.Predicate;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -26,6 +23,8 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.BiConsumer;
+import java.util.function.Predicate;
+import org.eclipse.jgit.lib.ObjectId;
 
 /** All persistent state of one node, except its Raft logs. */
 public final class NodeStore implements AutoCloseable {
@@ -102,7 +101,8 @@ public final class NodeStore implements AutoCloseable {
               admission.newJob("maintenance", config.maintenanceProcessors()),
               admission.newJob("replication", Double.MAX_VALUE),
               StorageMeters.register(meters, database, disk),
-              new CopyOnWriteArrayList<>(), new AtomicReference<>(_ -> false)));
+              new CopyOnWriteArrayList<>(),
+              new CopyOnWriteArrayList<>()));
     } catch (IOException | RuntimeException e) {
       database.close();
       throw e;
@@ -153,9 +153,9 @@ public final class NodeStore implements AutoCloseable {
     resources.createdObjectChecks().add(check);
   }
 
-  /** Selects the malformed or dangerous objects that a pack may contain. By default none. */
-  public void setAllowedObjects(Predicate<ObjectId> isAllowed) {
-    resources.allowedObjects().set(isAllowed);
+  /** Lets packs contain the malformed or dangerous objects that match {@code isAllowed}. */
+  public void addAllowList(Predicate<ObjectId> isAllowed) {
+    resources.allowLists().add(isAllowed);
   }
 
   /** Returns the space until uploads are refused, which is negative if they are. */

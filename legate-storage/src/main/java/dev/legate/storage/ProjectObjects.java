@@ -100,7 +100,7 @@ public final class ProjectObjects {
 
     var staged = new StagedPack(source);
     try (TieredObjectReader store = source.newReader();
-        var check = new ConnectivityCheck(staged, resources.allowedObjects().get())) {
+        var check = new ConnectivityCheck(staged, resources::isAllowedObject)) {
       PackReceiver.receive(staged, store, pack, resources.config().maxPackBytes(), check);
       check
           .findRequiredIds(source, store, tips)

@@ -1,6 +1,5 @@
 package dev.legate.storage;
 
-import com.google.common.primitives.Bytes;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
@@ -10,6 +9,7 @@ import static org.eclipse.jgit.lib.Constants.OBJ_COMMIT;
 import static org.eclipse.jgit.lib.Constants.OBJ_TAG;
 import static org.eclipse.jgit.lib.Constants.OBJ_TREE;
 
+import com.google.common.primitives.Bytes;
 import com.google.protobuf.ByteString;
 import dev.legate.core.RefusedException;
 import dev.legate.core.proto.ObjectPayload;
@@ -369,7 +369,7 @@ class IngestTest extends StoreFixture {
   @ValueSource(strings = {"", "pgp x\n\nText\n", "parent 123\n\nText\n"})
   void refusesUnparsableCommitEvenIfAllowed(String rest) throws IOException {
     ObjectId commit = addCommit(pack.add(OBJ_TREE, new byte[0]), rest);
-    node.store.setAllowedObjects(_ -> true);
+    node.store.addAllowList(_ -> true);
 
     assertRefused(pack.toByteArray(), "invalid commit " + commit.name());
   }
@@ -387,10 +387,10 @@ class IngestTest extends StoreFixture {
                 RawPack.encodeTree("100644", "a", first)));
     ObjectId commit = addCommit(tree, "author A <a> 1 +0000\ncommitter A <a> 1 +0000\n\n");
     byte[] bytes = pack.toByteArray();
-    node.store.setAllowedObjects(commit::equals);
+    node.store.addAllowList(commit::equals);
     assertRefused(bytes, "a site administrator can allow this object");
 
-    node.store.setAllowedObjects(tree::equals);
+    node.store.addAllowList(tree::equals);
     node.updateBranch("old", commit.name(), node.ingest(bytes, commit));
     node.repackFully();
 

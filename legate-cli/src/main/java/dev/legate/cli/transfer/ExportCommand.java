@@ -1,7 +1,5 @@
 package dev.legate.cli.transfer;
 
-import dev.legate.cli.transfer.HistorySummary.LfsPointer;
-import java.util.List;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectWriter;
 import com.fasterxml.jackson.databind.SequenceWriter;
@@ -13,11 +11,13 @@ import dev.legate.cli.CommandException;
 import dev.legate.cli.catalog.ProjectName;
 import dev.legate.cli.client.ClientOptions;
 import dev.legate.cli.client.RestClient;
+import dev.legate.cli.transfer.HistorySummary.LfsPointer;
 import dev.legate.storage.io.Disk;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Iterator;
+import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.stream.Gatherers;
 import picocli.CommandLine.Command;

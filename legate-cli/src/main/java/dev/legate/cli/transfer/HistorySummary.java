@@ -11,7 +11,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
-import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import java.util.stream.Gatherers;
 
@@ -90,7 +89,12 @@ record HistorySummary(String refsDigest, List<LfsPointer> lfsPointers, int lastM
   }
 
   static int findLastMentionedNumber(String messages) {
-    return MENTION.matcher(messages).results().mapToInt(match -> Integer.parseInt(match.group(1))).max().orElse(0);
+    return MENTION
+        .matcher(messages)
+        .results()
+        .mapToInt(match -> Integer.parseInt(match.group(1)))
+        .max()
+        .orElse(0);
   }
 
   private static int findLastMentionedNumber(GitProcess git) {

@@ -1,13 +1,12 @@
 package dev.legate.cli.transfer;
 
-import org.eclipse.jgit.lib.ObjectId;
-import java.net.URI;
 import dev.legate.cli.CommandException;
 import dev.legate.cli.client.ClientOptions;
 import dev.legate.cli.client.RestClient;
 import dev.legate.cli.client.RestResponse;
 import dev.legate.cli.transfer.ImportSources.Source;
 import java.io.IOException;
+import java.net.URI;
 import java.nio.charset.CharacterCodingException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -20,6 +19,7 @@ import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import org.eclipse.jgit.lib.ObjectId;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -108,7 +108,8 @@ public final class ImportCommand implements Callable<Integer> {
   @Option(
       names = "--work-dir",
       paramLabel = "DIR",
-      description = "Holds summaries, and the clones of unfinished imports. Default: ${DEFAULT-VALUE}.")
+      description =
+          "Holds summaries, and the clones of unfinished imports. Default: ${DEFAULT-VALUE}.")
   private Path workDirectory = Path.of(".legate", "import");
 
   @Override
@@ -123,7 +124,8 @@ public final class ImportCommand implements Callable<Integer> {
     List<Source> sources = collectSources();
     RestClient api = options.createClient();
     if (skipListFile != null) {
-      readSkipList(skipListFile).forEach(id -> api.put("/api/legate/v1/allowed-objects/" + id, null));
+      readSkipList(skipListFile)
+          .forEach(id -> api.put("/api/legate/v1/allowed-objects/" + id, null));
     }
     Map<String, String> errorsByOwner = prepareOwners(api, sources);
     // A clone's configuration holds the source's URL, which may contain credentials.
@@ -139,7 +141,8 @@ public final class ImportCommand implements Callable<Integer> {
                     ? null
                     : new RestClient(issueApiUrl, System.getenv("LEGATE_SOURCE_TOKEN")),
                 lastNumber),
-            new ProjectImporter.Options(keepHostRefs, skipLfs, force, ignoreHead, (long) pushMebibytes << 20));
+            new ProjectImporter.Options(
+                keepHostRefs, skipLfs, force, ignoreHead, (long) pushMebibytes << 20));
     var report = new ImportReport(sources.size(), options.getErr());
     try (ExecutorService executor = Executors.newFixedThreadPool(jobCount)) {
       for (Source source : sources) {

@@ -63,7 +63,8 @@ record ImportPlan(
       if (!isHostRef && !RESERVED_REF.matcher(name).matches()) {
         putRef(idsByName, name, ref.getValue());
       } else if (options.keepHostRefs()) {
-        putRef(idsByName, IMPORTED_PREFIX + name.substring(Constants.R_REFS.length()), ref.getValue());
+        putRef(
+            idsByName, IMPORTED_PREFIX + name.substring(Constants.R_REFS.length()), ref.getValue());
       } else if (isHostRef) {
         omittedNames.add(name);
       } else {

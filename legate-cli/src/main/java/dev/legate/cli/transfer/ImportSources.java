@@ -119,7 +119,8 @@ final class ImportSources {
         throw new CommandException("expected SOURCE [OWNER/NAME], but found more fields");
       }
       addSource(named.group("source"), named.group("name"));
-    } else if (Files.isDirectory(Path.of(named.group("source"))) && named.group("name").contains("/")) {
+    } else if (Files.isDirectory(Path.of(named.group("source")))
+        && named.group("name").contains("/")) {
       throw new CommandException(
           "both %s and %s are directories; put the source in double quotes"
               .formatted(named.group("source"), line));

@@ -41,7 +41,8 @@ record LfsCopier(RestClient api, String projectUrl) {
     if (!missing.isEmpty()) {
       throw new CommandException(
           "%d LFS objects could not be read, such as %s; --skip-lfs copies only the pointers%s"
-              .formatted(missing.size(), missing.getFirst().oid(), cause.isEmpty() ? "" : "\n  " + cause));
+              .formatted(
+                  missing.size(), missing.getFirst().oid(), cause.isEmpty() ? "" : "\n  " + cause));
     }
   }
 

@@ -1,10 +1,10 @@
 package dev.legate.cli.transfer;
 
-import dev.legate.cli.transfer.HistorySummary.LfsPointer;
-import dev.legate.cli.transfer.ImportSources.Source;
 import com.google.common.collect.Lists;
 import dev.legate.cli.CommandException;
 import dev.legate.cli.client.RestClient;
+import dev.legate.cli.transfer.HistorySummary.LfsPointer;
+import dev.legate.cli.transfer.ImportSources.Source;
 import dev.legate.storage.io.Disk;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -15,7 +15,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A private bare copy of a source, from which an import pushes. The source is never modified. */
@@ -48,7 +47,13 @@ final class Mirror {
       Disk.deleteRecursively(incomplete);
       // For a local source, --shared borrows the objects instead of copying them.
       parent.runRemote(
-          "clone", "--quiet", "--mirror", "--shared", "--", source.location(), incomplete.toString());
+          "clone",
+          "--quiet",
+          "--mirror",
+          "--shared",
+          "--",
+          source.location(),
+          incomplete.toString());
       Files.move(incomplete, directory);
     }
     if (Files.exists(directory.resolve("shallow"))) {
@@ -70,7 +75,9 @@ final class Mirror {
   HistorySummary summarizeHistory(ImportPlan plan) {
     git.run(
         List.of("update-ref", "--no-deref", "--stdin"),
-        plan.omittedNames().stream().map(name -> "delete " + name + "\n").collect(Collectors.joining()));
+        plan.omittedNames().stream()
+            .map(name -> "delete " + name + "\n")
+            .collect(Collectors.joining()));
     return HistorySummary.compute(git, plan);
   }
 

@@ -1,24 +1,24 @@
 package dev.legate.cli.transfer;
 
-import dev.legate.cli.transfer.HistorySummary.LfsPointer;
-import dev.legate.storage.io.Disk;
-import com.google.errorprone.annotations.CanIgnoreReturnValue;
-import com.google.common.collect.Iterables;
-import java.util.SortedMap;
-import java.util.Optional;
-import java.util.ArrayList;
 import static java.util.stream.Collectors.partitioningBy;
+
+import com.google.common.collect.Iterables;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.legate.cli.CommandException;
 import dev.legate.cli.catalog.ProjectName;
 import dev.legate.cli.client.RestClient;
 import dev.legate.cli.client.RestResponse;
+import dev.legate.cli.transfer.HistorySummary.LfsPointer;
 import dev.legate.cli.transfer.ImportSources.Source;
 import dev.legate.core.ref.RefNames;
+import dev.legate.storage.io.Disk;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.SortedMap;
 import java.util.function.Consumer;
 
 /**
@@ -172,6 +172,6 @@ record ProjectImporter(RestClient api, GitProcess git, HostNumbers numbers, Opti
               .formatted(RestClient.encode(project.owner()), RestClient.encode(project.name())),
           Map.of("through", number, "confirm", confirm));
     }
-    return Iterables.getLast(lastNumbers, 0);
+    return lastNumbers.isEmpty() ? 0 : lastNumbers.getLast();
   }
 }

@@ -1,6 +1,5 @@
 package dev.legate.cli.transfer;
 
-import java.net.http.HttpRequest.BodyPublisher;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Splitter;
@@ -17,6 +16,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.net.http.HttpRequest;
+import java.net.http.HttpRequest.BodyPublisher;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -35,8 +35,8 @@ import org.eclipse.jgit.transport.PacketLineIn;
 import org.eclipse.jgit.transport.PacketLineOut;
 
 /**
- * Pushes refs in batches. It sends the requests itself, because each {@code git
- * push} would download and match every ref of the project, which makes an import quadratic.
+ * Pushes refs in batches. It sends the requests itself, because each {@code git push} would
+ * download and match every ref of the project, which makes an import quadratic.
  */
 final class RefPusher {
   /** Keeps each push well within the server's limits, and bounds the work that a failure loses. */
@@ -192,10 +192,7 @@ final class RefPusher {
     HttpRequest request =
         api.newRequest(url)
             .header("Content-Type", "application/x-git-receive-pack-request")
-            .POST(
-                BodyPublishers.concat(
-                    BodyPublishers.ofByteArray(commands.toByteArray()),
-                    pack))
+            .POST(BodyPublishers.concat(BodyPublishers.ofByteArray(commands.toByteArray()), pack))
             .build();
     try (InputStream report = api.openStream(request)) {
       for (String line : new PacketLineIn(report).readStrings()) {

@@ -45,7 +45,8 @@ record RemoteRefs(
             .skip(2)
             .filter(word -> word.startsWith(HEAD_CAPABILITY))
             .forEach(word ->
-                listing.append("ref: %s\tHEAD\n".formatted(word.substring(HEAD_CAPABILITY.length()))));
+                listing.append(
+                    "ref: %s\tHEAD\n".formatted(word.substring(HEAD_CAPABILITY.length()))));
       }
     }
     return parse(listing.toString());

@@ -1,6 +1,5 @@
 package dev.legate.cli.transfer;
 
-import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -11,6 +10,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ImportSourcesTest {
   @TempDir Path directory;
@@ -61,10 +61,12 @@ class ImportSourcesTest {
   void readsDirectoryWithSpaces(String format) throws IOException {
     Path source = Files.createDirectory(directory.resolve("Billing  Service"));
     var sources = new ImportSources(null);
-    sources.addList(Files.writeString(directory.resolve("list"), format.replace("%s", source.toString())));
+    sources.addList(
+        Files.writeString(directory.resolve("list"), format.replace("%s", source.toString())));
 
     assertThat(sources.toList())
-        .containsExactly(new ImportSources.Source(source.toString(), ProjectName.parse("acme/app")));
+        .containsExactly(
+            new ImportSources.Source(source.toString(), ProjectName.parse("acme/app")));
   }
 
   @Test

@@ -8,7 +8,8 @@ import dev.legate.core.proto.Refusal.Code;
 public final class AssetNames {
   private static final CharMatcher PERIOD = CharMatcher.is('.');
   private static final CharMatcher SEPARATORS =
-      CharMatcher.ascii().and(CharMatcher.forPredicate(Character::isLetterOrDigit).negate())
+      CharMatcher.ascii()
+          .and(CharMatcher.forPredicate(Character::isLetterOrDigit).negate())
           .and(CharMatcher.noneOf("-_+@"));
 
   private AssetNames() {}

@@ -1,17 +1,15 @@
 package dev.legate.core.release;
 
-import dev.legate.core.proto.Release;
 import com.google.common.base.Ascii;
-import com.google.common.base.CharMatcher;
 import dev.legate.core.CommandContext;
 import dev.legate.core.ProjectView;
 import dev.legate.core.RefusedException;
 import dev.legate.core.kv.Key;
 import dev.legate.core.kv.MutableTables;
-import dev.legate.core.kv.ScanOrder;
 import dev.legate.core.kv.Table;
 import dev.legate.core.kv.Tables;
 import dev.legate.core.proto.Refusal.Code;
+import dev.legate.core.proto.Release;
 import dev.legate.core.proto.ReleaseAsset;
 import dev.legate.core.proto.ReviewChange;
 import dev.legate.core.proto.WriteStamp;
@@ -72,7 +70,8 @@ public final class ReleaseAssets {
     return (releaseIds.contains(asset.getReleaseId())
             ? releaseIds.stream()
             : Stream.of(asset.getReleaseId()))
-        .flatMap(releaseId -> tables.list(IDS_BY_NAME, Key.of(releaseId).add(asset.getName())).stream())
+        .flatMap(
+            releaseId -> tables.list(IDS_BY_NAME, Key.of(releaseId).add(asset.getName())).stream())
         .flatMap(id -> findAsset(id).stream());
   }
 

@@ -69,7 +69,9 @@ public final class Releases {
 
   /** Returns when a release that is not a draft was published. */
   public static WriteStamp getPublication(Release release) {
-    return release.hasPublished() ? release.getPublished() : release.getFieldStampsOrDefault("draft", release.getCreated());
+    return release.hasPublished()
+        ? release.getPublished()
+        : release.getFieldStampsOrDefault("draft", release.getCreated());
   }
 
   /** Only writers see drafts. */

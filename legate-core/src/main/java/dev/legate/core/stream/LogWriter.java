@@ -70,7 +70,7 @@ public final class LogWriter {
             .setPosition(position)
             .setEncodedRecord(encoded)
             .setArrivalMillis(arrival.timeMillis())
-.setArrivalCatalogVersion(arrival.catalogVersion())
+            .setArrivalCatalogVersion(arrival.catalogVersion())
             .setWithoutFiles(logged.withoutFiles())
             .setTransferBytes(transferBytes)
             .build());

@@ -133,8 +133,7 @@ public final class ProjectSnapshots {
     }
     chunk
         .getHistoryList()
-        .forEach(
-            part -> SnapshotHistory.installPart(tables, site, part, ArrivalStamp.of(command)));
+        .forEach(part -> SnapshotHistory.installPart(tables, site, part, ArrivalStamp.of(command)));
     log = new LogView(tables).state();
     if (chunk.getKeepsRows() && chunk.hasRange()) {
       RowRange range = chunk.getRange();

@@ -56,7 +56,8 @@ final class SnapshotHistory {
     return parts;
   }
 
-  static void installPart(MutableTables tables, String site, HistoryPart part, ArrivalStamp arrival) {
+  static void installPart(
+      MutableTables tables, String site, HistoryPart part, ArrivalStamp arrival) {
     if (!part.getLast()) {
       tables.put(PARTS, Key.of(part.getOffset()), part);
       return;
@@ -88,7 +89,7 @@ final class SnapshotHistory {
             .setPosition(position)
             .setEncodedRecord(encoded)
             .setArrivalMillis(arrival.timeMillis())
-.setArrivalCatalogVersion(arrival.catalogVersion())
+            .setArrivalCatalogVersion(arrival.catalogVersion())
             .build();
     tables.put(LogView.ENTRIES, Key.of(position), entry);
     Records.flatten(record)

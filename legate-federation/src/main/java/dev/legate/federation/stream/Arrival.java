@@ -1,6 +1,5 @@
 package dev.legate.federation.stream;
 
-import dev.legate.core.stream.ArrivalStamp;
 import com.google.protobuf.ByteString;
 import dev.legate.core.Messages;
 import dev.legate.core.proto.ApplyEarly;
@@ -9,6 +8,7 @@ import dev.legate.core.proto.ObjectPayload;
 import dev.legate.core.proto.ProjectRecord;
 import dev.legate.core.proto.RecordHeader;
 import dev.legate.core.proto.VersionVector;
+import dev.legate.core.stream.ArrivalStamp;
 import dev.legate.core.stream.LoggedRecord;
 import dev.legate.core.stream.VersionVectors;
 import dev.legate.federation.proto.DeliveredRecord;
@@ -141,8 +141,7 @@ final class Arrival {
     }
     ByteString encoded = delivered.getEncodedRecord();
     ProjectRecord record = Messages.parse(ProjectRecord.parser(), encoded);
-    return new LoggedRecord(
-            0, record, encoded, 0, /* withoutFiles= */ false, ArrivalStamp.NONE)
+    return new LoggedRecord(0, record, encoded, 0, /* withoutFiles= */ false, ArrivalStamp.NONE)
         .computeHeader();
   }
 }

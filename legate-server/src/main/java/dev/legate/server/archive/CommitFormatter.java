@@ -1,10 +1,10 @@
 package dev.legate.server.archive;
 
-import dev.legate.core.RefusedException;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Strings;
+import dev.legate.core.RefusedException;
 import dev.legate.server.archive.Mailmap.Identity;
 import dev.legate.server.archive.TextLayout.Wrapping;
 import java.io.IOException;

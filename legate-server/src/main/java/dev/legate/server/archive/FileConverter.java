@@ -1,11 +1,11 @@
 package dev.legate.server.archive;
 
-import com.google.common.base.Ascii;
-import dev.legate.core.proto.Refusal.Code;
-import dev.legate.core.RefusedException;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.base.Ascii;
 import com.google.common.io.CountingOutputStream;
+import dev.legate.core.RefusedException;
+import dev.legate.core.proto.Refusal.Code;
 import dev.legate.server.merge.threeway.ExportFilter.Conversions;
 import java.io.BufferedOutputStream;
 import java.io.IOException;

@@ -69,7 +69,7 @@ final class AuditEvents {
           Stream.of(change.getSetting())
               // The hook's own setting has the entry.
               .filter(setting -> !PeriodStore.FEATURES.contains(SiteSettings.getFeature(setting)))
-.filter(setting -> !SiteSettings.getFeature(setting).equals(ConcurrentWrites.FEATURE))
+              .filter(setting -> !SiteSettings.getFeature(setting).equals(ConcurrentWrites.FEATURE))
               .map(this::describeSetting);
       case PROVISIONAL_CREDENTIAL ->
           Stream.of(change.getProvisionalCredential())

@@ -1,6 +1,5 @@
 package dev.legate.server.audit;
 
-import dev.legate.core.stream.ArrivalStamp;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.legate.cluster.ProjectHandle;
 import dev.legate.cluster.SiteLog;
@@ -9,6 +8,7 @@ import dev.legate.core.SiteSettings;
 import dev.legate.core.catalog.CatalogView;
 import dev.legate.core.proto.Change;
 import dev.legate.core.proto.ProjectRecord;
+import dev.legate.core.stream.ArrivalStamp;
 import dev.legate.core.stream.EarlyRecords;
 import dev.legate.core.stream.LoggedRecord;
 import dev.legate.server.auth.Permission;
@@ -126,7 +126,8 @@ public final class AuditLog {
     }
 
     private void addEntry(
-        LoggedRecord logged, BiFunction<ProjectRecord, ArrivalStamp, Optional<ObjectNode>> renderer) {
+        LoggedRecord logged,
+        BiFunction<ProjectRecord, ArrivalStamp, Optional<ObjectNode>> renderer) {
       scannedBytes += logged.encoded().size();
       for (ProjectRecord record :
           EarlyRecords.listWithUndelivered(project, logged.record()).reversed()) {

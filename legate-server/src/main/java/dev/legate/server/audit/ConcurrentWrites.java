@@ -36,7 +36,7 @@ final class ConcurrentWrites {
         ? Optional.of(
             LocalEntries.putValue(
                     formatKey(record, revocation), LocalEntries.encodeCounter(record.getSequence()))
-.setExpectedValue(ByteString.EMPTY)
+                .setExpectedValue(ByteString.EMPTY)
                 .build())
         : Optional.empty();
   }

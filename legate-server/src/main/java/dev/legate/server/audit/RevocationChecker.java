@@ -1,11 +1,8 @@
 package dev.legate.server.audit;
 
-import dev.legate.core.proto.Refusal.Code;
-import dev.legate.core.proto.CommandResult;
-import dev.legate.core.proto.Command;
-import dev.legate.core.proto.LocalMutation;
-import static dev.legate.core.RefusedException.requireAccepted;
 import static dev.legate.core.ProjectView.CATALOG_ID;
+import static dev.legate.core.RefusedException.requireAccepted;
+
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.primitives.Longs;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
@@ -16,8 +13,12 @@ import dev.legate.core.ProjectView;
 import dev.legate.core.catalog.CatalogNames;
 import dev.legate.core.catalog.CatalogView;
 import dev.legate.core.proto.Change;
+import dev.legate.core.proto.Command;
+import dev.legate.core.proto.CommandResult;
+import dev.legate.core.proto.LocalMutation;
 import dev.legate.core.proto.LogState;
 import dev.legate.core.proto.ProjectRecord;
+import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.proto.Revocation;
 import dev.legate.federation.Federation;
 import dev.legate.server.audit.proto.FlaggedWrite;

@@ -1,6 +1,5 @@
 package dev.legate.server.audit;
 
-import dev.legate.core.stream.ArrivalStamp;
 import static dev.legate.core.ProjectView.CATALOG_ID;
 
 import com.google.common.collect.Sets;
@@ -10,6 +9,7 @@ import dev.legate.core.proto.Change;
 import dev.legate.core.proto.Project;
 import dev.legate.core.proto.ProjectRecord;
 import dev.legate.core.proto.Revocation;
+import dev.legate.core.stream.ArrivalStamp;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;

@@ -1,27 +1,19 @@
 package dev.legate.server.config;
 
-import com.fasterxml.jackson.databind.type.TypeFactory;
-import java.math.BigDecimal;
-import java.util.regex.Pattern;
 import static com.google.common.base.Preconditions.checkArgument;
 import static dev.legate.server.config.YamlDocument.joinKeys;
 import static java.util.stream.Collectors.joining;
 
-import com.fasterxml.jackson.core.JsonProcessingException;
-import com.fasterxml.jackson.core.StreamReadFeature;
 import com.fasterxml.jackson.databind.JavaType;
 import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.ObjectMapper;
-import com.fasterxml.jackson.dataformat.yaml.YAMLMapper;
+import com.fasterxml.jackson.databind.type.TypeFactory;
 import com.google.common.net.HostAndPort;
 import com.google.common.primitives.Primitives;
-import java.io.IOException;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
 import java.lang.reflect.RecordComponent;
+import java.math.BigDecimal;
 import java.net.URI;
-import java.nio.file.Files;
-import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -30,6 +22,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -107,7 +100,8 @@ final class ConfigFile {
     if (component.getType().isRecord()) {
       return bindRecord(key, node, component.getType(), defaultValue);
     }
-    return bindValue(key, node, TypeFactory.defaultInstance().constructType(component.getGenericType()));
+    return bindValue(
+        key, node, TypeFactory.defaultInstance().constructType(component.getGenericType()));
   }
 
   private Object bindValue(String key, JsonNode node, JavaType type)

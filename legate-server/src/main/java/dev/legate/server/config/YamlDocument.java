@@ -43,7 +43,8 @@ final class YamlDocument {
     } catch (ConfigException e) {
       throw e;
     } catch (JsonProcessingException e) {
-      String line = e.getLocation() == null ? "" : "line %d: ".formatted(e.getLocation().getLineNr());
+      String line =
+          e.getLocation() == null ? "" : "line %d: ".formatted(e.getLocation().getLineNr());
       throw new ConfigException(file, line + "invalid YAML: " + e.getOriginalMessage(), e);
     } catch (NoSuchFileException e) {
       throw new ConfigException(file, "the file does not exist", e);

@@ -177,7 +177,10 @@ record FetchResponder(
     return Optional.of(
         request.hasArgument("deepen-relative")
             ? new HistoryLimit.RelativeDepth(
-                depth, spansRequests ? request.parseIds("shallow") : listing.list("").stream().map(ListedRef::id).toList())
+                depth,
+                spansRequests
+                    ? request.parseIds("shallow")
+                    : listing.list("").stream().map(ListedRef::id).toList())
             : new HistoryLimit.Depth(depth));
   }
 

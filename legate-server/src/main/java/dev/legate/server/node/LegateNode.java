@@ -1,6 +1,5 @@
 package dev.legate.server.node;
 
-import dev.legate.server.transfer.AllowedObjects;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.legate.cluster.ClusterNode;
 import dev.legate.cluster.DataDirectory;
@@ -24,6 +23,7 @@ import dev.legate.server.repository.RepositoryRoutes;
 import dev.legate.server.site.RescueNotices;
 import dev.legate.server.site.SiteModule;
 import dev.legate.server.ssh.SshModule;
+import dev.legate.server.transfer.AllowedObjects;
 import dev.legate.server.transfer.TransferRoutes;
 import dev.legate.server.webhook.WebhookModule;
 import dev.legate.storage.NodeStore;
@@ -131,7 +131,7 @@ public final class LegateNode implements AutoCloseable {
             new CatalogModule(config.catalog(), cluster, federation, scheduler, meters, clock));
     store.addCreatedObjectCheck(new PurgeList(catalog.catalog())::requireNoPurgedObject);
     AllowedObjects allowedObjects = new AllowedObjects(catalog.catalog());
-    store.setAllowedObjects(allowedObjects::isAllowed);
+    store.addAllowList(allowedObjects::isAllowed);
     RescueNotices rescueNotices = new RescueNotices(catalog.catalog(), catalog.authorizer());
     DiffService diffs = new DiffService();
     ReviewModule reviews =

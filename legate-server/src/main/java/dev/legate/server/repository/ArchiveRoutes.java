@@ -1,8 +1,5 @@
 package dev.legate.server.repository;
 
-import org.eclipse.jgit.treewalk.CanonicalTreeParser;
-import org.eclipse.jgit.errors.CorruptObjectException;
-import org.eclipse.jgit.lib.ObjectChecker;
 import static dev.legate.server.repository.RepositoryRequest.PATH;
 import static dev.legate.server.repository.RepositoryRequest.READ;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -18,7 +15,6 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.attribute.FileTime;
 import java.time.Instant;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.IntConsumer;
@@ -32,10 +28,13 @@ import org.apache.commons.compress.archivers.zip.UnixStat;
 import org.apache.commons.compress.archivers.zip.ZipArchiveEntry;
 import org.apache.commons.compress.archivers.zip.ZipArchiveOutputStream;
 import org.apache.commons.compress.archivers.zip.ZipEncoding;
+import org.eclipse.jgit.errors.CorruptObjectException;
 import org.eclipse.jgit.lib.Constants;
 import org.eclipse.jgit.lib.FileMode;
+import org.eclipse.jgit.lib.ObjectChecker;
 import org.eclipse.jgit.lib.ObjectId;
 import org.eclipse.jgit.revwalk.RevCommit;
+import org.eclipse.jgit.treewalk.CanonicalTreeParser;
 import org.eclipse.jgit.treewalk.TreeWalk;
 import org.jspecify.annotations.Nullable;
 
@@ -174,7 +173,9 @@ final class ArchiveRoutes {
     try {
       new ObjectChecker()
           .checkPathSegment(
-              walk.getRawPath(), walk.getTree(0, CanonicalTreeParser.class).getNameOffset(), walk.getPathLength());
+              walk.getRawPath(),
+              walk.getTree(0, CanonicalTreeParser.class).getNameOffset(),
+              walk.getPathLength());
     } catch (CorruptObjectException e) {
       throw HttpError.invalid(
           "%s cannot be archived: %s".formatted(walk.getPathString(), e.getMessage()));

@@ -1,6 +1,5 @@
 package dev.legate.server.repository;
 
-import dev.legate.core.release.AssetNames;
 import static com.google.common.base.Strings.nullToEmpty;
 import static dev.legate.server.repository.RepositoryRequest.PATH;
 import static dev.legate.server.repository.RepositoryRequest.READ;
@@ -13,6 +12,7 @@ import dev.legate.core.proto.CommandResult;
 import dev.legate.core.proto.Release;
 import dev.legate.core.proto.ReleaseAsset;
 import dev.legate.core.proto.ReviewCommand;
+import dev.legate.core.release.AssetNames;
 import dev.legate.core.release.FieldStamps;
 import dev.legate.core.release.ReleaseAssets;
 import dev.legate.core.release.Releases;
@@ -52,7 +52,8 @@ record AssetRoutes(ReviewStore store, LfsService lfs) {
     return new ReleaseAssets(request.view()).getUniqueName(asset);
   }
 
-  private static ObjectNode renderAsset(RepositoryRequest request, Release release, ReleaseAsset asset, String name) {
+  private static ObjectNode renderAsset(
+      RepositoryRequest request, Release release, ReleaseAsset asset, String name) {
     RequestContext context = request.context();
     context.task().getWorkingSet().reserveResult(HEAP_BYTES_PER_ASSET);
     return Json.object()
@@ -151,13 +152,15 @@ record AssetRoutes(ReviewStore store, LfsService lfs) {
   /** Keeps the namesakes of {@code asset} from inheriting its name. No client sees a change. */
   private void storeUniqueNames(RepositoryRequest request, ReleaseAsset asset) {
     RequestContext context = request.context();
-    for (ReleaseAsset other : new ReleaseAssets(request.view()).streamNamesakes(asset).skip(1).toList()) {
+    for (ReleaseAsset other :
+        new ReleaseAssets(request.view()).streamNamesakes(asset).skip(1).toList()) {
       if (other.getId() != asset.getId()) {
         var _ =
             store.execute(
                 context.access(),
                 ReviewCommand.newBuilder()
-                    .setPutAsset(markEdits(other, other.toBuilder().setName(getUniqueName(request, other)))),
+                    .setPutAsset(
+                        markEdits(other, other.toBuilder().setName(getUniqueName(request, other)))),
                 context.requestId() + "/name/" + other.getId());
       }
     }
@@ -178,8 +181,10 @@ record AssetRoutes(ReviewStore store, LfsService lfs) {
         access.projectId(),
         snapshot -> {
           ReleaseAssets assets = new ReleaseAssets(snapshot.project());
-          ReleaseAsset stored = assets.findAsset(result.getReviews(0).getCreatedIds(0)).orElseThrow();
-          return renderAsset(request, requireRelease(request, stored), stored, assets.getUniqueName(stored));
+          ReleaseAsset stored =
+              assets.findAsset(result.getReviews(0).getCreatedIds(0)).orElseThrow();
+          return renderAsset(
+              request, requireRelease(request, stored), stored, assets.getUniqueName(stored));
         });
   }
 

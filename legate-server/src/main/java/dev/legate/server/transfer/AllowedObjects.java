@@ -14,8 +14,8 @@ import org.eclipse.jgit.lib.ObjectId;
 
 /**
  * The malformed or dangerous objects that pushes may contain, like Git's {@code fsck.skipList}.
- * Each is a setting of the site where it was allowed, and counts in all projects. Other sites
- * do not check the objects that they receive from it.
+ * Each is a setting of the site where it was allowed, and counts in all projects. Other sites do
+ * not check the objects that they receive from it.
  */
 public final class AllowedObjects {
   private static final String PATH = "/api/legate/v1/allowed-objects";

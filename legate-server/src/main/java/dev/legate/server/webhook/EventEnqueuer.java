@@ -1,7 +1,5 @@
 package dev.legate.server.webhook;
 
-import dev.legate.core.stream.LoggedRecord;
-import java.util.function.Predicate;
 import static dev.legate.core.RefusedException.requireAccepted;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -19,6 +17,7 @@ import dev.legate.core.proto.Project;
 import dev.legate.core.proto.ProjectRecord;
 import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.stream.LogView;
+import dev.legate.core.stream.LoggedRecord;
 import dev.legate.server.auth.Catalog;
 import dev.legate.server.catalog.GitHubJson;
 import dev.legate.server.catalog.ProjectStatisticsReader;
@@ -31,6 +30,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Predicate;
 import org.eclipse.jgit.lib.Repository;
 
 /** Turns the records behind a hook's cursor into deliveries. */
@@ -83,7 +83,9 @@ final class EventEnqueuer {
       if (hook.getTargetId() != project.getId()
           && cursor.getTransferVersion() < project.getTransferVersion()) {
         // The project may have returned, with records that belong to another owner.
-        skipTo(cursor, findPositionAfter(log, logged -> ProjectTransfers.isAppliedBefore(project, logged)));
+        skipTo(
+            cursor,
+            findPositionAfter(log, logged -> ProjectTransfers.isAppliedBefore(project, logged)));
         cursor.setTransferVersion(project.getTransferVersion());
       }
       if (!cursor.hasProcessed()) {

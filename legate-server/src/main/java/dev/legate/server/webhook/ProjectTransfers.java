@@ -36,7 +36,9 @@ final class ProjectTransfers {
             .isPresent();
   }
 
-  /** Returns the time of the latest transfer, for rebuilt records, which have no catalog version. */
+  /**
+   * Returns the time of the latest transfer, for rebuilt records, which have no catalog version.
+   */
   static Optional<Long> findTimeMillis(CatalogView catalog, Project project) {
     return catalog.listRevocationsAfter(project.getId(), project.getTransferVersion() - 1).stream()
         .filter(transfer -> transfer.getCatalogVersion() == project.getTransferVersion())

@@ -1,6 +1,5 @@
 package dev.legate.server.webhook;
 
-import dev.legate.core.proto.RefHistoryEntry;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.node.ArrayNode;
@@ -13,6 +12,7 @@ import dev.legate.core.proto.Change;
 import dev.legate.core.proto.Project;
 import dev.legate.core.proto.ProjectRecord;
 import dev.legate.core.proto.RefChange;
+import dev.legate.core.proto.RefHistoryEntry;
 import dev.legate.core.ref.RefNames;
 import dev.legate.core.ref.RefView;
 import dev.legate.server.browse.CommitInfo;

@@ -1,7 +1,5 @@
 package dev.legate.server.webhook;
 
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
 import static dev.legate.core.ProjectView.CATALOG_ID;
 import static dev.legate.core.RefusedException.requireAccepted;
 
@@ -16,7 +14,6 @@ import dev.legate.core.proto.Actor;
 import dev.legate.core.proto.Command;
 import dev.legate.core.proto.CommandResult;
 import dev.legate.core.proto.Refusal.Code;
-import dev.legate.core.proto.SiteState;
 import dev.legate.federation.Federation;
 import dev.legate.server.auth.Catalog;
 import dev.legate.server.auth.Permission;
@@ -33,6 +30,8 @@ import java.util.Optional;
 import java.util.UUID;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Manages this site's hooks. The methods for deliveries run on a node that holds the project. */
 public final class WebhookService {

@@ -1,17 +1,16 @@
 package dev.legate.server.archive;
 
-import dev.legate.core.RefusedException;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.base.Splitter;
+import dev.legate.core.RefusedException;
 import dev.legate.server.ScratchRepository;
 import dev.legate.server.ScratchRepository.TestFile;
 import dev.legate.server.merge.threeway.ExportFilter;
-import dev.legate.testsupport.ExpectedFailure;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;

@@ -1,6 +1,5 @@
 package dev.legate.server.audit;
 
-import dev.legate.core.stream.ArrivalStamp;
 import static dev.legate.core.ProjectView.CATALOG_ID;
 import static dev.legate.core.RefusedException.requireAccepted;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -20,6 +19,7 @@ import dev.legate.core.proto.Project;
 import dev.legate.core.proto.ProjectRecord;
 import dev.legate.core.proto.Revocation;
 import dev.legate.core.proto.UpdateAccount;
+import dev.legate.core.stream.ArrivalStamp;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -34,12 +34,14 @@ class RevokedWritesTest {
 
   @Test
   void flagsWriteAfterSuspension() {
-    assertThat(listFlagsOfWrite(Duration.ZERO, /* versionsBeforeArrival= */ 1)).containsExactly("user_suspended");
+    assertThat(listFlagsOfWrite(Duration.ZERO, /* versionsBeforeArrival= */ 1))
+        .containsExactly("user_suspended");
   }
 
   @Test
   void flagsWriteAfterSuspensionThatAFastClockStamped() {
-    assertThat(listFlagsOfWrite(Duration.ofMinutes(10), /* versionsBeforeArrival= */ 1)).containsExactly("user_suspended");
+    assertThat(listFlagsOfWrite(Duration.ofMinutes(10), /* versionsBeforeArrival= */ 1))
+        .containsExactly("user_suspended");
   }
 
   @Test

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.legate.server.ScratchRepository;
 import dev.legate.server.ScratchRepository.TestFile;
-import dev.legate.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;

@@ -1,9 +1,5 @@
 package dev.legate.storage.ingest;
 
-import org.eclipse.jgit.revwalk.RevCommit;
-import org.eclipse.jgit.revwalk.RevWalk;
-import java.util.Arrays;
-import java.util.function.Predicate;
 import static org.eclipse.jgit.lib.Constants.OBJECT_ID_LENGTH;
 import static org.eclipse.jgit.lib.Constants.OBJ_BAD;
 import static org.eclipse.jgit.lib.Constants.OBJ_COMMIT;
@@ -17,17 +13,21 @@ import dev.legate.storage.pack.TieredObjectReader;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.eclipse.jgit.lib.AnyObjectId;
 import org.eclipse.jgit.lib.Constants;
 import org.eclipse.jgit.lib.ObjectId;
 import org.eclipse.jgit.lib.ObjectLoader;
 import org.eclipse.jgit.lib.ObjectReader;
+import org.eclipse.jgit.revwalk.RevCommit;
+import org.eclipse.jgit.revwalk.RevWalk;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -111,7 +111,10 @@ public final class ConnectivityCheck implements PackReceiver.ObjectListener, Aut
       }
     }
     markImplied(external, store);
-    if (external.stream().filter(index -> referents.records.getInt(index, IMPLIED_FIELD) == 0).count() >= MIN_COUNT_FOR_WALK) {
+    if (external.stream()
+            .filter(index -> referents.records.getInt(index, IMPLIED_FIELD) == 0)
+            .count()
+        >= MIN_COUNT_FOR_WALK) {
       markAncestorsImplied(external, store);
     }
     List<ObjectId> requiredIds = new ArrayList<>();

@@ -1,14 +1,14 @@
 package dev.legate.storage.ingest;
 
-import com.google.common.collect.ImmutableSet;
-import static org.eclipse.jgit.lib.Constants.OBJ_COMMIT;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.eclipse.jgit.lib.Constants.OBJECT_ID_LENGTH;
 import static org.eclipse.jgit.lib.Constants.OBJ_BLOB;
+import static org.eclipse.jgit.lib.Constants.OBJ_COMMIT;
 import static org.eclipse.jgit.lib.Constants.OBJ_TREE;
 
 import com.google.common.base.Ascii;
 import com.google.common.base.CharMatcher;
+import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Sets;
 import dev.legate.core.RefusedException;
 import dev.legate.core.proto.Refusal.Code;
@@ -230,6 +230,7 @@ final class ObjectValidator {
             .formatted(
                 Constants.typeString(type),
                 id.name(),
-                Ascii.truncate(CharMatcher.javaIsoControl().replaceFrom(reason, '?'), 500, "..."), advice));
+                Ascii.truncate(CharMatcher.javaIsoControl().replaceFrom(reason, '?'), 500, "..."),
+                advice));
   }
 }

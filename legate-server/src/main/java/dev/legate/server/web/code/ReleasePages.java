@@ -70,7 +70,11 @@ public record ReleasePages(PageRenderer pages) {
                         .filter(release -> isVisible(request, release))
                         .isPresent())
             .orElseThrow(() -> HttpError.notFound("This release has no such file"));
-    LfsService.sendAttachment(request, project, asset.getSha256(), new ReleaseAssets(project.view()).getUniqueName(asset));
+    LfsService.sendAttachment(
+        request,
+        project,
+        asset.getSha256(),
+        new ReleaseAssets(project.view()).getUniqueName(asset));
   }
 
   /** Links carry the ID, because an upload at another site can take over the name. */
