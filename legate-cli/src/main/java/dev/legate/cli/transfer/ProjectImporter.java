@@ -18,7 +18,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.SortedMap;
 import java.util.function.Consumer;
 
 /**
@@ -84,10 +83,7 @@ record ProjectImporter(RestClient api, GitProcess git, HostNumbers numbers, Opti
     String targetUrl = git.formatRemoteUrl(source.project());
     Mirror mirror = Mirror.open(git, getPath(source, ".git"), source, targetUrl);
     // The source may have changed since it was listed, and a fetch does not update HEAD.
-    SortedMap<String, String> fetched = mirror.listRefs().idsByName();
-    Optional<String> headId = advertised.headTarget().map(fetched::get).or(advertised::headId);
-    ImportPlan plan =
-        ImportPlan.create(new RemoteRefs(fetched, headId, advertised.headTarget()), options);
+    ImportPlan plan = ImportPlan.create(mirror.listRefs().withHeadOf(advertised), options);
     if (!target.idsByName().isEmpty() && !mirror.hasAnyObject(target.idsByName().values())) {
       throw new CommandException(
           "the project exists, and none of its refs is part of the source's history");

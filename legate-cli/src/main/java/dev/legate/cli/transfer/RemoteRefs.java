@@ -52,6 +52,11 @@ record RemoteRefs(
     return parse(listing.toString());
   }
 
+  RemoteRefs withHeadOf(RemoteRefs other) {
+    return new RemoteRefs(
+        idsByName, other.headTarget.map(idsByName::get).or(other::headId), other.headTarget);
+  }
+
   /** Parses the output of {@code git ls-remote --symref}. */
   static RemoteRefs parse(String listing) {
     SortedMap<String, String> idsByName = new TreeMap<>();

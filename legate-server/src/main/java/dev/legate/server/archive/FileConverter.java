@@ -85,7 +85,8 @@ public final class FileConverter {
     if (conversions.crlf() && (!conversions.detectsText() || CrlfOutputStream.isLfText(blob))) {
       source = convertLineEndings(source);
     }
-    if (!TextEncoding.isUtf8(conversions.encoding())) {
+    // Git leaves a file that is not UTF-8 as it is.
+    if (!TextEncoding.isUtf8(conversions.encoding()) && TextEncoding.isUtf8Text(blob)) {
       Optional<TextEncoding> encoding = TextEncoding.findByName(conversions.encoding());
       if (encoding.isEmpty() || !encoding.get().canEncode(blob)) {
         throw createRefusal(

@@ -41,13 +41,20 @@ record TextEncoding(Charset charset, CharMatcher mismatches) {
     return BY_NAME.keySet();
   }
 
+  static boolean isUtf8Text(ObjectLoader blob) throws IOException {
+    return hasOnlyChars(blob, _ -> true);
+  }
+
   /** Returns whether {@code blob} is UTF-8, and each of its characters gets iconv's code. */
   boolean canEncode(ObjectLoader blob) throws IOException {
-    IntPredicate isEncodable = newCharFilter();
+    return hasOnlyChars(blob, newCharFilter());
+  }
+
+  private static boolean hasOnlyChars(ObjectLoader blob, IntPredicate filter) throws IOException {
     char[] buffer = new char[BUFFER_LENGTH];
     try (var reader = new InputStreamReader(blob.openStream(), UTF_8.newDecoder())) {
       for (int length = reader.read(buffer); length >= 0; length = reader.read(buffer)) {
-        if (!new String(buffer, 0, length).chars().allMatch(isEncodable)) {
+        if (!new String(buffer, 0, length).chars().allMatch(filter)) {
           return false;
         }
       }

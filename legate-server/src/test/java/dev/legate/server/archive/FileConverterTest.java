@@ -43,7 +43,7 @@ class FileConverterTest {
           + "| working-tree-encoding=UTF-16| working-tree-encoding=utf-16le"
           + "| working-tree-encoding=UTF-16LE-BOM| working-tree-encoding=UTF-32"
           + "| working-tree-encoding=UCS-2| working-tree-encoding=UCS-2BE"
-          + "| working-tree-encoding=ISO-8859-1| working-tree-encoding=unknown";
+          + "| working-tree-encoding=ISO-8859-1| working-tree-encoding=UTF-32BE";
   private static final String CONTENT_PARTS =
       "|text|\n|\n|\n|\r\n|\r|\0|\1|\32|\t| |$ |$Id$|$Id: old $|$Id: a b $|$Id: |$Format:%h%n$"
           + "|$Format:|\303\251|\342\202\254|\351|"
@@ -172,7 +172,14 @@ class FileConverterTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"IBM-1047, text", "UTF-7, a+b", "UCS-2, \ud83d\ude00", "GBK, €", "CP932, «"})
+  @CsvSource({
+    "IBM-1047, text",
+    "unknown, text",
+    "UTF-7, a+b",
+    "UCS-2, \ud83d\ude00",
+    "GBK, €",
+    "CP932, «"
+  })
   void refusesFileThatItCannotEncodeAsIconvDoes(String name, String text) throws IOException {
     ObjectId commitId = insertEncodedFile(name, text);
 

@@ -66,6 +66,7 @@ class BlameComparisonTest {
   void blamesOneSideOfAMoveInLargeFile(@TempDir Path directory) throws IOException {
     try (ScratchRepository repository = new ScratchRepository(directory)) {
       ObjectId commitId = insertMovedLine(repository, 33_000);
+      repository.inserter().flush();
 
       assertThat(new BrowseService().blameFile(repository.repository(), commitId, "file"))
           .filteredOn(range -> range.commit().id().equals(commitId))
