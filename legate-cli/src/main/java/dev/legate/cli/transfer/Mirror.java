@@ -39,6 +39,10 @@ final class Mirror {
   static Mirror open(GitProcess parent, Path directory, Source source, String targetUrl)
       throws IOException {
     GitProcess git = parent.inDirectory(directory);
+    // Objects that were borrowed from a local source may be gone, and borrowing again is cheap.
+    if (Files.exists(directory.resolve("objects/info/alternates"))) {
+      Disk.deleteRecursively(directory);
+    }
     if (Files.isDirectory(directory)) {
       git.run("remote", "set-url", "--", "origin", source.location());
       git.runRemote("fetch", "--quiet", "--prune", "--update-shallow", "origin");

@@ -54,7 +54,9 @@ record RemoteRefs(
 
   RemoteRefs withHeadOf(RemoteRefs other) {
     return new RemoteRefs(
-        idsByName, other.headTarget.map(idsByName::get).or(other::headId), other.headTarget);
+        idsByName,
+        other.headTarget.map(name -> idsByName.get(name)).or(other::headId),
+        other.headTarget);
   }
 
   /** Parses the output of {@code git ls-remote --symref}. */

@@ -74,7 +74,7 @@ class FileConverterTest {
     files.put("link", new TestFile("$Id$", FileMode.TYPE_SYMLINK));
     files.put(".gitattributes", new TestFile(attributes.toString()));
 
-    assertSameAsGit(repository.insertCommit(files));
+    assertSameAsGit(repository.insertCommit(files), /* mayRefuseWhereGitFails= */ true);
   }
 
   @ParameterizedTest
@@ -266,6 +266,11 @@ class FileConverterTest {
   }
 
   private void assertSameAsGit(ObjectId commitId) throws IOException {
+    assertSameAsGit(commitId, /* mayRefuseWhereGitFails= */ false);
+  }
+
+  private void assertSameAsGit(ObjectId commitId, boolean mayRefuseWhereGitFails)
+      throws IOException {
     Map<String, String> expected = readGitArchive(commitId);
     RevCommit commit = repository.repository().parseCommit(commitId);
     var converter = new FileConverter(repository.repository(), commit);
@@ -274,7 +279,24 @@ class FileConverterTest {
       walk.addTree(commit.getTree());
       while (walk.next()) {
         ExportFilter.Conversions conversions = filter.getConversions(walk);
-        FileConverter.Content content = converter.convertFile(walk, conversions);
+        FileConverter.Content content;
+        try {
+          content = converter.convertFile(walk, conversions);
+        } catch (RefusedException e) {
+          if (!mayRefuseWhereGitFails) {
+            throw e;
+          }
+          // Where iconv fails, Git prints an error and omits the encoding.
+          content =
+              converter.convertFile(
+                  walk,
+                  new ExportFilter.Conversions(
+                      conversions.ident(),
+                      conversions.crlf(),
+                      conversions.detectsText(),
+                      "",
+                      conversions.exportSubst()));
+        }
         var actual = new ByteArrayOutputStream();
         content.copyTo(actual);
         assertThat(actual.toString(ISO_8859_1))

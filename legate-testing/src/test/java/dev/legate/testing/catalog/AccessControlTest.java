@@ -302,7 +302,8 @@ class AccessControlTest {
                         .getAllPages(
                             "/api/legate/v1/audit-log?flagged=true&per_page=1&actor=" + bob.login())
                         .findValuesAsText("project"))
-                .containsExactlyInAnyOrder(project.fullName(), project.fullName(), internal.fullName()));
+                .containsExactlyInAnyOrder(
+                    project.fullName(), project.fullName(), internal.fullName()));
     assertThat(
             WebSession.signIn(replica.url(), cluster.admin().token())
                 .get("/-/audit?flagged=true")

@@ -12,7 +12,6 @@ import dev.legate.testing.client.StockGit;
 import dev.legate.testing.client.WebSession;
 import dev.legate.testing.cluster.TestCluster;
 import dev.legate.testing.cluster.TestProject;
-import dev.legate.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -249,7 +248,9 @@ class ClientAnswersTest {
       assertThat(sites.get(index).get(path).path("assets").findValuesAsText("name"))
           .containsAll(names);
       assertThat(
-              browser.get("/" + project.fullName() + "/releases/download/v1/" + names.get(index)).body())
+              browser
+                  .get("/" + project.fullName() + "/releases/download/v1/" + names.get(index))
+                  .body())
           .contains(sites.get(index).baseUrl().toString());
     }
 
@@ -371,9 +372,7 @@ class ClientAnswersTest {
     fixture.push(fixture.primary, "HEAD:refs/heads/inexact");
 
     fixture.git.commitFile(
-        ".gitattributes",
-        "*.bat working-tree-encoding=IBM-1047\n",
-        "Use EBCDIC");
+        ".gitattributes", "*.bat working-tree-encoding=IBM-1047\n", "Use EBCDIC");
     fixture.push(fixture.primary, "HEAD:refs/heads/ebcdic");
 
     for (String path : List.of(project.apiPath("/tarball/"), project.apiPath("/zipball/"))) {

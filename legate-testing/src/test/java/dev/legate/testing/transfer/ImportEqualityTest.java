@@ -1,27 +1,17 @@
 package dev.legate.testing.transfer;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static dev.legate.testing.transfer.ImportFixture.assertFailed;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.common.collect.ObjectArrays;
 import com.google.common.hash.Hashing;
 import com.sun.net.httpserver.HttpServer;
-import dev.legate.cli.client.RestClient;
-import dev.legate.testing.client.ProcessResult;
 import dev.legate.testing.client.StockGit;
-import dev.legate.testing.client.WebSession;
-import dev.legate.testing.cluster.TestCluster;
-import dev.legate.testing.cluster.TestProject;
-import dev.legate.testing.cluster.TestSite;
-import dev.legate.testing.cluster.TestUser;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
@@ -120,14 +110,18 @@ class ImportEqualityTest {
     fixture.api.post("/api/v3/user/repos", Map.of("name", fixture.project.name()));
     source.run("push", "--no-verify", fixture.url, "main");
     Path hidden = Files.move(file, directory.resolve("hidden"));
-    assertFailed(fixture.runImport(), "1 LFS objects could not be read", file.getFileName().toString());
-    assertThat(fixture.runImport("--skip-lfs").requireSuccess().stderr()).contains("left out 1 LFS");
+    assertFailed(
+        fixture.runImport(), "1 LFS objects could not be read", file.getFileName().toString());
+    assertThat(fixture.runImport("--skip-lfs").requireSuccess().stderr())
+        .contains("left out 1 LFS");
 
     Files.move(hidden, file);
     fixture.assertImportsExactly();
 
     StockGit.clone(directory.resolve("clone"), fixture.url).run("lfs", "fetch", "origin", "main");
-    assertThat(fixture.runImport().requireSuccess().stderr()).contains("unchanged").doesNotContain("fetching");
+    assertThat(fixture.runImport().requireSuccess().stderr())
+        .contains("unchanged")
+        .doesNotContain("fetching");
   }
 
   @Test
@@ -160,7 +154,9 @@ class ImportEqualityTest {
     fixture.assertImportsExactly();
 
     Path export = directory.resolve("export");
-    fixture.runCli(fixture.user, "project", "export", fixture.project.fullName(), export.toString()).requireSuccess();
+    fixture
+        .runCli(fixture.user, "project", "export", fixture.project.fullName(), export.toString())
+        .requireSuccess();
     assertThat(export).isDirectoryRecursivelyContaining("glob:**/" + file.getFileName());
   }
 
@@ -171,7 +167,8 @@ class ImportEqualityTest {
     fixture.runImport().requireSuccess();
     assertThat(openReview("first")).isGreaterThan(30);
 
-    HttpServer oldHost = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    HttpServer oldHost =
+        HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
     oldHost.createContext(
         "/api/v3/repos/team/app/issues",
         exchange -> {
@@ -183,7 +180,8 @@ class ImportEqualityTest {
         });
     oldHost.start();
     try {
-      String option = "--issues-from=http://127.0.0.1:%d/api/v3".formatted(oldHost.getAddress().getPort());
+      String option =
+          "--issues-from=http://127.0.0.1:%d/api/v3".formatted(oldHost.getAddress().getPort());
       assertFailed(fixture.runImport(option), "401");
       fixture.environment.put("LEGATE_SOURCE_TOKEN", "old");
       fixture.runImport(option).requireSuccess();
@@ -209,6 +207,8 @@ class ImportEqualityTest {
     source.commitFile(".gitattributes", "*.bin filter=lfs -text\n", "Track binaries");
     source.commitFile("logo.bin", "large content", "Add a logo");
     String oid = Hashing.sha256().hashString("large content", UTF_8).toString();
-    return source.directory().resolve(".git/lfs/objects", oid.substring(0, 2), oid.substring(2, 4), oid);
+    return source
+        .directory()
+        .resolve(".git/lfs/objects", oid.substring(0, 2), oid.substring(2, 4), oid);
   }
 }

@@ -111,7 +111,9 @@ class ImportExportTest {
 
     assertThat(result.output()).contains(original.fullName()).doesNotContain(user.token());
     assertThat(workDirectory).isDirectoryNotContaining(Files::isDirectory);
-    assertThat(workDirectory.resolve(user.login() + "%2Fcopy.json")).content().doesNotContain(user.token());
+    assertThat(workDirectory.resolve(user.login() + "%2Fcopy.json"))
+        .content()
+        .doesNotContain(user.token());
     StockGit copy =
         StockGit.init(
             directory.resolve("copy"), site.remoteUrl(user, new TestProject(user.login(), "copy")));

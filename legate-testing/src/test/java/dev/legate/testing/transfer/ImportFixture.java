@@ -1,33 +1,22 @@
 package dev.legate.testing.transfer;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.ObjectArrays;
-import com.google.common.hash.Hashing;
-import com.sun.net.httpserver.HttpServer;
 import dev.legate.cli.client.RestClient;
 import dev.legate.testing.client.ProcessResult;
 import dev.legate.testing.client.StockGit;
-import dev.legate.testing.client.WebSession;
 import dev.legate.testing.cluster.TestCluster;
 import dev.legate.testing.cluster.TestProject;
 import dev.legate.testing.cluster.TestSite;
 import dev.legate.testing.cluster.TestUser;
-import java.io.IOException;
-import java.net.InetAddress;
-import java.net.InetSocketAddress;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
-import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 
-/** A source with one commit on main, in a directory with a space, and the project that it becomes. */
+/**
+ * A source with one commit on main, in a directory with a space, and the project that it becomes.
+ */
 final class ImportFixture {
   final TestCluster cluster = TestCluster.shared();
   final TestSite site = cluster.primary();
@@ -52,7 +41,11 @@ final class ImportFixture {
 
   ProcessResult runImport(TestUser importer, Path location, String... options) {
     String[] arguments = {
-      "project", "import", "--owner=" + user.login(), "--work-dir=" + directory.resolve("work dir"), location.toString()
+      "project",
+      "import",
+      "--owner=" + user.login(),
+      "--work-dir=" + directory.resolve("work dir"),
+      location.toString()
     };
     return runCli(importer, ObjectArrays.concat(arguments, options, String.class));
   }

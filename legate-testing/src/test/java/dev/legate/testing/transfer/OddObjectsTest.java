@@ -1,29 +1,18 @@
 package dev.legate.testing.transfer;
 
-import java.util.HexFormat;
-import java.io.ByteArrayOutputStream;
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static dev.legate.testing.transfer.ImportFixture.assertFailed;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.common.collect.ObjectArrays;
-import com.google.common.hash.Hashing;
-import com.sun.net.httpserver.HttpServer;
 import dev.legate.cli.client.RestClient;
-import dev.legate.testing.client.ProcessResult;
 import dev.legate.testing.client.StockGit;
 import dev.legate.testing.client.WebSession;
-import dev.legate.testing.cluster.TestCluster;
-import dev.legate.testing.cluster.TestProject;
-import dev.legate.testing.cluster.TestSite;
-import dev.legate.testing.cluster.TestUser;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
@@ -63,7 +52,8 @@ class OddObjectsTest {
       source.commitFile("README", "text\n".repeat(ids.size() + 1), "Replaced");
       String text =
           "tree %s\nparent %s\n%s\nOdd message\n"
-              .formatted(source.resolveRevision("HEAD^{tree}"), source.resolveRevision("HEAD~"), headers);
+              .formatted(
+                  source.resolveRevision("HEAD^{tree}"), source.resolveRevision("HEAD~"), headers);
       ids.add(writeObject("commit", text.getBytes(UTF_8)));
       source.run("update-ref", "refs/heads/odd", ids.getLast());
     }
@@ -74,15 +64,23 @@ class OddObjectsTest {
 
     for (String id : ids) {
       assertReadable(id);
-      assertThat(fixture.api.get(fixture.project.apiPath("/commits/" + id)).at("/commit/message").asText())
+      assertThat(
+              fixture
+                  .api
+                  .get(fixture.project.apiPath("/commits/" + id))
+                  .at("/commit/message")
+                  .asText())
           .startsWith("Odd message");
     }
     for (String method : List.of("merge", "squash", "rebase")) {
       source.run("push", fixture.url, "main:refs/heads/" + method, "odd:refs/heads/odd-" + method);
       String path =
           fixture.project.apiPath("/pulls/")
-              + fixture.api
-                  .post(fixture.project.apiPath("/pulls"), Map.of("title", "Odd", "head", "odd-" + method, "base", method))
+              + fixture
+                  .api
+                  .post(
+                      fixture.project.apiPath("/pulls"),
+                      Map.of("title", "Odd", "head", "odd-" + method, "base", method))
                   .path("number");
       assertThat(fixture.api.get(path + "/commits")).hasSameSizeAs(ids);
       fixture.api.put(path + "/merge", Map.of("merge_method", method));
@@ -91,7 +89,8 @@ class OddObjectsTest {
 
   @Test
   void importsDuplicateTreeEntriesOnceASiteAdministratorAllowsThem() throws IOException {
-    List<String> blobIds = List.of(writeObject("blob", new byte[] {'1'}), writeObject("blob", new byte[] {'2'}));
+    List<String> blobIds =
+        List.of(writeObject("blob", new byte[] {'1'}), writeObject("blob", new byte[] {'2'}));
     var entries = new ByteArrayOutputStream();
     for (String blobId : blobIds) {
       entries.write("100644 README\0".getBytes(UTF_8));
@@ -101,9 +100,12 @@ class OddObjectsTest {
     entries.write(HexFormat.of().parseHex(blobIds.getFirst()));
     String treeId = writeObject("tree", entries.toByteArray());
     String oddId = source.run("commit-tree", "-p", "HEAD", "-m", "Odd", treeId).stdout().strip();
-    String tipId = source.run("commit-tree", "-p", oddId, "-m", "Repair", "HEAD^{tree}").stdout().strip();
+    String tipId =
+        source.run("commit-tree", "-p", oddId, "-m", "Repair", "HEAD^{tree}").stdout().strip();
     source.run("update-ref", "HEAD", tipId);
-    String option = "--allow-objects=" + Files.writeString(directory.resolve("skip"), "# Old\r\n" + treeId + "\r\n");
+    String option =
+        "--allow-objects="
+            + Files.writeString(directory.resolve("skip"), "# Old\r\n" + treeId + "\r\n");
 
     assertFailed(fixture.runImport(), "invalid tree " + treeId, "administrator can allow");
     assertFailed(fixture.runImport(option), "403");
@@ -111,27 +113,39 @@ class OddObjectsTest {
 
     fixture.cluster.awaitConvergence();
     StockGit clone =
-        StockGit.clone(directory.resolve("clone"), fixture.cluster.replica().remoteUrl(fixture.user, fixture.project));
+        StockGit.clone(
+            directory.resolve("clone"),
+            fixture.cluster.replica().remoteUrl(fixture.user, fixture.project));
     blobIds.forEach(id -> clone.run("cat-file", "-e", id));
     assertReadable(oddId);
     RestClient admin = fixture.site.api(fixture.cluster.admin());
     String path = "/api/legate/v1/allowed-objects";
     assertThat(admin.get(path).findValuesAsText("objectId")).contains(treeId);
     admin.delete(path + "/" + treeId);
-    String otherUrl = fixture.site.remoteUrl(fixture.user, fixture.cluster.createProject(fixture.user));
+    String otherUrl =
+        fixture.site.remoteUrl(fixture.user, fixture.cluster.createProject(fixture.user));
     assertThat(source.tryRun("push", otherUrl, "main").stderr()).contains("invalid tree " + treeId);
   }
 
   private void assertReadable(String commitId) {
-    for (String path : List.of("/commits/", "/git/commits/", "/commits?sha=", "/compare/main...", "/tarball/")) {
+    for (String path :
+        List.of("/commits/", "/git/commits/", "/commits?sha=", "/compare/main...", "/tarball/")) {
       fixture.api.send("GET", fixture.project.apiPath(path + commitId), null).requireSuccess();
     }
-    fixture.api
-        .send("GET", fixture.project.apiPath("/commits/" + commitId), null, Map.of("Accept", "application/vnd.github.patch"))
+    fixture
+        .api
+        .send(
+            "GET",
+            fixture.project.apiPath("/commits/" + commitId),
+            null,
+            Map.of("Accept", "application/vnd.github.patch"))
         .requireSuccess();
     WebSession browser = WebSession.signIn(fixture.site.url(), fixture.user.token());
     for (String path : List.of("/commit/%s", "/commits/%s", "/tree/%s", "/blame/%s/README")) {
-      assertThat(browser.get("/" + fixture.project.fullName() + path.replace("%s", commitId)).statusCode())
+      assertThat(
+              browser
+                  .get("/" + fixture.project.fullName() + path.replace("%s", commitId))
+                  .statusCode())
           .as(path)
           .isEqualTo(200);
     }
@@ -139,6 +153,9 @@ class OddObjectsTest {
 
   private String writeObject(String type, byte[] content) throws IOException {
     Path file = Files.write(directory.resolve("object"), content);
-    return source.run("hash-object", "-w", "--literally", "-t", type, file.toString()).stdout().strip();
+    return source
+        .run("hash-object", "-w", "--literally", "-t", type, file.toString())
+        .stdout()
+        .strip();
   }
 }
