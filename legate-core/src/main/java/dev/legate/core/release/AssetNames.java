@@ -16,13 +16,16 @@ public final class AssetNames {
 
   /**
    * Returns the name that GitHub would store, which {@code gh release upload --clobber} looks for.
-   * Unlike GitHub, it keeps the characters outside ASCII.
+   * Unlike GitHub, it keeps a name that has characters outside ASCII.
    */
   public static String normalizeName(String name) {
     // Clients save an asset under its name.
     if (CharMatcher.anyOf("/\\").or(CharMatcher.javaIsoControl()).matchesAnyOf(name)
         || SEPARATORS.matchesAllOf(name)) {
       throw new RefusedException(Code.INVALID, "name must be a file name without a directory");
+    }
+    if (!CharMatcher.ascii().matchesAllOf(name)) {
+      return name;
     }
     String normalized =
         SEPARATORS.trimAndCollapseFrom(name.startsWith(".") ? "default" + name : name, '.');

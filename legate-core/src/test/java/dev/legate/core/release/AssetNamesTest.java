@@ -16,7 +16,7 @@ class AssetNamesTest {
     "SHA256SUMS, SHA256SUMS",
     ".env, default.env",
     "(notes), default.notes",
-    "説明 書.pdf, 説明.書.pdf"
+    "説明 書.pdf, 説明 書.pdf"
   })
   void normalizesName(String name, String expected) {
     assertThat(AssetNames.normalizeName(name)).isEqualTo(expected);
