@@ -411,6 +411,44 @@ paths:
             application/json:
               schema: {type: array, items: {$ref: "#/components/schemas/NumberReserve"}}
         default: {$ref: "#/components/responses/Error"}
+  /repos/{owner}/{repo}/former-names:
+    parameters:
+      - $ref: "#/components/parameters/owner"
+      - $ref: "#/components/parameters/repo"
+    get:
+      operationId: listFormerNames
+      summary: List the reserved names that the project had before a rename or a transfer
+      tags: [Projects]
+      x-access: admin
+      responses:
+        "200":
+          description: OK
+          content:
+            application/json:
+              schema:
+                type: array
+                items:
+                  type: object
+                  required: [owner, name]
+                  properties:
+                    owner: {type: string}
+                    name: {type: string}
+        default: {$ref: "#/components/responses/Error"}
+  /repos/{owner}/{repo}/former-names/{former_owner}/{former_name}:
+    parameters:
+      - $ref: "#/components/parameters/owner"
+      - $ref: "#/components/parameters/repo"
+      - {name: former_owner, in: path, required: true, schema: {type: string}}
+      - {name: former_name, in: path, required: true, schema: {type: string}}
+    delete:
+      operationId: releaseFormerName
+      summary: Let another project take a former name
+      tags: [Projects]
+      x-access: admin
+      responses:
+        "204":
+          description: Done
+        default: {$ref: "#/components/responses/Error"}
   /repos/{owner}/{repo}/purges:
     parameters:
       - $ref: "#/components/parameters/owner"

@@ -1,7 +1,10 @@
+@import dev.legate.core.proto.FormerName
 @import dev.legate.core.proto.Project
 @import dev.legate.server.web.page.Page
 @import dev.legate.server.web.project.SettingsPages
+@import java.util.List
 @param Page page
+@param List<FormerName> formerNames
 !{String url = page.projectUrl() + "/settings";}
 !{boolean active = page.access().project().getLifecycle() == Project.Lifecycle.ACTIVE;}
 !{boolean deleting = page.access().project().getLifecycle() == Project.Lifecycle.DELETING;}
@@ -15,6 +18,18 @@
       @template.ui.unsaved()
     </div>
   `)
+  @for(FormerName name : formerNames)
+    !{String fullName = name.getOwnerLogin() + "/" + name.getName();}
+    @template.ui.form(page = page, action = url + "/former-names/release", layout = "card card-body row", requiredSite = page.primary(), content = @`
+      <input type="hidden" data-key name="former_owner" value="${name.getOwnerLogin()}">
+      <input type="hidden" data-key name="former_name" value="${name.getName()}">
+      <div class="grow">
+        <h2>Former name ${fullName}</h2>
+        <p class="muted">Clones and links with this name reach this project, and no other project can take it.</p>
+      </div>
+      <button class="button danger" data-confirm="Release ${fullName}? Clones that use it will fail, or push to the next project with that name.">Release name</button>
+    `)
+  @endfor
   @template.ui.form(page = page, action = url + (active ? "/archive" : "/unarchive"), layout = "card card-body row", requiredSite = page.primary(), content = @`
     <div class="grow">
       <h2>Archive</h2>

@@ -90,6 +90,10 @@ async function submitForm(form, submitter) {
     acceptOmission(submitter);
   }
   document.dispatchEvent(new Event("form-accepted"));
+  if (response.status === 202) {
+    // The change has not reached the sites that the text names.
+    alert(await response.text());
+  }
   const region = form.closest("[data-region]");
   const nextUrl = response.headers.get("Location");
   if (nextUrl === null) {

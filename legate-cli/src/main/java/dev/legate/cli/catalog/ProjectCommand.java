@@ -84,13 +84,29 @@ public final class ProjectCommand {
 
   @Command(
       name = "rename",
-      description = "Rename a project. The old name works until another project takes it.")
+      description = "Rename a project. The old name keeps working until it is released.")
   void renameProject(
       @Mixin ClientOptions options,
       @Parameters(paramLabel = NAME_LABEL) String fullName,
       @Parameters(paramLabel = "NEW_NAME") String newName) {
     JsonNode project = updateProject(options, fullName, Map.of("name", newName));
     options.printResult(project, "Renamed to " + project.path("full_name").asText());
+  }
+
+  @Command(
+      name = "release-name",
+      description =
+          "Let another project take a former name. Clones that use it no longer reach this one.")
+  void releaseFormerName(
+      @Mixin ClientOptions options, @Parameters(paramLabel = "OWNER/FORMER_NAME") String fullName) {
+    RestClient client = options.createClient();
+    ProjectName name = ProjectName.parse(fullName);
+    String currentName = client.get(name.toApiPath()).path("full_name").asText();
+    options.printResult(
+        client.delete(
+            "/api/legate/v1/repos/%s/former-names/%s/%s"
+                .formatted(currentName, encode(name.owner()), encode(name.name()))),
+        "Released %s, a former name of %s".formatted(fullName, currentName));
   }
 
   @Command(name = "archive", description = "Make a project read-only at every site.")

@@ -91,6 +91,9 @@ public final class ClientOptions {
       printJson(response);
     } else {
       getOut().println(summary);
+      if (response.has("lacking_sites")) {
+        getErr().println(response.path("message").asText());
+      }
     }
   }
 

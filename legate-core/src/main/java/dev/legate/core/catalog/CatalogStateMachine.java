@@ -10,6 +10,7 @@ import dev.legate.core.proto.CatalogChange;
 import dev.legate.core.proto.CatalogCommand;
 import dev.legate.core.proto.CatalogCommand.KindCase;
 import dev.legate.core.proto.Refusal.Code;
+import java.util.List;
 
 /** Evaluates catalog commands and applies catalog changes at every site. */
 public final class CatalogStateMachine {
@@ -40,6 +41,7 @@ public final class CatalogStateMachine {
     if (context.view().isPrimary() && CREDENTIAL_KINDS.contains(command.getKindCase())) {
       credentials.adoptProvisionalCredentials();
     }
+    List<CatalogChange> storedTargets = ConcurrentEdits.readTargets(transaction.catalog(), command);
     switch (command.getKindCase()) {
       case ADOPT_CREDENTIALS -> credentials.adoptProvisionalCredentials();
       case CREATE_FIRST_ADMIN -> accounts.createFirstAdmin(command.getCreateFirstAdmin());
@@ -62,8 +64,14 @@ public final class CatalogStateMachine {
       case CREATE_PROJECT -> projects.createProject(command.getCreateProject());
       case UPDATE_PROJECT -> projects.updateProject(command.getUpdateProject());
       case PUT_GRANT -> projects.putGrant(command.getPutGrant());
+      case RELEASE_FORMER_NAME ->
+          FormerNames.releaseName(transaction, command.getReleaseFormerName());
       case KIND_NOT_SET -> throw new RefusedException(Code.INVALID, "unknown catalog command");
     }
+    ConcurrentEdits.requireExpectedValues(
+        command.getExpectedList(),
+        storedTargets,
+        ConcurrentEdits.readTargets(transaction.catalog(), command));
   }
 
   public static void apply(ChangeContext context, CatalogChange change) {

@@ -52,9 +52,7 @@ final class CatalogTables {
   /** Keyed by (user or team ID, catalog version, resource ID[, ID of the team that was left]). */
   static final Table<Revocation> REVOCATIONS = Table.ofMessages(0x53, Revocation.parser());
 
-  /**
-   * The names that projects had before a rename or a transfer, until another project takes them.
-   */
+  /** See {@link FormerNames}. */
   static final Table<Long> PROJECT_IDS_BY_FORMER_NAME = Table.ofLongs(0x57);
 
   /** Keyed by (spec_version, project ID). Omits projects that have not changed since format 5. */

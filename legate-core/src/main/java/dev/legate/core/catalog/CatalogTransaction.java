@@ -3,7 +3,6 @@ package dev.legate.core.catalog;
 import dev.legate.core.CommandContext;
 import dev.legate.core.RefusedException;
 import dev.legate.core.proto.CatalogChange;
-import dev.legate.core.proto.CatalogResult;
 import dev.legate.core.proto.Change;
 import dev.legate.core.proto.Refusal.Code;
 import java.util.List;
@@ -23,7 +22,7 @@ record CatalogTransaction(CommandContext context, CatalogView catalog) {
   /** Allocates the ID of a new entity and reports it as the command's result. */
   long allocateId() {
     long id = context.allocateId();
-    context.result().setCatalog(CatalogResult.newBuilder().setId(id));
+    context.result().getCatalogBuilder().setId(id);
     return id;
   }
 
@@ -32,6 +31,9 @@ record CatalogTransaction(CommandContext context, CatalogView catalog) {
   }
 
   void put(CatalogChange.Builder entity) {
+    if (Revocations.reducesAccess(catalog, entity.build())) {
+      context.result().getCatalogBuilder().setRevocation(true);
+    }
     context.emit(Change.newBuilder().setCatalog(entity));
   }
 

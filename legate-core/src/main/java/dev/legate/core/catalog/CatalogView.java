@@ -10,6 +10,7 @@ import dev.legate.core.kv.ScanOrder;
 import dev.legate.core.kv.Tables;
 import dev.legate.core.proto.AccessToken;
 import dev.legate.core.proto.Account;
+import dev.legate.core.proto.FormerName;
 import dev.legate.core.proto.Grant;
 import dev.legate.core.proto.Membership;
 import dev.legate.core.proto.Project;
@@ -212,10 +213,28 @@ public final class CatalogView {
   }
 
   public Optional<Project> findProjectByFormerName(String ownerLogin, String name) {
+    return findFormerNameHolder(ownerLogin, name)
+        .filter(project -> project.getLifecycle() != Project.Lifecycle.DELETED);
+  }
+
+  /** Like {@link #findProjectByFormerName}, and also finds a deleted project by its last name. */
+  Optional<Project> findFormerNameHolder(String ownerLogin, String name) {
     return tables
         .find(CatalogTables.PROJECT_IDS_BY_FORMER_NAME, createProjectKey(ownerLogin, name))
-        .flatMap(this::findProject)
-        .filter(project -> project.getLifecycle() != Project.Lifecycle.DELETED);
+        .flatMap(this::findProject);
+  }
+
+  /** Returns whether a project has had this name and given it up, even if it was released since. */
+  public boolean isFormerName(String ownerLogin, String name) {
+    return tables
+        .find(CatalogTables.PROJECT_IDS_BY_FORMER_NAME, createProjectKey(ownerLogin, name))
+        .isPresent();
+  }
+
+  public List<FormerName> listFormerNames(long projectId) {
+    return FormerNames.listNames(view, projectId).stream()
+        .filter(name -> findProject(name.getOwnerLogin(), name.getName()).isEmpty())
+        .toList();
   }
 
   public Project requireProject(long id) {

@@ -16,7 +16,6 @@ import dev.legate.core.proto.Membership;
 import dev.legate.core.proto.Project;
 import dev.legate.core.proto.Project.Lifecycle;
 import dev.legate.core.proto.RescueNotice;
-import dev.legate.core.proto.Revocation;
 import dev.legate.core.proto.SshKey;
 import dev.legate.core.proto.Team;
 import java.util.ArrayList;
@@ -25,11 +24,6 @@ import java.util.Optional;
 
 /** Applies a catalog change: replaces the rows of the entity's old version with the new one's. */
 final class CatalogWriter {
-  private static final long ALL_RESOURCES = 0;
-
-  /** The team ID of a membership in the organization itself. */
-  private static final long ALL_MEMBERS = 0;
-
   private final ChangeContext context;
   private final CatalogView catalog;
 
@@ -45,10 +39,12 @@ final class CatalogWriter {
   }
 
   void apply(CatalogChange change) {
-    recordRevocations(change);
+    Revocations.recordRevocation(context, change);
     recordHomeSite(change.getAccount());
     if (change.hasProject() && context.record().getFormatVersion() >= 4) {
-      recordFormerName(change.getProject());
+      FormerNames.applyProjectChange(context, change.getProject());
+    } else if (change.hasFormerName()) {
+      FormerNames.applyRelease(context, change.getFormerName());
     }
     listOutdatedRows(change).ifPresent(this::deleteRows);
     if (change.getRemoved()) {
@@ -72,28 +68,6 @@ final class CatalogWriter {
     };
   }
 
-  private void recordFormerName(Project project) {
-    Optional<Project> previous = catalog.findProject(project.getId());
-    // Other projects can use the names of a deleted one.
-    if (project.getLifecycle() == Project.Lifecycle.DELETED) {
-      return;
-    }
-    String fullName = CatalogNames.formatFullName(project);
-    if (previous.map(CatalogNames::formatFullName).filter(fullName::equalsIgnoreCase).isEmpty()) {
-      context
-          .tables()
-          .delete(
-              CatalogTables.PROJECT_IDS_BY_FORMER_NAME, CatalogTables.createProjectKey(project));
-      previous.ifPresent(former ->
-          context
-              .tables()
-              .put(
-                  CatalogTables.PROJECT_IDS_BY_FORMER_NAME,
-                  CatalogTables.createProjectKey(former),
-                  project.getId()));
-    }
-  }
-
   private void recordHomeSite(Account user) {
     if (!user.getHomeSite().isEmpty()
         && !user.getHomeSite().equals(catalog.requireAccount(user.getId()).getHomeSite())) {
@@ -104,84 +78,6 @@ final class CatalogWriter {
               Key.of(user.getId()).add(context.record().getSequence()),
               user.getHomeSite());
     }
-  }
-
-  private void recordRevocations(CatalogChange change) {
-    if (change.hasAccount()) {
-      Account account = change.getAccount();
-      Account previous = catalog.findAccount(account.getId()).orElse(account);
-      if (account.getSuspended() && !previous.getSuspended()) {
-        putRevocation(account.getId(), ALL_RESOURCES, "user_suspended");
-      } else if (previous.getSiteAdmin() && !account.getSiteAdmin()) {
-        putRevocation(account.getId(), ALL_RESOURCES, "user_demoted");
-      } else if (account.getMemberRoleValue() < previous.getMemberRoleValue()) {
-        putRevocation(ALL_MEMBERS, account.getId(), "member_role_reduced");
-      }
-    } else if (change.hasGrant()) {
-      Grant grant = change.getGrant();
-      Grant.Role previous = catalog.getGrantedRole(grant.getProjectId(), grant.getGranteeId());
-      if (grant.getRoleValue() < previous.getNumber()) {
-        putRevocation(grant.getGranteeId(), grant.getProjectId(), "grant_reduced");
-      }
-    } else if (change.hasMembership()) {
-      Membership member = change.getMembership();
-      boolean wasOwner =
-          catalog
-              .findMembership(member.getUserId(), member.getOrganizationId(), member.getTeamId())
-              .filter(Membership::getAdmin)
-              .isPresent();
-      if (change.getRemoved() || (wasOwner && !member.getAdmin())) {
-        putRevocation(
-            member.getUserId(),
-            member.getOrganizationId(),
-            "membership_reduced",
-            Revocation.newBuilder()
-                .setTeamId(member.getTeamId())
-                .setDemotion(!change.getRemoved())
-                .build());
-      }
-    } else if (change.hasToken() && change.getRemoved()) {
-      putRevocation(change.getToken().getUserId(), ALL_RESOURCES, "token_revoked");
-    } else if (change.hasSshKey() && change.getRemoved()) {
-      SshKey key = change.getSshKey();
-      putRevocation(
-          key.getDeployKey() ? key.getId() : key.getUserId(), ALL_RESOURCES, "key_removed");
-    } else if (change.hasProject() && context.record().getFormatVersion() >= 3) {
-      Project project = change.getProject();
-      Project previous = catalog.findProject(project.getId()).orElse(project);
-      // The project is the subject, because the change concerns all of its users.
-      if (project.getOwnerId() != previous.getOwnerId()) {
-        putRevocation(
-            project.getId(),
-            project.getId(),
-            "project_transferred",
-            Revocation.newBuilder().setFormerOwnerId(previous.getOwnerId()).build());
-      } else if (project.getVisibilityValue() < previous.getVisibilityValue()) {
-        putRevocation(project.getId(), project.getId(), "visibility_reduced");
-      }
-    }
-  }
-
-  private void putRevocation(long subjectId, long resourceId, String reason) {
-    putRevocation(subjectId, resourceId, reason, Revocation.getDefaultInstance());
-  }
-
-  private void putRevocation(long subjectId, long resourceId, String reason, Revocation details) {
-    long version = context.record().getSequence();
-    Revocation revocation =
-        (context.record().getFormatVersion() >= 5 ? details.toBuilder() : Revocation.newBuilder())
-            .setCatalogVersion(version)
-            .setTimeMillis(context.record().getTimeMillis())
-            .setResourceId(resourceId)
-            .setReason(reason)
-            .build();
-    Key key = Key.of(subjectId).add(version).add(resourceId);
-    context
-        .tables()
-        .put(
-            CatalogTables.REVOCATIONS,
-            revocation.hasTeamId() ? key.add(revocation.getTeamId()) : key,
-            revocation);
   }
 
   private List<Row<?>> listEntityRows(CatalogChange change) {
@@ -198,6 +94,7 @@ final class CatalogWriter {
         yield List.of(new Row<>(CatalogTables.RESCUE_NOTICES, key, notice));
       }
       case GRANT -> listGrantRows(change.getGrant());
+      case FORMER_NAME -> List.of();
       case ENTITY_NOT_SET ->
           throw new InvariantViolationException(
               "unknown kind of catalog entity; upgrade this site");

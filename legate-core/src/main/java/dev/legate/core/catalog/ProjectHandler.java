@@ -187,6 +187,9 @@ final class ProjectHandler {
             .filter(other ->
                 other.getId() != project.getId() && project.getLifecycle() != Lifecycle.DELETED),
         "project " + CatalogNames.formatFullName(project));
+    if (project.getLifecycle() != Lifecycle.DELETED) {
+      FormerNames.requireUnreserved(catalog, transaction.context().actor(), project);
+    }
     transaction.put(CatalogChange.newBuilder().setProject(project));
   }
 

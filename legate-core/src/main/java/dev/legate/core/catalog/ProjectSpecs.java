@@ -39,7 +39,9 @@ public final class ProjectSpecs {
 
   /** Returns whether an update from {@code previous} needs a new {@code spec_version}. */
   static boolean changesSpec(Project previous, ProjectOrBuilder updated) {
-    return previous.getLifecycle() != updated.getLifecycle();
+    // The owner selects the lease defaults.
+    return previous.getLifecycle() != updated.getLifecycle()
+        || previous.getOwnerId() != updated.getOwnerId();
   }
 
   /** Returns {@code command} without its lifecycle if a later specification has been applied. */

@@ -2,12 +2,14 @@ package dev.legate.core.kv;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.base.Splitter;
 import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Ints;
 import com.google.common.primitives.Longs;
 import dev.legate.core.RefusedException;
 import dev.legate.core.proto.Refusal.Code;
 import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** An immutable tuple of strings and non-negative numbers whose encoding sorts like the tuple. */
@@ -37,6 +39,12 @@ public final class Key {
   /** Returns a scan prefix that matches every key whose first string starts with {@code text}. */
   public static Key ofPrefix(String text) {
     return EMPTY.addPrefix(text);
+  }
+
+  /** Returns the elements of an encoded key that consists of strings. */
+  public static List<String> decodeStrings(byte[] encoded) {
+    return Splitter.on((char) TERMINATOR[0])
+        .splitToList(new String(encoded, 0, encoded.length - 1, UTF_8));
   }
 
   public Key add(String text) {

@@ -42,7 +42,7 @@ public final class Protection {
           "a branch pattern needs 1 to %d characters and no empty segment"
               .formatted(MAX_PATTERN_LENGTH));
     }
-    requireExpectedRule(context, rule);
+    requireExpectedRule(context, text, rule);
     List<ProtectionRule> otherRules = listOtherRules(context.view(), text);
     if (otherRules.size() >= MAX_RULE_COUNT) {
       throw new RefusedException(
@@ -86,19 +86,19 @@ public final class Protection {
     return view.state().getProtectionRulesList().stream().anyMatch(ProtectionRule::getMergeQueue);
   }
 
-  private static void requireExpectedRule(CommandContext context, ProtectionRule rule) {
+  private static void requireExpectedRule(
+      CommandContext context, String pattern, ProtectionRule newRule) {
     ProtectionRule stored =
         context.view().state().getProtectionRulesList().stream()
-            .filter(candidate -> candidate.getPattern().equals(rule.getPattern()))
+            .filter(candidate -> candidate.getPattern().equals(pattern))
             .findFirst()
             .orElse(ProtectionRule.getDefaultInstance());
     if (context.command().hasExpectedRule()
         && !stored.equals(context.command().getExpectedRule())
-        && !stored.equals(rule)) {
+        && !stored.equals(newRule)) {
       throw new RefusedException(
           Code.CONFLICT,
-          "someone else has just changed the rule for %s; nothing was saved"
-              .formatted(rule.getPattern()));
+          "someone else has just changed the rule for %s; nothing was saved".formatted(pattern));
     }
   }
 
@@ -121,6 +121,7 @@ public final class Protection {
 
   public static void unprotect(CommandContext context, String pattern) {
     context.requirePrimary(SUBJECT);
+    requireExpectedRule(context, pattern, ProtectionRule.getDefaultInstance());
     List<ProtectionRule> otherRules = listOtherRules(context.view(), pattern);
     if (otherRules.size() == context.view().state().getProtectionRulesCount()) {
       throw new RefusedException(Code.NOT_FOUND, "no protection rule has the pattern " + pattern);

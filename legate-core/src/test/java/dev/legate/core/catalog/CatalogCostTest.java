@@ -77,6 +77,13 @@ class CatalogCostTest {
             .setGranteeId(userId)
             .setRole(Grant.Role.WRITE));
     measure(command -> command.getUpdateProjectBuilder().setId(projectId).setDescription(name));
+    measure(command -> command.getUpdateProjectBuilder().setId(projectId).setName(name + "-new"));
+    measure(command ->
+        command
+            .getReleaseFormerNameBuilder()
+            .setProjectId(projectId)
+            .setOwnerLogin(name + "-org")
+            .setName(name));
     measure(command -> command.getPutRescueNoticeBuilder().setUserId(userId));
     measure(command -> command.setDismissRescueNotices(userId));
     return costs;

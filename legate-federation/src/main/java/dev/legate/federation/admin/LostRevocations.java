@@ -97,7 +97,7 @@ final class LostRevocations {
       case MEMBERSHIP -> describeMembership(change.getMembership(), version);
       case GRANT -> describeGrant(change.getGrant(), version);
       case PROJECT -> describeProject(change.getProject(), version);
-      case RESCUE_NOTICE, ENTITY_NOT_SET -> Stream.empty();
+      case RESCUE_NOTICE, FORMER_NAME, ENTITY_NOT_SET -> Stream.empty();
     };
   }
 

@@ -111,7 +111,7 @@ final class RevocationReplayer {
                   .filter(grant -> reducesRole(catalog, grant))
                   .map(command::setPutGrant);
           case PROJECT -> prepareProjectUpdate(catalog, lost).map(command::setUpdateProject);
-          case RESCUE_NOTICE, ENTITY_NOT_SET -> Optional.empty();
+          case RESCUE_NOTICE, FORMER_NAME, ENTITY_NOT_SET -> Optional.empty();
         };
     return prepared.map(Command.newBuilder()::setCatalog);
   }

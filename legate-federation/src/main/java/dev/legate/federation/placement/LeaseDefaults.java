@@ -15,6 +15,7 @@ import dev.legate.core.Messages;
 import dev.legate.core.ProjectView;
 import dev.legate.core.RefusedException;
 import dev.legate.core.SiteSettings;
+import dev.legate.core.catalog.CatalogNames;
 import dev.legate.core.catalog.CatalogView;
 import dev.legate.core.lease.Scopes;
 import dev.legate.core.proto.Actor;
@@ -26,7 +27,9 @@ import dev.legate.core.proto.Project;
 import dev.legate.core.proto.Refusal.Code;
 import dev.legate.federation.SiteMethod;
 import dev.legate.federation.link.Links;
+import dev.legate.federation.project.ProjectBatch;
 import dev.legate.federation.proto.LeaseDefault;
+import dev.legate.federation.proto.LeaseDefaultCursor;
 import dev.legate.federation.proto.LeaseDefaultList;
 import dev.legate.federation.site.LocalSite;
 import dev.legate.federation.write.CommandRouter;
@@ -34,7 +37,6 @@ import dev.legate.federation.write.SiteCalls;
 import dev.legate.storage.scheduler.PeriodicTask;
 import dev.legate.storage.scheduler.Scheduler;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -46,18 +48,28 @@ import org.slf4j.LoggerFactory;
 /**
  * The owners that administrators chose for scopes in all projects of an organization. The primary
  * applies each default once to each project, existing or new, so a later change in a project stays.
+ *
+ * <p>A grant can need a recall and a round trip, so the command that applies a project's
+ * specification cannot make it. Each default has its own cursor instead, and a disconnected site
+ * delays only its own defaults.
  */
 public final class LeaseDefaults {
   private static final SiteMethod<LeaseDefault, Empty> PUT =
       new SiteMethod<>("PutLeaseDefault", LeaseDefault.parser(), Empty.parser());
   private static final SiteMethod<Int64Value, LeaseDefaultList> LIST =
       new SiteMethod<>("ListLeaseDefaults", Int64Value.parser(), LeaseDefaultList.parser());
+  private static final SiteMethod<LeaseDefault, Empty> APPLY =
+      new SiteMethod<>("ApplyLeaseDefault", LeaseDefault.parser(), Empty.parser());
 
   private static final Logger logger = LoggerFactory.getLogger(LeaseDefaults.class);
+
+  /** In the catalog, a default. In a project, the default that it last received. */
   private static final String SETTING_PREFIX = "lease_default/";
 
-  /** A local copy of each default with its cursor. Format version 3 stored only these. */
-  private static final String CURSOR_PREFIX = "federation/lease-default/";
+  private static final String CURSOR_PREFIX = "federation/lease-default-cursor/";
+
+  /** The cursors of format versions up to 5, which version 3 stored instead of the settings. */
+  private static final String LEGACY_CURSOR_PREFIX = "federation/lease-default/";
 
   private static final Duration APPLY_INTERVAL = Duration.ofMillis(500);
   private static final int PROJECTS_PER_BATCH = 128;
@@ -87,6 +99,7 @@ public final class LeaseDefaults {
     this.router = router;
     calls.register(PUT, (_, _, leaseDefault) -> putAtPrimary(leaseDefault));
     calls.register(LIST, (_, _, organizationId) -> listAtPrimary(organizationId.getValue()));
+    calls.register(APPLY, (_, projectId, leaseDefault) -> applyOnce(projectId, leaseDefault));
   }
 
   public void start() {
@@ -96,7 +109,12 @@ public final class LeaseDefaults {
 
   /** Sets a default, or removes it if its site is empty. Removal changes no project. */
   public void put(LeaseDefault leaseDefault) {
-    calls.call(site.topology().getPrimary(), CATALOG_ID, PUT, leaseDefault);
+    long version = readDefault(toKey(leaseDefault)).getVersion();
+    calls.call(
+        site.topology().getPrimary(),
+        CATALOG_ID,
+        PUT,
+        leaseDefault.toBuilder().setVersion(version).build());
   }
 
   public List<LeaseDefault> list(long organizationId) {
@@ -112,10 +130,20 @@ public final class LeaseDefaults {
       throw new RefusedException(
           Code.INVALID, "scope \"%s\" is not refs/heads or refs/heads/PATH".formatted(scope));
     }
-    // A removal is stored too, so that it hides the default's cursor.
+    LeaseDefault stored = readDefault(toKey(leaseDefault));
+    if (stored.getVersion() != leaseDefault.getVersion()
+        && !(stored.getSite().equals(leaseDefault.getSite())
+            && stored.getPinned() == leaseDefault.getPinned())
+        && cluster.catalog().log().findRecord(leaseDefault.getRequestId()).isEmpty()) {
+      throw new RefusedException(
+          Code.CONFLICT,
+          "someone else has just changed the default of %s; nothing was saved".formatted(scope));
+    }
+    // A removal is stored too, so that it hides the setting of an earlier primary.
     LocalMutation.Builder mutation =
         LocalEntries.putMessage(
-            SETTING_PREFIX + toKey(leaseDefault), leaseDefault.toBuilder().clearActor().build());
+            SETTING_PREFIX + toKey(leaseDefault),
+            leaseDefault.toBuilder().clearActor().setVersion(stored.getVersion() + 1).build());
     if (!leaseDefault.getSite().isEmpty()
         && !site.loadTopology().listActiveSites().contains(leaseDefault.getSite())) {
       throw new RefusedException(
@@ -133,139 +161,170 @@ public final class LeaseDefaults {
 
   private LeaseDefaultList listAtPrimary(long organizationId) {
     return LeaseDefaultList.newBuilder()
-        .addAllDefaults(readDefaults(cluster.syncCatalog(), organizationId + "/"))
+        .addAllDefaults(listDefaults(cluster.syncCatalog(), organizationId + "/"))
         .build();
   }
 
   /** Returns whether projects may remain. */
   private boolean applyDefaults() {
-    if (!site.isCoordinator() || !site.topology().isPrimary()) {
+    if (!site.isCoordinator() || !site.topology().isPrimary() || site.isRecovering()) {
       return false;
     }
     boolean unfinished = false;
-    for (LeaseDefault leaseDefault : readDefaults(cluster.catalog(), "")) {
-      unfinished |= applyToNextProjects(leaseDefault);
+    for (LeaseDefault leaseDefault : listDefaults(cluster.catalog(), "")) {
       publishLegacyDefault(leaseDefault);
+      unfinished |= applyToNextProjects(leaseDefault);
     }
     return unfinished;
   }
 
   /** Gives a default of format version 3 the setting from which a restore can recover it. */
-  private void publishLegacyDefault(LeaseDefault cursor) {
-    String key = SETTING_PREFIX + toKey(cursor);
-    if (new SiteSettings(cluster.catalog()).find(key).isEmpty()) {
-      requireAccepted(
-          router.execute(
-              site.newCommand(CATALOG_ID)
-                  .setWriteSetting(
-                      LocalEntries.putMessage(key, clearProgress(cursor))
-                          .setExpectedValue(ByteString.EMPTY))
-                  .build()));
+  private void publishLegacyDefault(LeaseDefault leaseDefault) {
+    String key = SETTING_PREFIX + toKey(leaseDefault);
+    if (leaseDefault.getVersion() == 0 && new SiteSettings(cluster.catalog()).find(key).isEmpty()) {
+      executeCommand(
+          site.newCommand(CATALOG_ID)
+              .setWriteSetting(
+                  LocalEntries.putMessage(key, leaseDefault).setExpectedValue(ByteString.EMPTY)));
     }
   }
 
   /** Returns whether any project was due. */
   private boolean applyToNextProjects(LeaseDefault leaseDefault) {
-    LeaseDefault.Builder next = leaseDefault.toBuilder().clearInactiveProjectIds();
-    List<Project> activeProjects = new ArrayList<>();
-    for (Project project : advanceCursor(leaseDefault, next)) {
-      if (project.getLifecycle() == Project.Lifecycle.ACTIVE) {
-        activeProjects.add(project);
-      } else if (!project.getPurged()) {
-        next.addInactiveProjectIds(project.getId());
-      }
+    String key = CURSOR_PREFIX + toKey(leaseDefault);
+    int incarnation = site.getIncarnation(site.name());
+    LeaseDefaultCursor.Builder cursor =
+        Messages.readLocal(cluster.catalog(), key, LeaseDefaultCursor.parser()).toBuilder();
+    if (!cursor.getLeaseDefault().equals(leaseDefault) || cursor.getIncarnation() != incarnation) {
+      cursor
+          .setLeaseDefault(leaseDefault)
+          .setIncarnation(incarnation)
+          .setPosition(ProjectBatch.createCursor(site.catalog()));
     }
-    if (next.build().equals(leaseDefault)) {
+    ProjectBatch batch =
+        ProjectBatch.findNext(site.catalog(), cursor.getPosition(), PROJECTS_PER_BATCH)
+            .orElse(null);
+    if (batch == null) {
       return false;
     }
+    List<Project> projects =
+        batch.projects().stream()
+            .filter(project -> project.getOwnerId() == leaseDefault.getOrganizationId())
+            .filter(project -> project.getLifecycle() == Project.Lifecycle.ACTIVE)
+            .toList();
     if (links.isReachable(leaseDefault.getSite())
-        && !Parallel.mapAll(activeProjects, project -> tryApply(leaseDefault, project))
-            .contains(false)) {
+        && !Parallel.mapAll(projects, project -> tryApply(leaseDefault, project)).contains(false)) {
       site.writeLocal(
-          CATALOG_ID, LocalEntries.putMessage(CURSOR_PREFIX + toKey(leaseDefault), next.build()));
+          CATALOG_ID, LocalEntries.putMessage(key, cursor.setPosition(batch.next()).build()));
     }
     return true;
-  }
-
-  /**
-   * Returns projects of the organization that lack the default, and moves {@code next} past them.
-   */
-  private List<Project> advanceCursor(LeaseDefault cursor, LeaseDefault.Builder next) {
-    CatalogView catalog = site.catalog();
-    next.setLastTransferVersion(catalog.getVersion());
-    List<Project> projects = new ArrayList<>();
-    cursor
-        .getInactiveProjectIdsList()
-        .forEach(id -> catalog.findProject(id).ifPresent(projects::add));
-    if (cursor.getLastTransferVersion() > 0
-        && cursor.getLastTransferVersion() < next.getLastTransferVersion()) {
-      catalog
-          .streamProjectsById(CATALOG_ID)
-          .takeWhile(project -> project.getId() <= cursor.getLastProjectId())
-          .filter(project -> project.getTransferVersion() > cursor.getLastTransferVersion())
-          .forEach(projects::add);
-    }
-    catalog
-        .streamProjectsById(cursor.getLastProjectId())
-        .limit(PROJECTS_PER_BATCH)
-        .forEach(project -> {
-          projects.add(project);
-          next.setLastProjectId(project.getId());
-        });
-    return projects.stream()
-        .filter(project -> project.getOwnerId() == cursor.getOrganizationId())
-        .distinct()
-        .toList();
   }
 
   /** Returns false if a later attempt can succeed where this one failed. */
   private boolean tryApply(LeaseDefault leaseDefault, Project project) {
-    LeasePin.Builder pin =
-        LeasePin.newBuilder()
-            .setScope(leaseDefault.getScope())
-            .setSite(leaseDefault.getPinned() ? leaseDefault.getSite() : "");
     try {
-      requireAccepted(
-          router.execute(
-              Command.newBuilder()
-                  .setProjectId(project.getId())
-                  .setActor(Actor.newBuilder().setAdmin(true))
-                  .setGrantLease(
-                      Lease.newBuilder()
-                          .setScope(leaseDefault.getScope())
-                          .setSite(leaseDefault.getSite()))
-                  .build()));
-      requireAccepted(
-          router.execute(
-              Command.newBuilder().setProjectId(project.getId()).setPinLease(pin).build()));
+      calls.call(site.name(), project.getId(), APPLY, leaseDefault);
+      return true;
     } catch (RefusedException e) {
-      if (TRANSIENT_CODES.contains(e.getCode())) {
-        return false;
-      }
-      logger.warn(
-          "The default owner of {} does not apply to {}/{}: {}",
-          leaseDefault.getScope(),
-          project.getOwnerLogin(),
-          project.getName(),
-          e.getMessage());
+      return !TRANSIENT_CODES.contains(e.getCode());
     }
-    return true;
   }
 
-  private static List<LeaseDefault> readDefaults(ProjectView catalog, String keyPrefix) {
-    Map<String, LeaseDefault> defaults = new TreeMap<>();
+  /** Runs on a node that holds the project. */
+  private Empty applyOnce(long projectId, LeaseDefault leaseDefault) {
+    Project project = new CatalogView(cluster.syncCatalog()).requireProject(projectId);
+    String key = SETTING_PREFIX + toKey(leaseDefault);
+    ByteString copy =
+        leaseDefault.toBuilder()
+            .setTransferVersion(project.getTransferVersion())
+            .build()
+            .toByteString();
+    if (project.getOwnerId() != leaseDefault.getOrganizationId()
+        || cluster.read(
+            projectId, view -> new SiteSettings(view).listAtAllSites(key).contains(copy))) {
+      return Empty.getDefaultInstance();
+    }
+    try {
+      if (!isBehindLegacyCursor(project, leaseDefault)) {
+        moveScope(projectId, leaseDefault);
+      }
+    } catch (RefusedException e) {
+      // The cursor returns to a closed project when it is unarchived.
+      if (TRANSIENT_CODES.contains(e.getCode()) || e.getCode() == Code.PROJECT_CLOSED) {
+        throw e;
+      }
+      logger.warn(
+          "The default owner of {} does not apply to {}: {}",
+          leaseDefault.getScope(),
+          CatalogNames.formatFullName(project),
+          e.getMessage());
+    }
+    executeCommand(
+        Command.newBuilder()
+            .setProjectId(projectId)
+            .setWriteSetting(LocalEntries.putValue(key, copy)));
+    return Empty.getDefaultInstance();
+  }
+
+  private void moveScope(long projectId, LeaseDefault leaseDefault) {
+    String scope = leaseDefault.getScope();
+    executeCommand(
+        Command.newBuilder()
+            .setProjectId(projectId)
+            .setActor(Actor.newBuilder().setAdmin(true))
+            .setGrantLease(Lease.newBuilder().setScope(scope).setSite(leaseDefault.getSite())));
+    String pinnedSite = leaseDefault.getPinned() ? leaseDefault.getSite() : "";
+    executeCommand(
+        Command.newBuilder()
+            .setProjectId(projectId)
+            .setPinLease(LeasePin.newBuilder().setScope(scope).setSite(pinnedSite)));
+  }
+
+  private void executeCommand(Command.Builder command) {
+    requireAccepted(router.execute(command.build()));
+  }
+
+  /** Returns whether an earlier format, which left no copy in the project, applied the default. */
+  private boolean isBehindLegacyCursor(Project project, LeaseDefault leaseDefault) {
+    LeaseDefault cursor =
+        Messages.readLocal(
+            cluster.catalog(), LEGACY_CURSOR_PREFIX + toKey(leaseDefault), LeaseDefault.parser());
+    // The cursors before format 5 did not follow transfers.
+    boolean transferredSince =
+        cursor.getLastTransferVersion() == 0
+            ? project.getTransferVersion() > 0 && project.getSpecVersion() > 0
+            : project.getTransferVersion() > cursor.getLastTransferVersion();
+    return clearProgress(cursor).equals(leaseDefault)
+        && project.getId() <= cursor.getLastProjectId()
+        && !transferredSince
+        && !cursor.getInactiveProjectIdsList().contains(project.getId());
+  }
+
+  private LeaseDefault readDefault(String key) {
+    return readSettings(cluster.syncCatalog(), key)
+        .getOrDefault(key, LeaseDefault.getDefaultInstance());
+  }
+
+  private static List<LeaseDefault> listDefaults(ProjectView catalog, String keyPrefix) {
+    return readSettings(catalog, keyPrefix).values().stream()
+        .filter(stored -> !stored.getSite().isEmpty())
+        .toList();
+  }
+
+  /** Each site that has been the primary can have a setting. The latest version counts. */
+  private static Map<String, LeaseDefault> readSettings(ProjectView catalog, String keyPrefix) {
+    Map<String, LeaseDefault> settings = new TreeMap<>();
     for (ByteString value :
         Iterables.concat(
-            catalog.local().list(CURSOR_PREFIX + keyPrefix).values(),
-            new SiteSettings(catalog).list(SETTING_PREFIX + keyPrefix))) {
-      LeaseDefault stored = Messages.parse(LeaseDefault.parser(), value);
-      // A default that was set again has another request ID, and starts at the first project.
-      defaults.merge(
+            catalog.local().list(LEGACY_CURSOR_PREFIX + keyPrefix).values(),
+            new SiteSettings(catalog).listAtAllSites(SETTING_PREFIX + keyPrefix))) {
+      LeaseDefault stored = clearProgress(Messages.parse(LeaseDefault.parser(), value));
+      settings.merge(
           toKey(stored),
           stored,
-          (cursor, setting) -> clearProgress(cursor).equals(setting) ? cursor : setting);
+          (first, second) -> first.getVersion() > second.getVersion() ? first : second);
     }
-    return defaults.values().stream().filter(stored -> !stored.getSite().isEmpty()).toList();
+    return settings;
   }
 
   private static LeaseDefault clearProgress(LeaseDefault cursor) {

@@ -18,14 +18,12 @@ import dev.legate.federation.site.LocalSite;
 import dev.legate.federation.site.Topology;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
-import java.util.stream.Stream;
 
 /**
- * Finds the projects that may lack their specification, and applies it in batches. A durable cursor
- * follows the catalog's index by {@code spec_version}. A change that concerns all projects also
- * starts one full scan by ID. The index covers the projects that are created during that scan, so
- * IDs need not grow.
+ * Applies the specifications in batches, behind a durable cursor. A change that concerns all
+ * projects restarts the cursor.
  */
 public final class SpecScanner {
   private static final String CURSOR_KEY = "federation/spec-cursor";
@@ -70,8 +68,7 @@ public final class SpecScanner {
   long countOutdatedProjects() {
     SpecCursor cursor = readCursor();
     return cursor.getFailedProjectIdsCount()
-        + streamChangedProjects(cursor).count()
-        + streamUnscannedProjects(cursor).count();
+        + ProjectBatch.countRemainingProjects(site.catalog(), cursor.getPosition());
   }
 
   /** Returns false if the cursor has passed every project. */
@@ -80,23 +77,11 @@ public final class SpecScanner {
       return false;
     }
     SpecCursor cursor = readCursor();
-    SpecCursor.Builder next = cursor.toBuilder();
-    List<Project> projects = streamChangedProjects(cursor).limit(BATCH_SIZE).toList();
-    if (!projects.isEmpty()) {
-      next.setSpecVersion(projects.getLast().getSpecVersion())
-          .setChangedProjectId(projects.getLast().getId());
-    } else if (cursor.hasScannedProjectId()) {
-      projects = streamUnscannedProjects(cursor).limit(BATCH_SIZE).toList();
-      if (projects.size() < BATCH_SIZE) {
-        next.clearScannedProjectId();
-      } else {
-        next.setScannedProjectId(projects.getLast().getId());
-      }
-    } else {
-      return false;
-    }
-    applyBatch(projects, next);
-    return true;
+    Optional<ProjectBatch> batch =
+        ProjectBatch.findNext(site.catalog(), cursor.getPosition(), BATCH_SIZE);
+    batch.ifPresent(
+        found -> applyBatch(found.projects(), cursor.toBuilder().setPosition(found.next())));
+    return batch.isPresent();
   }
 
   /** Returns whether any project had refused its specification. */
@@ -132,17 +117,6 @@ public final class SpecScanner {
     return site.newCommand(project.getId()).setApplySpec(spec).build();
   }
 
-  private Stream<Project> streamChangedProjects(SpecCursor cursor) {
-    return site.catalog()
-        .streamProjectsBySpecVersion(cursor.getSpecVersion(), cursor.getChangedProjectId());
-  }
-
-  private Stream<Project> streamUnscannedProjects(SpecCursor cursor) {
-    return cursor.hasScannedProjectId()
-        ? site.catalog().streamProjectsById(cursor.getScannedProjectId())
-        : Stream.empty();
-  }
-
   /** Returns the stored cursor, or the start of a full scan if its generation is outdated. */
   private SpecCursor readCursor() {
     int incarnation = site.getIncarnation(site.name());
@@ -163,8 +137,7 @@ public final class SpecScanner {
         ? cursor
         : SpecCursor.newBuilder()
             .setGeneration(generation)
-            .setSpecVersion(site.catalog().getVersion() + 1)
-            .setScannedProjectId(CATALOG_ID)
+            .setPosition(ProjectBatch.createCursor(site.catalog()))
             .build();
   }
 }

@@ -270,6 +270,12 @@ final class AuditEvents {
               .put("project", getName(change.getGrant().getProjectId()))
               .put("grantee", getName(change.getGrant().getGranteeId()))
               .put("permission", formatEnum(change.getGrant().getRole()));
+      case FORMER_NAME ->
+          event
+              .put("project", getName(change.getFormerName().getProjectId()))
+              .put(
+                  "name",
+                  change.getFormerName().getOwnerLogin() + "/" + change.getFormerName().getName());
       case ENTITY_NOT_SET -> event;
     };
   }

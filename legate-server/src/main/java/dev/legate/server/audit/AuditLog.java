@@ -165,6 +165,7 @@ public final class AuditLog {
 
     private boolean concernsProject(Change change) {
       return change.getCatalog().getProject().getId() == projectId
+          || change.getCatalog().getFormerName().getProjectId() == projectId
           || change.getCatalog().getGrant().getProjectId() == projectId
           || change.getCatalog().getSshKey().getUserId() == projectId
           || (change.hasSetting() && SiteSettings.getEntityId(change.getSetting()) == projectId);

@@ -19,6 +19,8 @@ import dev.legate.core.RefusedException;
 import dev.legate.core.SiteSettings;
 import dev.legate.core.catalog.Authorizations;
 import dev.legate.core.catalog.CatalogView;
+import dev.legate.core.catalog.ConcurrentEdits;
+import dev.legate.core.catalog.Revocations;
 import dev.legate.core.proto.Actor;
 import dev.legate.core.proto.CatalogChange;
 import dev.legate.core.proto.CatalogCommand;
@@ -130,7 +132,11 @@ public final class Catalog {
   /** Runs {@code command} at the primary and returns the ID of the entity that it created, or 0. */
   @CanIgnoreReturnValue
   public long execute(Actor actor, CatalogCommand.Builder command, String requestId) {
+    if (actor.getUserId() != 0) {
+      addReplicaExpectation(command);
+    }
     CatalogResult result = executeStep(actor, command.build(), requestId);
+    boolean revocation = result.getRevocation() || Revocations.isRequested(command);
     for (int step = 1; result.hasNextStep(); step++) {
       try {
         result =
@@ -143,10 +149,15 @@ public final class Catalog {
     }
     long createdId = result.getId();
     // A node that misses a new entity synchronizes by itself. One that holds an old one does not.
-    if (command.getUpdateProject().hasName() || command.getUpdateProject().hasOwnerId()) {
+    if (command.getUpdateProject().hasName()
+        || command.getUpdateProject().hasOwnerId()
+        || command.hasReleaseFormerName()) {
       expireOlderCopies();
     } else if (createdId == 0) {
       syncAllNodes();
+    }
+    if (revocation) {
+      RevocationDelivery.awaitSecondSite(federation);
     }
     return createdId;
   }
@@ -156,6 +167,16 @@ public final class Catalog {
   public long executeProvisionally(Actor actor, CatalogCommand.Builder command, String requestId) {
     boolean isCutOff = !federation.isPrimary() && !federation.isConnected(federation.primary());
     return execute(actor, command.setProvisional(isCutOff), requestId);
+  }
+
+  /**
+   * Makes a replica's {@code command} expect the entities that it edits as this site has them,
+   * unless it has an expectation. The caller cannot have seen a change that is still in transit.
+   */
+  public void addReplicaExpectation(CatalogCommand.Builder command) {
+    if (!federation.isPrimary() && command.getExpectedCount() == 0) {
+      command.addAllExpected(ConcurrentEdits.readTargets(syncView(), command));
+    }
   }
 
   /** Returns the first change of {@code kind} that an earlier request with this ID made. */

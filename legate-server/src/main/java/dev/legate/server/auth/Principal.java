@@ -1,6 +1,7 @@
 package dev.legate.server.auth;
 
 import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.Sets;
 import dev.legate.core.RefusedException;
 import dev.legate.core.proto.Account;
 import dev.legate.core.proto.Actor;
@@ -8,6 +9,7 @@ import dev.legate.core.proto.Authorization;
 import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.proto.SshKey;
 import dev.legate.server.auth.proto.Credential;
+import java.util.EnumSet;
 import java.util.stream.LongStream;
 
 /** An authenticated user, limited by the scopes of the credential that the request carried. */
@@ -48,6 +50,16 @@ public record Principal(Account user, ImmutableSet<TokenScope> scopes, Credentia
               ? "the deploy key is read-only"
               : "the access token lacks the scope " + scope);
     }
+  }
+
+  /** Returns this principal for a request that only reads or reports commit statuses. */
+  public Principal forStatusRequest() {
+    return scopes.contains(TokenScope.REPO_STATUS)
+        ? new Principal(
+            user,
+            Sets.union(scopes, EnumSet.of(TokenScope.READ_REPO, TokenScope.REPO)).immutableCopy(),
+            credential)
+        : this;
   }
 
   /** Returns when this principal's use of {@code key} ends, or 0 for never. */

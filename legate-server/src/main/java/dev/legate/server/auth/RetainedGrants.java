@@ -60,8 +60,8 @@ record RetainedGrants(Catalog catalog, long userId, long organizationId) {
   }
 
   /**
-   * Removes from {@code projectIds} those whose grant may have followed {@code departure}. Only the
-   * log can tell for a grant without a {@code catalog_version}.
+   * Removes from {@code projectIds} those whose grant followed {@code departure}. Only the log can
+   * tell for a grant without a {@code catalog_version}, so one whose record is trimmed is revoked.
    */
   private static void removeLaterGrants(
       Set<Long> projectIds, ProjectView state, long userId, Revocation departure) {
@@ -76,10 +76,6 @@ record RetainedGrants(Catalog catalog, long userId, long organizationId) {
               .findIndexEntry(primary, sequence)
               .flatMap(entry -> state.log().find(entry.getPosition()))
               .map(LoggedRecord::record);
-      // A departure with a `team_id` has format version 5, so later grants have a version.
-      if (record.isEmpty() && !departure.hasTeamId()) {
-        projectIds.clear();
-      }
       record.stream()
           .flatMap(found -> found.getChangesList().stream())
           .map(change -> change.getCatalog().getGrant())

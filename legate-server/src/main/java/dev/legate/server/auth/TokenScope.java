@@ -14,6 +14,8 @@ public enum TokenScope {
   READ_REPO("read:repo"),
   /** Use the user's full permission in each project, and create projects. */
   REPO("repo"),
+  /** Read and report commit statuses, with the user's permission in each project. */
+  REPO_STATUS("repo:status"),
   /** Manage the user's own profile, tokens and keys. */
   USER("user"),
   /** Manage the organizations that the user owns. */
@@ -30,7 +32,7 @@ public enum TokenScope {
   private static final ImmutableMap<String, ImmutableSet<TokenScope>> SCOPES_BY_NAME =
       ImmutableMap.<String, ImmutableSet<TokenScope>>builder()
           .put("read:repo", ImmutableSet.of(READ_ORG, READ_REPO))
-          .put("repo", ImmutableSet.of(READ_ORG, READ_REPO, REPO))
+          .put("repo", ImmutableSet.of(READ_ORG, READ_REPO, REPO, REPO_STATUS))
           .put("user", ImmutableSet.of(READ_ORG, USER))
           .put("admin:org", ImmutableSet.of(READ_ORG, ADMIN_ORG))
           .put("metrics", ImmutableSet.of(METRICS))
@@ -43,7 +45,7 @@ public enum TokenScope {
           .put("delete_repo", ImmutableSet.of())
           .put("read:org", ImmutableSet.of(READ_ORG))
           .put("read:user", ImmutableSet.of(READ_ORG))
-          .put("repo:status", ImmutableSet.of())
+          .put("repo:status", ImmutableSet.of(REPO_STATUS))
           .put("user:email", ImmutableSet.of(READ_ORG))
           .put("workflow", ImmutableSet.of())
           .buildOrThrow();

@@ -13,10 +13,8 @@ import dev.legate.core.proto.CatalogCommand;
 import dev.legate.core.proto.Command;
 import dev.legate.core.proto.CommandResult;
 import dev.legate.core.proto.Refusal.Code;
-import dev.legate.core.proto.UpdateProject;
 import dev.legate.core.ref.Protection;
 import dev.legate.core.ref.RefNames;
-import dev.legate.core.request.RepeatableIds;
 import dev.legate.federation.Federation;
 import dev.legate.server.auth.Catalog;
 import dev.legate.server.auth.ProjectAccess;
@@ -53,8 +51,8 @@ public final class DefaultBranches {
         return List.of();
       }
       checkName(branch.get());
-      UpdateProject.Builder update =
-          UpdateProject.newBuilder().setId(access.projectId()).setDefaultBranch(branch.get());
+      CatalogCommand.Builder update = CatalogCommand.newBuilder();
+      update.getUpdateProjectBuilder().setId(access.projectId()).setDefaultBranch(branch.get());
       // This site may lack a default branch that the primary already has.
       CommandResult protection =
           federation.execute(
@@ -76,10 +74,10 @@ public final class DefaultBranches {
 
   /** Commits {@code update} to the catalog, after protecting the default branch that it selects. */
   void executeUpdate(
-      ProjectAccess access, Actor actor, UpdateProject.Builder update, String requestId) {
-    String branch = update.getDefaultBranch();
+      ProjectAccess access, Actor actor, CatalogCommand.Builder update, String requestId) {
+    String branch = update.getUpdateProject().getDefaultBranch();
     boolean addedRule =
-        update.hasDefaultBranch()
+        update.getUpdateProject().hasDefaultBranch()
             && !branch.equals(access.project().getDefaultBranch())
             && !catalog.hasSucceeded(requestId)
             && protectBranch(access, actor, update, requestId);
@@ -87,15 +85,15 @@ public final class DefaultBranches {
   }
 
   private void commitUpdate(
-      Actor actor, UpdateProject.Builder update, String requestId, boolean addedRule) {
+      Actor actor, CatalogCommand.Builder update, String requestId, boolean addedRule) {
     try {
-      catalog.execute(actor, CatalogCommand.newBuilder().setUpdateProject(update), requestId);
+      catalog.execute(actor, update, requestId);
     } catch (RefusedException e) {
       if (addedRule) {
         // The rule stays, because a concurrent request for the same branch may rely on it.
         throw new OutcomeUnknownException(
             "%s was protected, but did not become the default: %s"
-                .formatted(update.getDefaultBranch(), e.getMessage()),
+                .formatted(update.getUpdateProject().getDefaultBranch(), e.getMessage()),
             e);
       }
       throw e;
@@ -104,14 +102,12 @@ public final class DefaultBranches {
 
   /** Returns whether it added a rule. It adds none for an update that the catalog would refuse. */
   private boolean protectBranch(
-      ProjectAccess access, Actor actor, UpdateProject.Builder update, String requestId) {
-    String branch = update.getDefaultBranch();
+      ProjectAccess access, Actor actor, CatalogCommand.Builder update, String requestId) {
+    String branch = update.getUpdateProject().getDefaultBranch();
     checkName(branch);
-    catalog.requireAcceptable(actor, CatalogCommand.newBuilder().setUpdateProject(update));
-    String stepId =
-        RepeatableIds.isRepeatable(requestId)
-            ? RepeatableIds.deriveReversibleStepId(requestId, UUID.randomUUID().toString())
-            : "";
+    catalog.requireAcceptable(actor, update);
+    // Each attempt has its own step, because an administrator can have removed an earlier rule.
+    String stepId = requestId.isEmpty() ? "" : requestId + "/" + UUID.randomUUID();
     Command command = access.newCommand(stepId).setProtectDefaultBranch(branch).build();
     return requireAccepted(federation.execute(command)).getSequence() != 0;
   }

@@ -92,6 +92,10 @@ final class ProjectRoutes {
         read,
         request -> request.respond(new Topics(readCurrentProject(request).getTopicsList())));
     routes.put(project + "/topics", admin, this::replaceTopics);
+
+    String formerNames = "/api/legate/v1/repos/{owner}/{repo}/former-names";
+    routes.get(formerNames, admin, this::listFormerNames);
+    routes.delete(formerNames + "/{former_owner}/{former_name}", admin, this::releaseFormerName);
   }
 
   private void createProject(RequestContext request) {
@@ -165,6 +169,21 @@ final class ProjectRoutes {
             .setTopics(UpdateProject.Topics.newBuilder().addAllNames(topics.names())),
         request.requestId());
     request.respond(topics);
+  }
+
+  private void listFormerNames(RequestContext request) {
+    request.respondPage(
+        projects.listFormerNames(request.access()),
+        name -> Json.object().put("owner", name.getOwnerLogin()).put("name", name.getName()));
+  }
+
+  private void releaseFormerName(RequestContext request) {
+    projects.releaseFormerName(
+        request.access(),
+        request.pathParam("former_owner"),
+        request.pathParam("former_name"),
+        request.requestId());
+    request.respondNoContent();
   }
 
   private void listDeletedProjects(RequestContext request) {

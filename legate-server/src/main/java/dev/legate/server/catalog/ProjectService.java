@@ -9,6 +9,7 @@ import dev.legate.core.catalog.CatalogView;
 import dev.legate.core.proto.Account;
 import dev.legate.core.proto.Actor;
 import dev.legate.core.proto.CatalogCommand;
+import dev.legate.core.proto.FormerName;
 import dev.legate.core.proto.Grant;
 import dev.legate.core.proto.Project;
 import dev.legate.core.proto.Refusal.Code;
@@ -53,8 +54,10 @@ public final class ProjectService {
     if (!settings.getDefaultBranch().isEmpty()) {
       defaultBranches.checkInitialName(settings.getDefaultBranch());
     }
+    CatalogView view = catalog.syncView();
     boolean reusesName =
-        catalog.syncView().findProjectByAnyName(owner.getLogin(), settings.getName()).isPresent();
+        view.isFormerName(owner.getLogin(), settings.getName())
+            || view.findProject(owner.getLogin(), settings.getName()).isPresent();
     long id =
         catalog.execute(
             addCreationRight(caller.toActor(), owner),
@@ -69,7 +72,7 @@ public final class ProjectService {
       }
       Project project =
           catalog
-              .findInSite(view -> view.findProject(id))
+              .findInSite(copy -> copy.findProject(id))
               .orElseGet(() -> catalog.view().requireProject(id));
       return new ProjectAccess(project, caller, Permission.ADMIN, catalog.view().getVersion());
     } catch (RefusedException e) {
@@ -96,13 +99,40 @@ public final class ProjectService {
     return executeUpdate(access, update.clearOwnerId().clearLifecycle(), requestId);
   }
 
+  /** Like {@link #updateProject}, but replaces only the values that {@code expected} has. */
+  public Project editProject(
+      ProjectAccess access, Project expected, UpdateProject.Builder update, String requestId) {
+    CatalogCommand.Builder command =
+        CatalogCommand.newBuilder().setUpdateProject(update.clearOwnerId().clearLifecycle());
+    command.addExpectedBuilder().setProject(expected);
+    return executeUpdate(access, access.toCatalogActor(), command, requestId);
+  }
+
+  public List<FormerName> listFormerNames(ProjectAccess access) {
+    return catalog.syncView().listFormerNames(access.projectId());
+  }
+
+  /** Lets another project take a former name, which then no longer leads to this project. */
+  public void releaseFormerName(
+      ProjectAccess access, String ownerLogin, String name, String requestId) {
+    access.require(Permission.ADMIN);
+    CatalogCommand.Builder command = CatalogCommand.newBuilder();
+    command
+        .getReleaseFormerNameBuilder()
+        .setProjectId(access.projectId())
+        .setOwnerLogin(ownerLogin)
+        .setName(name);
+    catalog.execute(access.toCatalogActor(), command, requestId);
+  }
+
   /** Moves a project to an owner for which the caller could create one. Teams lose their grants. */
   public Project transferProject(ProjectAccess access, String ownerLogin, String requestId) {
     Account owner = requireCreationRight(access.principal(), ownerLogin);
     return executeUpdate(
         access,
         addCreationRight(access.toCatalogActor(), owner),
-        UpdateProject.newBuilder().setOwnerId(owner.getId()),
+        CatalogCommand.newBuilder()
+            .setUpdateProject(UpdateProject.newBuilder().setOwnerId(owner.getId())),
         requestId);
   }
 
@@ -169,14 +199,33 @@ public final class ProjectService {
   /** Sets the grant of a user or a team. {@link Permission#NONE} removes it. */
   public void setPermission(
       ProjectAccess access, long granteeId, Permission permission, String requestId) {
-    access.require(Permission.ADMIN);
-    Grant.Builder grant =
-        Grant.newBuilder()
-            .setProjectId(access.projectId())
-            .setGranteeId(granteeId)
-            .setRole(permission.toRole());
     catalog.execute(
-        access.toCatalogActor(), CatalogCommand.newBuilder().setPutGrant(grant), requestId);
+        access.toCatalogActor(), createGrantCommand(access, granteeId, permission), requestId);
+  }
+
+  /** Like {@link #setPermission}, but replaces only the permission {@code expected}. */
+  public void replacePermission(
+      ProjectAccess access,
+      long granteeId,
+      Permission expected,
+      Permission permission,
+      String requestId) {
+    CatalogCommand.Builder command = createGrantCommand(access, granteeId, permission);
+    command
+        .addExpectedBuilder()
+        .setGrant(command.getPutGrant().toBuilder().setRole(expected.toRole()));
+    catalog.execute(access.toCatalogActor(), command, requestId);
+  }
+
+  private static CatalogCommand.Builder createGrantCommand(
+      ProjectAccess access, long granteeId, Permission permission) {
+    access.require(Permission.ADMIN);
+    return CatalogCommand.newBuilder()
+        .setPutGrant(
+            Grant.newBuilder()
+                .setProjectId(access.projectId())
+                .setGranteeId(granteeId)
+                .setRole(permission.toRole()));
   }
 
   /** Returns the project once it is closed, or as it is if a site does not confirm promptly. */
@@ -214,13 +263,20 @@ public final class ProjectService {
 
   private Project executeUpdate(
       ProjectAccess access, UpdateProject.Builder update, String requestId) {
-    return executeUpdate(access, access.toCatalogActor(), update, requestId);
+    return executeUpdate(
+        access,
+        access.toCatalogActor(),
+        CatalogCommand.newBuilder().setUpdateProject(update),
+        requestId);
   }
 
   private Project executeUpdate(
-      ProjectAccess access, Actor actor, UpdateProject.Builder update, String requestId) {
+      ProjectAccess access, Actor actor, CatalogCommand.Builder command, String requestId) {
     access.require(Permission.ADMIN);
-    defaultBranches.executeUpdate(access, actor, update.setId(access.projectId()), requestId);
+    command.getUpdateProjectBuilder().setId(access.projectId());
+    // A change of the default branch brings this site's catalog up to date before the write.
+    catalog.addReplicaExpectation(command);
+    defaultBranches.executeUpdate(access, actor, command, requestId);
     return catalog.syncView().requireProject(access.projectId());
   }
 

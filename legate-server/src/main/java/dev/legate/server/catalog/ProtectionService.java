@@ -79,7 +79,8 @@ public final class ProtectionService {
   /**
    * Adds {@code rule}, or replaces the rule with the same pattern.
    *
-   * @param expectedRule the only rule that may be replaced; the default instance for none
+   * @param expectedRule the only rule that may be replaced, or the default instance for none. If it
+   *     is empty, a replica expects the rule that it has.
    */
   public void putRule(
       ProjectAccess access,
@@ -118,15 +119,28 @@ public final class ProtectionService {
               .getLogin());
     }
     Command.Builder command = access.newCommand(requestId).setProtect(normalized);
-    expectedRule.ifPresent(command::setExpectedRule);
+    expectedRule
+        .or(() -> findReplicaRule(access, rule.getPattern()))
+        .ifPresent(command::setExpectedRule);
     requireAccepted(federation.execute(command.build()));
   }
 
   public void deleteRule(ProjectAccess access, String pattern, String requestId) {
     access.require(Permission.ADMIN);
-    requireAccepted(
-        federation.execute(
-            access.newCommand(requestId).setUnprotectPattern(normalizePattern(pattern)).build()));
+    Command.Builder command =
+        access.newCommand(requestId).setUnprotectPattern(normalizePattern(pattern));
+    // A caller who deletes a rule that this site lacks has seen it at another site.
+    findReplicaRule(access, pattern)
+        .filter(rule -> !rule.getPattern().isEmpty())
+        .ifPresent(command::setExpectedRule);
+    requireAccepted(federation.execute(command.build()));
+  }
+
+  /** Returns the rule that a user of this site can have seen, if the site lags the primary. */
+  private Optional<ProtectionRule> findReplicaRule(ProjectAccess access, String pattern) {
+    return cluster.read(access.projectId(), view -> view.exists() && !view.isPrimary())
+        ? Optional.of(findRule(access, pattern).orElse(ProtectionRule.getDefaultInstance()))
+        : Optional.empty();
   }
 
   private static String normalizePattern(String pattern) {

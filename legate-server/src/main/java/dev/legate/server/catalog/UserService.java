@@ -95,6 +95,20 @@ public final class UserService {
    */
   @CanIgnoreReturnValue
   public Account updateUser(Principal caller, UpdateAccount update, String requestId) {
+    return executeUpdate(caller, CatalogCommand.newBuilder().setUpdateAccount(update), requestId);
+  }
+
+  /** Like {@link #updateUser}, but replaces only the values that {@code expected} has. */
+  public void editUser(Principal caller, Account expected, UpdateAccount update, String requestId) {
+    CatalogCommand.Builder command = CatalogCommand.newBuilder().setUpdateAccount(update);
+    command.addExpectedBuilder().setAccount(expected);
+    executeUpdate(caller, command, requestId);
+  }
+
+  @CanIgnoreReturnValue
+  private Account executeUpdate(
+      Principal caller, CatalogCommand.Builder command, String requestId) {
+    UpdateAccount update = command.getUpdateAccount();
     UpdateAccount ownProfile = UpdateAccount.newBuilder().setId(caller.id()).build();
     if (update.toBuilder()
         .clearDisplayName()
@@ -106,8 +120,7 @@ public final class UserService {
     } else {
       caller.requireSiteAdmin();
     }
-    catalog.execute(
-        caller.toActor(), CatalogCommand.newBuilder().setUpdateAccount(update), requestId);
+    catalog.execute(caller.toActor(), command, requestId);
     return catalog.syncView().requireAccount(update.getId());
   }
 

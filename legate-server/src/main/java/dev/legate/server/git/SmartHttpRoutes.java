@@ -50,6 +50,17 @@ final class SmartHttpRoutes {
       throw HttpError.forbidden(
           "service must be git-upload-pack or git-receive-pack; the dumb protocol is not supported");
     }
+    String fullName = request.access().fullName();
+    if (!fullName.equalsIgnoreCase(request.pathParam("owner") + "/" + request.pathParam("repo"))) {
+      // Git prints the new URL, and sends the command's other requests there. The redirect is
+      // temporary, because another project can take the name once it is released.
+      request
+          .http()
+          .status(302)
+          .header("Cache-Control", "no-store")
+          .header("Location", "/%s.git/info/refs?service=%s".formatted(fullName, service));
+      return;
+    }
     ProtocolVersion version =
         service.equals(UPLOAD_PACK) ? getVersion(request) : ProtocolVersion.V0;
     OutputStream output = openResponse(request, service + "-advertisement");

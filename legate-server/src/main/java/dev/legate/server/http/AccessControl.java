@@ -43,6 +43,14 @@ public final class AccessControl {
           "/api/legate/v1/nodes/{node}/replacement",
           "/-/sites");
 
+  /** The routes for which the scope {@code repo:status} suffices. */
+  private static final ImmutableSet<String> STATUS_PATHS =
+      ImmutableSet.of(
+          "/api/v3/repos/{owner}/{repo}/statuses/{ref}",
+          "/api/v3/repos/{owner}/{repo}/statuses/<ref>",
+          "/api/v3/repos/{owner}/{repo}/commits/<ref>/status",
+          "/api/v3/repos/{owner}/{repo}/commits/<ref>/statuses");
+
   private final Authenticator authenticator;
   private final Authorizer authorizer;
   private final SessionService sessions;
@@ -136,7 +144,7 @@ public final class AccessControl {
     Principal principal = request.principal();
     requireAvailable(route);
     return authorizer.authorizeInAnySiteState(
-        principal,
+        STATUS_PATHS.contains(route.path()) ? principal.forStatusRequest() : principal,
         request.pathParam("owner"),
         request.pathParam("repo"),
         route.rule().permission());

@@ -10,6 +10,7 @@ import dev.legate.core.OutcomeUnknownException;
 import dev.legate.core.RefusedException;
 import dev.legate.core.proto.Refusal.Code;
 import dev.legate.server.auth.Principal;
+import dev.legate.server.auth.RevocationDelivery;
 import dev.legate.server.proto.ProxyAttempt;
 import dev.legate.storage.admission.Admission;
 import dev.legate.storage.admission.ClientStalledException;
@@ -20,6 +21,7 @@ import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
@@ -178,7 +180,11 @@ final class Dispatcher {
   private void handleWrite(Route route, RequestContext request) throws IOException {
     try {
       refusedKeys.requireNotRefused(route, request);
-      route.handler().handle(request);
+      List<String> lackingSites =
+          RevocationDelivery.runRequest(() -> route.handler().handle(request));
+      if (!lackingSites.isEmpty()) {
+        UndeliveredRevocations.amendResponse(route, request, lackingSites);
+      }
     } catch (RuntimeException e) {
       // Most handlers read after their write, and a read that fails is a refusal.
       if (request.task().hasEffect()

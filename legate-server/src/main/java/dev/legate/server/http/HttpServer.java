@@ -19,6 +19,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import javax.net.ssl.SSLContext;
 import org.eclipse.jetty.http.UriCompliance;
 import org.eclipse.jetty.server.Connector;
@@ -153,26 +154,28 @@ public final class HttpServer implements AutoCloseable {
   }
 
   private void registerRoutes(JavalinConfig javalinConfig, Routes routes, Dispatcher dispatcher) {
-    for (Route route : routes.listRoutes()) {
-      registerRoute(javalinConfig, route, dispatcher);
-    }
+    // A page's route would otherwise take an unknown API path for OWNER/REPO.
+    Stream.concat(routes.listRoutes().stream(), createNotFoundRoutes("/api/*"))
+        .sorted(Route.MATCH_ORDER)
+        .forEach(route -> registerRoute(javalinConfig, route, dispatcher));
+    createNotFoundRoutes("*").forEach(route -> registerRoute(javalinConfig, route, dispatcher));
+  }
+
+  private static Stream<Route> createNotFoundRoutes(String path) {
     RouteHandler notFound =
         _ -> {
           throw HttpError.notFound("Not Found");
         };
-    for (HandlerType method : METHODS) {
-      registerRoute(
-          javalinConfig,
-          new Route(
-              method,
-              "*",
-              AccessRule.PUBLIC,
-              Route.Client.API,
-              CredentialScheme.NONE,
-              Routes::renderJsonError,
-              notFound),
-          dispatcher);
-    }
+    return METHODS.stream()
+        .map(method ->
+            new Route(
+                method,
+                path,
+                AccessRule.PUBLIC,
+                Route.Client.API,
+                CredentialScheme.NONE,
+                Routes::renderJsonError,
+                notFound));
   }
 
   private void registerRoute(JavalinConfig javalinConfig, Route route, Dispatcher dispatcher) {

@@ -16,10 +16,15 @@ public record Route(
     ErrorRenderer errorRenderer,
     RouteHandler handler) {
   /** Literal segments before {@code {parameters}} before {@code <wildcards>}, from the left. */
-  static final Comparator<Route> MOST_SPECIFIC_FIRST =
+  private static final Comparator<Route> MOST_SPECIFIC_FIRST =
       Comparator.comparing(
           Route::rankSegments,
           Comparators.lexicographical(Comparator.<Integer>naturalOrder()).reversed());
+
+  /** Javalin tries each route in turn, and most requests are Git's. */
+  static final Comparator<Route> MATCH_ORDER =
+      Comparator.comparing((Route route) -> !route.path().contains(".git/"))
+          .thenComparing(MOST_SPECIFIC_FIRST);
 
   /** The kind of client, which determines the accepted credentials. */
   public enum Client {

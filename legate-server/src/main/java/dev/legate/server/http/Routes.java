@@ -3,7 +3,6 @@ package dev.legate.server.http;
 import io.javalin.http.HandlerType;
 import io.javalin.http.Header;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 
 /** The route table. It is the only way to add an endpoint, so none can lack an access rule. */
@@ -76,9 +75,7 @@ public final class Routes {
 
   /** Returns the routes of all views, in the order in which they are matched. */
   public List<Route> listRoutes() {
-    // Javalin tries each route in turn, and most requests are Git's.
-    Comparator<Route> gitFirst = Comparator.comparing(route -> !route.path().contains(".git/"));
-    return routes.stream().sorted(gitFirst.thenComparing(Route.MOST_SPECIFIC_FIRST)).toList();
+    return routes.stream().sorted(Route.MATCH_ORDER).toList();
   }
 
   private void add(HandlerType method, String path, AccessRule rule, RouteHandler handler) {

@@ -86,7 +86,8 @@ final class ChannelCommand implements Command {
       Principal principal = commands.authenticate(credential);
       user = principal.login();
       commands.execute(
-          commandLine, new SshCommands.Invocation(principal, requestId, protocol, input, output));
+          commandLine,
+          new SshCommands.Invocation(principal, requestId, protocol, input, output, errors));
       output.flush();
       exitCode = 0;
     } catch (RefusedException | OutcomeUnknownException e) {

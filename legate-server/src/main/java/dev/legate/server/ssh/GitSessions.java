@@ -1,5 +1,7 @@
 package dev.legate.server.ssh;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.legate.cluster.SiteCluster;
 import dev.legate.cluster.rpc.RpcMethod;
 import dev.legate.cluster.rpc.RpcStream;
@@ -80,8 +82,16 @@ final class GitSessions {
                 Code.FORBIDDEN, "the SSH key was removed or its user is suspended"));
   }
 
-  void serve(GitSession session, InputStream input, OutputStream output) throws IOException {
+  void serve(GitSession session, InputStream input, OutputStream output, OutputStream errors)
+      throws IOException {
     ProjectAccess access = authorize(session);
+    if (!access.fullName().equalsIgnoreCase(session.getOwner() + "/" + session.getName())) {
+      errors.write(
+          "This project has moved to %s/%s.git; update the URL of your remote.\n"
+              .formatted(sshBaseUrl, access.fullName())
+              .getBytes(UTF_8));
+      errors.flush();
+    }
     boolean isRelayed;
     try (var replayable = new ReplayableInput(input, spools.get())) {
       Supplier<Task> tasks =

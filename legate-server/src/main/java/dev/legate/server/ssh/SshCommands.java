@@ -37,7 +37,8 @@ final class SshCommands {
       String requestId,
       String protocol,
       InputStream input,
-      OutputStream output) {
+      OutputStream output,
+      OutputStream errors) {
     void printLine(String line) throws IOException {
       output.write((line + "\n").getBytes(UTF_8));
     }
@@ -93,7 +94,7 @@ final class SshCommands {
             .setProtocol(call.protocol())
             .setRequestId(call.requestId())
             .build();
-    sessions.serve(session, call.input(), call.output());
+    sessions.serve(session, call.input(), call.output(), call.errors());
   }
 
   private void issueLfsTicket(Matcher command, Invocation call) throws IOException {

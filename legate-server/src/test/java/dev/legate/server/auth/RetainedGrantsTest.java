@@ -8,7 +8,10 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.legate.core.FormatVersion;
 import dev.legate.core.ProjectView;
 import dev.legate.core.ShardStateMachine;
+import dev.legate.core.kv.Key;
 import dev.legate.core.kv.MemoryStore;
+import dev.legate.core.kv.MutableTables;
+import dev.legate.core.kv.Table;
 import dev.legate.core.kv.WriteBuffer;
 import dev.legate.core.proto.Account;
 import dev.legate.core.proto.CatalogCommand;
@@ -24,6 +27,9 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 class RetainedGrantsTest {
+  private static final Table<Grant> GRANTS_BY_PROJECT = Table.ofMessages(0x51, Grant.parser());
+  private static final Table<Grant> GRANTS_BY_GRANTEE = Table.ofMessages(0x52, Grant.parser());
+
   private final WriteBuffer store = new WriteBuffer(new MemoryStore());
   private final ProjectView view = new ProjectView(store, "frankfurt", CATALOG_ID);
   private int formatVersion = 4;
@@ -77,16 +83,16 @@ class RetainedGrantsTest {
   }
 
   @Test
-  void needsTheLogForADepartureOfFormat4() {
+  void revokesGrantsOfFormat4WhoseOrderTheLogNoLongerShows() {
     long retainedId = createProjectWithGrant("retained");
     deleteMembership(/* keepGrants= */ true);
-    createProjectWithGrant("later");
+    long laterId = createProjectWithGrant("later");
     formatVersion = FormatVersion.CURRENT;
     assertThat(listRetainedIds()).containsExactly(retainedId);
 
     trimLog();
 
-    assertThat(listRetainedIds()).isEmpty();
+    assertThat(listRetainedIds()).containsExactlyInAnyOrder(retainedId, laterId);
   }
 
   private Set<Long> listRetainedIds() {
@@ -115,6 +121,12 @@ class RetainedGrantsTest {
             .setGranteeId(membership.getUserId())
             .setRole(Grant.Role.WRITE);
     executeCommand(CatalogCommand.newBuilder().setPutGrant(grant));
+    if (formatVersion == 4) {
+      // Format 4 stored a grant without its catalog_version.
+      MutableTables tables = new MutableTables(store, CATALOG_ID);
+      tables.put(GRANTS_BY_PROJECT, Key.of(projectId).add(grant.getGranteeId()), grant.build());
+      tables.put(GRANTS_BY_GRANTEE, Key.of(grant.getGranteeId()).add(projectId), grant.build());
+    }
   }
 
   private void deleteMembership(boolean keepGrants) {

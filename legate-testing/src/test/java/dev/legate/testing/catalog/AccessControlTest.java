@@ -5,6 +5,7 @@ import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.legate.cli.client.RestClient;
+import dev.legate.cli.client.RestResponse;
 import dev.legate.testing.benchmark.federation.TrackedBranch;
 import dev.legate.testing.client.OpenSsh;
 import dev.legate.testing.client.ProcessResult;
@@ -48,6 +49,37 @@ class AccessControlTest {
 
       primary.api(alice).put(project.apiPath("/collaborators/" + bob.login()), null);
       assertThat(getStatus(node, bob, project.apiPath(""))).isEqualTo(200);
+    }
+  }
+
+  @Test
+  void statusScopeReportsStatusesWithTheUsersPermissionAndReadsNoCode() {
+    TestProject project = cluster.createProjectWithMain(alice);
+    RestClient owner = primary.api(alice);
+    owner.put(project.apiPath("/collaborators/" + bob.login()), Map.of("permission", "pull"));
+    String commitId = owner.get(project.apiPath("/branches/main")).at("/commit/sha").asText();
+    String statusPath = project.apiPath("/statuses/" + commitId);
+    Map<String, String> status = Map.of("state", "success", "context", "ci");
+    TestUser reporter = createToken(alice, "repo:status");
+
+    primary.api(reporter).post(statusPath, status);
+
+    JsonNode combined = primary.api(reporter).get(project.apiPath("/commits/main/status"));
+    assertThat(combined.path("state").asText()).isEqualTo("success");
+    assertThat(getStatus(primary.node(0), reporter, project.apiPath("/commits/main")))
+        .isEqualTo(404);
+    assertThat(
+            primary.api(createToken(bob, "repo:status")).send("POST", statusPath, status).status())
+        .isEqualTo(403);
+  }
+
+  @Test
+  void answersUnknownApiPathsWithJsonAlthoughTheyResembleAPage() {
+    for (String path : List.of("/api/v3/search/code?q=a", "/api/v3/tree/main", "/api/v4")) {
+      RestResponse response = admin.send("GET", path, null);
+
+      assertThat(response.status()).as(path).isEqualTo(404);
+      assertThat(response.errorCode()).isEqualTo("not_found");
     }
   }
 

@@ -182,6 +182,7 @@ class CredentialIdentityTest {
   /** Renames {@code project}, creates another under its name, and returns the renamed one. */
   private TestProject replaceProject(TestProject project) {
     api.patch(project.apiPath(""), Map.of("name", "renamed"));
+    api.delete(project.legateApiPath("/former-names/" + project.fullName()));
     api.post("/api/v3/user/repos", Map.of("name", "other"));
     api.patch(new TestProject(user.login(), "other").apiPath(""), Map.of("name", project.name()));
     return new TestProject(user.login(), "renamed");

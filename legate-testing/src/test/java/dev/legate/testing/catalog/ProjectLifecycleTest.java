@@ -49,6 +49,7 @@ class ProjectLifecycleTest {
   void deliversPushesToOldNameAfterRenameDuringCut() {
     cluster.cutLinkAndAwaitDetection();
     primary.patch(project.apiPath(""), Map.of("name", "renamed"));
+    primary.delete(project.legateApiPath("/former-names/" + project.fullName()));
     primary.post("/api/v3/user/repos", Map.of("name", project.name()));
     git.run("push", "origin", "HEAD:refs/heads/bangalore/a");
     cluster.healLink();
@@ -127,6 +128,7 @@ class ProjectLifecycleTest {
 
     JsonNode first = replica.send("PATCH", path, rename, headers).requireSuccess().json();
     assertThat(replica.send("PATCH", path, rename, headers).json()).isEqualTo(first);
+    replica.delete(project.legateApiPath("/former-names/" + project.fullName()));
     replica.post("/api/v3/user/repos", Map.of("name", project.name()));
     assertThat(replica.send("PATCH", path, rename, headers).json()).isEqualTo(first);
 

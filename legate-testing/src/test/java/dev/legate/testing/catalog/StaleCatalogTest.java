@@ -47,6 +47,7 @@ class StaleCatalogTest {
 
       cluster.isolateNode(isolated);
       api.patch(project.apiPath(""), Map.of("name", "former"));
+      api.delete(project.legateApiPath("/former-names/" + project.fullName()));
       api.post("/api/v3/user/repos", Map.of("name", project.name()));
 
       // The writer cannot read the new project.
@@ -71,9 +72,13 @@ class StaleCatalogTest {
 
       cluster.isolateNode(isolated);
       cluster.primary().api(admin).patch(project.apiPath(""), Map.of("name", "former"));
+      cluster
+          .primary()
+          .api(admin)
+          .delete(project.legateApiPath("/former-names/" + project.fullName()));
       await()
           .atMost(TestCluster.TIMEOUT)
-          .until(() -> api.isAvailable(new TestProject(project.owner(), "former").apiPath("")));
+          .until(() -> api.send("GET", project.apiPath(""), null).status() == 404);
       api.post("/api/v3/user/repos", Map.of("name", project.name()));
 
       assertThat(requestCapabilities(isolated, writer, project).status()).isNotEqualTo(200);

@@ -11,6 +11,7 @@ import dev.legate.testing.cluster.TestUser;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 
 class ProjectSettingsAcrossSitesTest {
@@ -112,6 +113,51 @@ class ProjectSettingsAcrossSitesTest {
     createProjectAndAwaitDefault(organization, "third");
 
     assertThat(getTeamOwner(name)).as("owner in the transferred project").isEqualTo("bangalore");
+  }
+
+  @Test
+  void leaseDefaultKeepsALaterRecallThroughArchiving() {
+    RestClient admin = cluster.primary().api(cluster.admin());
+    String organization = user.login() + "-org";
+    admin.post("/api/v3/admin/organizations", Map.of("login", organization, "admin", user.login()));
+    admin.put(
+        "/api/legate/v1/orgs/" + organization + "/lease-defaults",
+        Map.of("scope", "refs/heads/team", "site", "bangalore"));
+    createProjectAndAwaitDefault(organization, "first");
+    TestProject project = new TestProject(organization, "first");
+    api.post(project.legateApiPath("/leases/recall"), Map.of("scope", "refs/heads/team"));
+
+    api.patch(project.apiPath(""), Map.of("archived", true));
+    api.patch(project.apiPath(""), Map.of("archived", false));
+    createProjectAndAwaitDefault(organization, "second");
+    createProjectAndAwaitDefault(organization, "third");
+
+    assertThat(getTeamOwner(project.fullName())).isEqualTo("frankfurt");
+  }
+
+  @Test
+  void repeatOfAnUpdateThatOnlyAddedItsRuleIsNotRefused() {
+    TestProject project = cluster.createProjectWithMain(user);
+    String path = project.apiPath("");
+    String mainId = api.get(path + "/branches/main").at("/commit/sha").asText();
+    api.post(path + "/git/refs", Map.of("ref", "refs/heads/trunk", "sha", mainId));
+    cluster.awaitConvergence();
+    cluster.setRoundTripTime(Duration.ofSeconds(2));
+    Map<String, String> body = Map.of("default_branch", "trunk", "name", "contested");
+    Supplier<Integer> update =
+        () ->
+            cluster
+                .replica()
+                .api(user)
+                .send("PATCH", path, body, Map.of("Idempotency-Key", "key"))
+                .status();
+
+    CompletableFuture<Integer> firstStatus = CompletableFuture.supplyAsync(update);
+    waitUntil("the rule", () -> api.get(path + "/branches/trunk").path("protected").asBoolean());
+    api.post("/api/v3/user/repos", Map.of("name", "contested"));
+
+    assertThat(firstStatus.join()).isEqualTo(504);
+    assertThat(update.get()).as("status of the repeat").isEqualTo(504);
   }
 
   private void createProjectAndAwaitDefault(String organization, String name) {

@@ -57,6 +57,18 @@ class SshTest {
   }
 
   @Test
+  void printsTheNewUrlOfARenamedProject() throws IOException {
+    TestProject project = cluster.createProjectWithMain(user);
+    StockGit git =
+        createClient("ed25519").configure(StockGit.inDirectory(directory.resolve("work")));
+    site.api(user).patch(project.apiPath(""), Map.of("name", "renamed"));
+
+    ProcessResult clone = git.run("clone", site.node(0).sshRemoteUrl(project), ".");
+
+    assertThat(clone.stderr()).contains("has moved to ssh://", user.login() + "/renamed.git");
+  }
+
+  @Test
   void refusesUnknownAndRemovedKeys() throws IOException {
     OpenSsh ssh = OpenSsh.create(directory, "ed25519");
     assertThat(ssh.run("ssh", site.node(0), "-T", HOST).stderr())

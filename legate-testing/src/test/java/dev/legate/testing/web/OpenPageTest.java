@@ -66,6 +66,9 @@ class OpenPageTest extends ReviewBrowserBase {
     Page page = review.openPage("");
 
     renameProject();
+    review
+        .api()
+        .delete(project.project().legateApiPath("/former-names/" + project.project().fullName()));
     review.api().post("/api/v3/user/repos", Map.of("name", project.project().name()));
     project.pushMain();
     project.git().commitFile("other.txt", "a\n", "Change the other project");

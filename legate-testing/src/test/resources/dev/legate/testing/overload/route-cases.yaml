@@ -73,6 +73,10 @@
 - routes: ^DELETE .*\{repo}$|/transfer$|/settings(/delete|/archive)?$
   parameters: {repo: [$newProject.name]}
   body: {new_owner: $user, confirmation: large/$unique, name: $unique, default_branch: main}
+- routes: /former-names/
+  parameters: {repo: [$newProject.name], former_owner: [large], former_name: [$newProject.name]}
+  body: {former_owner: large, former_name: $newProject.name}
+  requires: [rename]
 - routes: /deleted-repos/
   parameters: {id: [$newProject.id]}
   requires: [deletion]

@@ -15,6 +15,9 @@ newUser:
 newProject:
   request: POST /api/v3/orgs/large/repos
   body: {name: $unique}
+rename:
+  request: PATCH /api/v3/repos/large/$newProject.name
+  body: {name: $unique-renamed}
 deletion:
   request: DELETE /api/v3/repos/large/$newProject.name
 team:

@@ -47,6 +47,7 @@ public final class CredentialPages {
       case READ_ORG -> "Read users, organizations and teams";
       case READ_REPO -> "Read your projects";
       case REPO -> "Use all your permissions in projects";
+      case REPO_STATUS -> "Read and report commit statuses";
       case USER -> "Manage your tokens and keys";
       case ADMIN_ORG -> "Manage your organizations";
       case METRICS -> "Read the metrics, if you administer the installation";

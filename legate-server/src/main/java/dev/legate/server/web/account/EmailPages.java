@@ -48,7 +48,7 @@ public record EmailPages(
     UpdateAccount.Builder update = UpdateAccount.newBuilder().setId(user.getId());
     form.findChange("enabled", form::has).ifPresent(enabled -> update.setEmailDisabled(!enabled));
     form.findChange("home_site", form::get).ifPresent(update::setHomeSite);
-    users.updateUser(request.principal(), update.build(), request.requestId());
+    users.editUser(request.principal(), user, update.build(), request.requestId());
     pages.redirect(request, URL);
   }
 }

@@ -47,10 +47,11 @@ public final class SettingsPages {
   }
 
   public void registerRoutes(Routes routes) {
-    routes.get(PATH, RULE, request -> pages.render(request, "project/general", Map.of()));
+    routes.get(PATH, RULE, this::showSettings);
     routes.post(PATH, RULE, this::updateProject);
     routes.post(PATH + "/archive", RULE, request -> setArchived(request, true));
     routes.post(PATH + "/unarchive", RULE, request -> setArchived(request, false));
+    routes.post(PATH + "/former-names/release", RULE, this::releaseFormerName);
     routes.post(PATH + "/delete", RULE, this::deleteProject);
     routes.get(PATH + "/members", RULE, this::showMembers);
     routes.post(PATH + "/members", RULE, this::setPermission);
@@ -90,15 +91,30 @@ public final class SettingsPages {
         .add("status_reporters", formatReporters(rule));
   }
 
+  private void showSettings(RequestContext request) {
+    pages.render(
+        request,
+        "project/general",
+        Map.of("formerNames", projects.listFormerNames(request.access())));
+  }
+
+  private void releaseFormerName(RequestContext request) {
+    Form form = Form.fromBody(request);
+    projects.releaseFormerName(
+        request.access(), form.get("former_owner"), form.get("former_name"), request.requestId());
+    pages.redirect(request, getSettingsUrl(request, ""));
+  }
+
   private void updateProject(RequestContext request) {
-    Form form = toFormValues(request.access().project()).readChanges(request);
+    Project stored = request.access().project();
+    Form form = toFormValues(stored).readChanges(request);
     UpdateProject.Builder update = UpdateProject.newBuilder();
     form.findChange("name", form::getTrimmed).ifPresent(update::setName);
     form.findChange("description", form::getTrimmed).ifPresent(update::setDescription);
     form.findChange("default_branch", form::getTrimmed).ifPresent(update::setDefaultBranch);
     form.findChange("visibility", name -> form.getChoice(name, ProjectPages.VISIBILITIES))
         .ifPresent(update::setVisibility);
-    Project updated = projects.updateProject(request.access(), update, request.requestId());
+    Project updated = projects.editProject(request.access(), stored, update, request.requestId());
     pages.redirect(request, Urls.toProject(updated) + "/settings");
   }
 
@@ -160,7 +176,8 @@ public final class SettingsPages {
           "%s already has the permission %s. Change it in the list.".formatted(name, stored));
     }
     if (form.has("remove") || toFormValues(stored).readChanges(request).isChanged("permission")) {
-      projects.setPermission(request.access(), granteeId, permission, request.requestId());
+      projects.replacePermission(
+          request.access(), granteeId, stored, permission, request.requestId());
     }
     boolean keepsAccess =
         new ProjectPermissions(catalog.syncView())

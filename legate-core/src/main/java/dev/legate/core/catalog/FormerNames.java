@@ -1,0 +1,138 @@
+package dev.legate.core.catalog;
+
+import static dev.legate.core.catalog.CatalogTables.PROJECT_IDS_BY_FORMER_NAME;
+import static dev.legate.core.catalog.CatalogTables.createProjectKey;
+
+import com.google.common.primitives.Longs;
+import dev.legate.core.ChangeContext;
+import dev.legate.core.ProjectView;
+import dev.legate.core.RefusedException;
+import dev.legate.core.kv.Key;
+import dev.legate.core.kv.ScanOrder;
+import dev.legate.core.kv.Table;
+import dev.legate.core.proto.Actor;
+import dev.legate.core.proto.CatalogChange;
+import dev.legate.core.proto.FormerName;
+import dev.legate.core.proto.Grant;
+import dev.legate.core.proto.Project;
+import dev.legate.core.proto.Project.Lifecycle;
+import dev.legate.core.proto.Refusal.Code;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * The names that projects had before a rename, a transfer or a deletion. Existing clones still use
+ * them, so another project that took one would receive their pushes.
+ */
+public final class FormerNames {
+  /** Replaces the project ID of a released name. No project has the catalog's ID. */
+  private static final long RELEASED = ProjectView.CATALOG_ID;
+
+  private FormerNames() {}
+
+  /** Returns a project's reserved names, in lower case. It reads those of all projects. */
+  static List<FormerName> listNames(ProjectView catalog, long projectId) {
+    List<FormerName> names = new ArrayList<>();
+    int tableId = PROJECT_IDS_BY_FORMER_NAME.id();
+    byte[] start = Table.encodeBound(catalog.projectId(), tableId);
+    catalog
+        .tables()
+        .reader()
+        .scan(
+            start,
+            Table.encodeBound(catalog.projectId(), tableId + 1),
+            ScanOrder.ASCENDING,
+            (key, value) -> {
+              if (Longs.fromByteArray(value) == projectId) {
+                List<String> parts =
+                    Key.decodeStrings(Arrays.copyOfRange(key, start.length, key.length));
+                names.add(
+                    FormerName.newBuilder()
+                        .setProjectId(projectId)
+                        .setOwnerLogin(parts.getFirst())
+                        .setName(parts.getLast())
+                        .build());
+              }
+              return true;
+            });
+    return names;
+  }
+
+  /** Refuses if {@code project} would take a name that is reserved for another project. */
+  static void requireUnreserved(CatalogView catalog, Actor actor, Project project) {
+    // The replay of a lost transfer has no user, and must not be refused.
+    if (actor.getUserId() == 0
+        || catalog.findProject(project.getOwnerLogin(), project.getName()).isPresent()) {
+      return;
+    }
+    Project holder =
+        catalog.findFormerNameHolder(project.getOwnerLogin(), project.getName()).orElse(project);
+    if (holder.getId() == project.getId() || holder.getPurged()) {
+      return;
+    }
+    // The caller may be unable to read the holder, so neither message names it.
+    String fullName = CatalogNames.formatFullName(project);
+    if (holder.getLifecycle() != Lifecycle.DELETED) {
+      throw new RefusedException(
+          Code.ALREADY_EXISTS,
+          "%s is the former name of another project, whose clones still use it; an administrator of that project can release it in its settings, or with `legate project release-name %s`"
+              .formatted(fullName, fullName));
+    }
+    if (!actor.getAdmin()
+        && new Authorizations(catalog).getProjectRole(actor.getUserId(), holder)
+            != Grant.Role.ADMIN) {
+      throw new RefusedException(
+          Code.ALREADY_EXISTS,
+          "%s named a deleted project, whose clones still use it; until that project is erased, only its administrators can use the name again"
+              .formatted(fullName));
+    }
+  }
+
+  static void releaseName(CatalogTransaction transaction, FormerName name) {
+    if (transaction
+        .catalog()
+        .findProjectByFormerName(name.getOwnerLogin(), name.getName())
+        .filter(holder -> holder.getId() == name.getProjectId())
+        .isEmpty()) {
+      throw new RefusedException(
+          Code.NOT_FOUND,
+          "%s/%s is not a former name of this project"
+              .formatted(name.getOwnerLogin(), name.getName()));
+    }
+    transaction.remove(CatalogChange.newBuilder().setFormerName(name));
+  }
+
+  /** The row stays, so that the next user of the name expires the catalog's older copies. */
+  static void applyRelease(ChangeContext context, FormerName name) {
+    putHolder(context, createProjectKey(name.getOwnerLogin(), name.getName()), RELEASED);
+  }
+
+  /** Updates the names before {@code project} replaces its stored version. */
+  static void applyProjectChange(ChangeContext context, Project project) {
+    Optional<Project> previous = new CatalogView(context.view()).findProject(project.getId());
+    boolean reservesDeletedNames = context.record().getFormatVersion() >= 6;
+    boolean wasDeleted =
+        previous.filter(stored -> stored.getLifecycle() == Lifecycle.DELETED).isPresent();
+    Key key = createProjectKey(project);
+    if (project.getLifecycle() == Lifecycle.DELETED) {
+      if (reservesDeletedNames && !wasDeleted) {
+        putHolder(context, key, project.getId());
+      }
+      return;
+    }
+    Optional<Key> previousKey =
+        previous
+            .filter(_ -> !(reservesDeletedNames && wasDeleted))
+            .map(CatalogTables::createProjectKey);
+    if (!previousKey.equals(Optional.of(key))) {
+      context.tables().delete(PROJECT_IDS_BY_FORMER_NAME, key);
+      previousKey.ifPresent(formerKey -> putHolder(context, formerKey, project.getId()));
+    }
+  }
+
+  private static void putHolder(ChangeContext context, Key key, long projectId) {
+    context.tables().put(PROJECT_IDS_BY_FORMER_NAME, key, projectId);
+  }
+}
