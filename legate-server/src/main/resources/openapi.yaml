@@ -1218,10 +1218,7 @@ paths:
                 event: {$ref: "#/components/schemas/Verdict"}
                 commit_id: {type: string}
                 revision: {type: integer, description: The reviewed revision. Required if a retarget made commit_id ambiguous}
-                queue: {type: boolean, description: Queue a vote whose review is at a disconnected site}
       responses:
-        "202":
-          description: The vote is queued
         "200":
           description: OK
           content:
@@ -1803,6 +1800,11 @@ components:
         kind: {type: string}
         detail: {type: string}
         revision: {type: integer}
+        dismissed_review:
+          type: object
+          properties:
+            review_id: {type: integer}
+            dismissal_message: {type: string}
     Position:
       type: object
       properties:

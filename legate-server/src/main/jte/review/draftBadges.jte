@@ -10,7 +10,7 @@
   @endif
   @if(draft.getVerdict() != Verdict.NO_VERDICT)
     <span class="badge warning">unsent vote</span>
-  @elseif(context.reviews().hasUndeliveredVote(context.review(), context.access().principal().id()))
-    <span class="badge warning">queued vote</span>
+  @elseif(context.hasPendingVote())
+    <span class="badge warning">pending vote</span>
   @endif
 </span>

@@ -18,5 +18,8 @@
       <strong>${view.subject()}</strong>
     @endif
     · @template.review.stamp(page, context, event.getStamp())
+    @if(!event.getDismissalMessage().isEmpty())
+      <q class="event-message preformatted">${event.getDismissalMessage()}</q>
+    @endif
   </p>
 </div>

@@ -29,7 +29,7 @@
           <label class="choice"><input type="radio" name="verdict" value="approve" checked="${savedVerdict == Verdict.APPROVE}">Approve</label>
           <label class="choice"><input type="radio" name="verdict" value="request_changes" checked="${savedVerdict == Verdict.REQUEST_CHANGES}">Request changes</label>
         </div>
-        <p class="notice warning" data-if-unreachable="${context.owner()}" hidden="${page.isReachable(context.owner())}">${context.owner()} owns this review and is unreachable. Your vote is published here now, and queued until the link returns.</p>
+        <p class="notice warning" data-if-unreachable="${context.owner()}" hidden="${page.isReachable(context.owner())}">${context.owner()} owns this review and is unreachable. Your vote counts here now, and there when the link returns.</p>
       @endif
       @template.ui.editor(page = page, label = "Summary", value = draft.getBody(), buttons = @`
         <button class="button primary" data-publishes="${context.url()}">Publish review</button>

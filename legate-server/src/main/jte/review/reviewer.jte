@@ -6,30 +6,43 @@
 @import dev.legate.server.web.page.Page
 @import dev.legate.server.web.review.Mark
 @param Page page
+@param String editUrl
 @param ReviewUser reviewer
 @param CountedVote counted
 @param boolean editable
 !{String login = reviewer.getLogin();}
-@template.ui.avatar(login)
-<div class="grow">
-  <strong>${login}</strong>
-  @if(counted != null)
-    !{Mark verdict = Mark.of(counted.vote().getVerdict());}
-    <div class="small toned ${counted.validity().counts() ? verdict.tone() : "neutral"}">
-      @template.ui.icon(verdict.icon()) ${verdict.text()} revision ${counted.vote().getRevision()}
-      @if(counted.validity() != MergeCheck.Validity.CURRENT)
-        (${formatConstant(counted.validity())})
-      @endif
-    </div>
-    @if(editable)
-      <button class="link-button" name="add_reviewers" value="${login}">Ask again</button>
-      @if(page.access().has(Permission.ADMIN))
-        <input type="hidden" name="vote_of_${reviewer.getId()}" value="${counted.vote().getSummaryId()}">
-        <button class="link-button" name="dismiss_voter" value="${reviewer.getId()}" data-confirm="Dismiss the vote of ${login}?">Dismiss vote</button>
+<div id="reviewer-${reviewer.getId()}" class="row">
+  @template.ui.avatar(login)
+  <div class="grow">
+    <strong>${login}</strong>
+    @if(counted != null)
+      !{Mark verdict = Mark.of(counted.vote().getVerdict());}
+      <div class="small toned ${counted.validity().counts() ? verdict.tone() : "neutral"}">
+        @template.ui.icon(verdict.icon()) ${verdict.text()} revision ${counted.vote().getRevision()}
+        @if(counted.validity() != MergeCheck.Validity.CURRENT)
+          (${formatConstant(counted.validity())})
+        @endif
+      </div>
+      @if(editable)
+        <div class="row">
+          @template.ui.form(page = page, action = editUrl, content = @`<button class="link-button" name="add_reviewers" value="${login}">Ask again</button>`)
+          @if(page.access().has(Permission.ADMIN))
+            <details id="dismiss-${counted.vote().getSummaryId()}" class="disclosure">
+              <summary class="link-button">Dismiss vote</summary>
+              @template.ui.form(page = page, action = editUrl, layout = "row", content = @`
+                <input type="hidden" data-key name="dismiss_vote" value="${counted.vote().getSummaryId()}">
+                <input class="grow" name="dismissal_message" data-keep-text aria-label="Why dismiss the vote of ${login}?" placeholder="Reason">
+                <button class="button danger">Dismiss</button>
+              `)
+            </details>
+          @endif
+        </div>
       @endif
     @endif
+  </div>
+  @if(editable && counted == null)
+    @template.ui.form(page = page, action = editUrl, content = @`
+      <button class="link-button" name="remove_reviewer" value="${login}" aria-label="Remove the reviewer ${login}" title="Remove the reviewer">@template.ui.icon("cross")</button>
+    `)
   @endif
 </div>
-@if(editable && counted == null)
-  <button class="link-button" name="remove_reviewer" value="${login}" aria-label="Remove the reviewer ${login}" title="Remove the reviewer">@template.ui.icon("cross")</button>
-@endif

@@ -15,9 +15,6 @@
 !{boolean editable = context.mayEdit() && Reviews.isOpen(review);}
 <div class="sidebar stack">
   <datalist id="users" data-options="${page.projectUrl()}/user-options"></datalist>
-  @if(context.mayEdit())
-    @template.ui.unreachable(page, context.owner(), "Changing this review")
-  @endif
   @if(!conversation.stack().isEmpty())
     <section class="stack tight">
       @template.review.stack(context, conversation.stack())
@@ -26,14 +23,12 @@
   <section id="reviewers" class="stack tight">
     <h2 class="caption">Reviewers</h2>
     @for(ReviewUser reviewer : conversation.listReviewers(review))
-      @template.ui.form(page = page, action = editUrl, layout = "row", requiredSite = context.owner(), content = @`
-        @template.review.reviewer(page, reviewer, conversation.findVote(reviewer).orElse(null), editable)
-      `)
+      @template.review.reviewer(page, editUrl, reviewer, conversation.findVote(reviewer).orElse(null), editable)
     @else
       <p class="muted">None yet.</p>
     @endfor
     @if(editable)
-      @template.ui.form(page = page, action = editUrl, layout = "row", requiredSite = context.owner(), content = @`
+      @template.ui.form(page = page, action = editUrl, layout = "row", content = @`
         <input class="grow" name="add_reviewers" aria-label="Add reviewers" placeholder="Add reviewers" list="users" autocomplete="off" required>
         <button class="button">Add</button>
       `)
@@ -64,7 +59,7 @@
   @endif
   <section id="labels" class="stack tight">
     <h2 class="caption">Labels</h2>
-    @template.ui.form(page = page, action = editUrl, layout = "row", requiredSite = context.owner(), content = @`
+    @template.ui.form(page = page, action = editUrl, layout = "row", content = @`
       @for(String label : review.getLabelsList())
         <span class="badge accent">
           ${label}
@@ -77,7 +72,7 @@
       @endfor
     `)
     @if(context.mayEdit())
-      @template.ui.form(page = page, action = editUrl, layout = "row", requiredSite = context.owner(), content = @`
+      @template.ui.form(page = page, action = editUrl, layout = "row", content = @`
         <input class="grow" name="add_labels" aria-label="Add labels" placeholder="Add labels" required>
         <button class="button">Add</button>
       `)
@@ -93,7 +88,8 @@
     @endfor
   </section>
   @if(context.mayEdit() && review.getState() != Review.State.MERGED)
-    <section>
+    <section class="stack tight">
+      @template.ui.unreachable(page, context.owner(), "Changing the state of this review")
       @template.ui.form(page = page, action = editUrl, layout = "row", requiredSite = context.owner(), content = @`
         @if(Reviews.isOpen(review))
           <button class="button" name="draft" value="${String.valueOf(!review.getDraft())}">${review.getDraft() ? "Mark as ready" : "Mark as draft"}</button>

@@ -73,11 +73,8 @@ public final class CommandContext {
     }
   }
 
-  /** A forwarded vote keeps its sender's time, which the voter's later votes must exceed. */
   private static long computeLogicalTime(LogState log, Command command) {
-    long voteTime =
-        command.hasForwarding() ? command.getReview().getPublish().getVoteLogicalTime() : 0;
-    return Math.max(Math.max(log.getLogicalTime(), voteTime) + 1, command.getTimeMillis() * 1000);
+    return Math.max(log.getLogicalTime() + 1, command.getTimeMillis() * 1000);
   }
 
   /** Returns the project's state, including the changes emitted so far. */

@@ -201,17 +201,12 @@ public final class ReviewCommand {
             .put("event", event)
             .put("body", vote.message)
             .put("commit_id", vote.commitId)
-            .put("revision", vote.revision)
-            .put("queue", true);
+            .put("revision", vote.revision);
     if (vote.commitId == null && vote.revision == null) {
       // The server's default is the revision of the user's draft.
       body.set("revision", client.get(reviewPath).path("revision"));
     }
     JsonNode result = client.post(reviewPath + "/draft/publish", body);
-    options.printResult(
-        result,
-        result.path("queued").asBoolean()
-            ? "Queued your vote on review #%d until its site is reachable".formatted(vote.number)
-            : "%s review #%d".formatted(action, vote.number));
+    options.printResult(result, "%s review #%d".formatted(action, vote.number));
   }
 }

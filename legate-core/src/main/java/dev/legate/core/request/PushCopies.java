@@ -184,6 +184,10 @@ public final class PushCopies {
             .map(ReviewEvent::getKind)
             .collect(Collectors.toSet());
     return change.hasAutoMerge()
+        || change.getRegisterWrite().getValue().hasVote()
+        || change.getEvent().hasReviewer()
+        || change.getEvent().getKind() == ReviewEvent.Kind.LABEL_ADDED
+        || change.getEvent().getKind() == ReviewEvent.Kind.LABEL_REMOVED
         || kinds.contains(ReviewEvent.Kind.RETARGETED)
         || (change.hasUpdate() && !kinds.contains(ReviewEvent.Kind.REVISION_ADDED));
   }

@@ -6,15 +6,14 @@ import dev.legate.core.RefusedException;
 import dev.legate.core.proto.Comment;
 import dev.legate.core.proto.CommentAnchor;
 import dev.legate.core.proto.EditComment;
-import dev.legate.core.proto.LatestVote;
 import dev.legate.core.proto.NewComment;
 import dev.legate.core.proto.PublishComments;
 import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.proto.Review;
 import dev.legate.core.proto.ReviewActivity;
 import dev.legate.core.proto.ReviewChange;
-import dev.legate.core.proto.ReviewResult;
 import dev.legate.core.proto.ReviewUser;
+import dev.legate.core.proto.Revision;
 import dev.legate.core.proto.ThreadResolution;
 import dev.legate.core.proto.ThreadSummary;
 import dev.legate.core.proto.Verdict;
@@ -24,10 +23,10 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
+import java.util.function.Consumer;
 
-/** Evaluates commands on the comments of one review. Only a vote needs the review's lease. */
+/** Evaluates commands on the comments of one review. None needs the review's lease. */
 final class CommentHandler {
   private final CommandContext context;
   private final ReviewView view;
@@ -48,47 +47,50 @@ final class CommentHandler {
   }
 
   void publish(PublishComments command) {
+    if (command.getVerdict() != Verdict.NO_VERDICT
+        && Drafts.getDraft(context.view(), review.getNumber(), actor.getId()).hasQueuedVote()) {
+      throw Drafts.createConversionRefusal();
+    }
+    publish(command, vote -> Votes.castVote(context, review, vote));
+  }
+
+  /** Passes the vote of {@code command}, if any, to {@code voteWriter}. */
+  void publish(PublishComments command, Consumer<Vote> voteWriter) {
     checkLimits(command);
     boolean votes = command.getVerdict() != Verdict.NO_VERDICT;
-    if (votes && isAuthor()) {
-      throw new RefusedException(
-          Code.INVALID, "an author cannot approve or request changes on their own review");
+    if (votes) {
+      requireMayVote();
     }
-    int revision = view.getRevision(review, command.getRevision()).getNumber();
-    if (command.getUnconfirmed() && !command.getQueue()) {
-      context.requireOwner(Reviews.getScope(review));
-    }
+    Revision shown = view.getRevision(review, command.getRevision());
+    int revision = shown.getNumber();
     List<Long> createdIds = new ArrayList<>();
     long summaryId = 0;
     if (votes || command.getSummary()) {
-      summaryId = addSummary(command, revision);
+      summaryId =
+          emitComment(
+              createComment(command.getBody(), revision)
+                  .setKind(Comment.Kind.SUMMARY)
+                  .setVerdict(command.getVerdict()));
       createdIds.add(summaryId);
     } else if (!command.getBody().isBlank()) {
       createdIds.add(emitComment(createComment(command.getBody(), revision)));
     }
     for (NewComment comment : command.getCommentsList()) {
-      Optional<Long> publishedId = findPublished(PublishedDrafts.computeKey(comment));
-      createdIds.add(
-          publishedId.isPresent()
-              ? publishedId.get()
-              : addInlineComment(comment, revision, summaryId));
+      createdIds.add(addInlineComment(comment, revision, summaryId));
     }
-
+    ReviewWriter.addResult(context, review).addAllCreatedIds(createdIds);
+    updateAttention(command);
     if (votes) {
-      Vote vote =
+      voteWriter.accept(
           Vote.newBuilder()
               .setUser(actor)
               .setVerdict(command.getVerdict())
               .setRevision(revision)
+              .setRevisionCreated(shown.getCreated())
               .setBaseId(command.getBaseId())
               .setSummaryId(summaryId)
-              .setOrdered(true)
-              .build();
-      castVote(command, vote).addAllCreatedIds(createdIds);
-    } else {
-      ReviewWriter.addResult(context, review).addAllCreatedIds(createdIds);
+              .build());
     }
-    updateAttention(command);
   }
 
   void edit(EditComment command) {
@@ -142,61 +144,15 @@ final class CommentHandler {
         context, review.getNumber(), ReviewChange.newBuilder().setResolution(resolution));
   }
 
-  private long addSummary(PublishComments command, int revision) {
-    long draftKey =
-        PublishedDrafts.computeSummaryKey(
-            command.getDraftId(), command.getVerdict(), revision, command.getBody());
-    Optional<Long> publishedId = findPublished(draftKey);
-    // A vote that was replaced or dismissed is cast anew, so it needs a summary of its own.
-    return publishedId
-        .filter(id -> command.getVerdict() == Verdict.NO_VERDICT || isCurrentVote(id))
-        .orElseGet(() ->
-            emitComment(
-                createComment(command.getBody(), revision)
-                    .setKind(Comment.Kind.SUMMARY)
-                    .setDraftKey(publishedId.isPresent() ? 0 : draftKey)
-                    .setVerdict(command.getVerdict())));
-  }
-
-  private boolean isCurrentVote(long summaryId) {
-    return review.getVotesList().stream().anyMatch(vote -> vote.getSummaryId() == summaryId);
-  }
-
-  private ReviewResult.Builder castVote(PublishComments command, Vote vote) {
+  private void requireMayVote() {
+    if (isAuthor()) {
+      throw new RefusedException(
+          Code.INVALID, "an author cannot approve or request changes on their own review");
+    }
     Reviews.requireOpen(review);
     if (Reviews.findVote(review, actor.getId()).isEmpty()) {
       ReviewLimits.checkCount("voters", review.getVotesCount() + 1, ReviewLimits.MAX_VOTER_COUNT);
     }
-    boolean isForwarded = !context.writerSite().equals(context.site());
-    boolean hasUnknownTime = command.getVoteLogicalTime() == QueuedVotes.UNKNOWN_TIME;
-    LatestVote.Builder latest =
-        LatestVote.newBuilder()
-            .setUserId(actor.getId())
-            .setLogicalTime(
-                hasUnknownTime || (isForwarded && command.getVoteLogicalTime() != 0)
-                    ? command.getVoteLogicalTime()
-                    : context.logicalTime());
-    if (command.getQueue()) {
-      ReviewEmitter.emitVote(context, review.getNumber(), latest.setQueued(vote));
-      if (hasUnknownTime) {
-        ReceivedVotes.notifyVoter(context, review.getNumber(), vote);
-      }
-      return ReviewWriter.addResult(context, review).setVoteQueued(true);
-    }
-    ReviewWriter writer = ReviewWriter.open(context, review);
-    // A forwarded vote can spend a whole cut in the network.
-    if (!isCurrentVote(vote.getSummaryId())
-        && latest.getLogicalTime()
-            < QueuedVotes.getLatest(context.view().tables(), review.getNumber(), actor.getId())
-                .getLogicalTime()) {
-      throw new RefusedException(
-          Code.CONFLICT,
-          "%s has a later vote on review #%d; vote again to replace it"
-              .formatted(actor.getLogin(), review.getNumber()));
-    }
-    ReviewEmitter.emitVote(context, review.getNumber(), latest);
-    writer.castVote(vote);
-    return writer.commit();
   }
 
   private void checkLimits(PublishComments command) {
@@ -228,7 +184,6 @@ final class CommentHandler {
     Comment.Builder comment =
         createComment(input.getBody(), revision)
             .setKind(Comment.Kind.INLINE)
-            .setDraftKey(PublishedDrafts.computeKey(input))
             .setSummaryId(summaryId);
     if (input.getReplyToId() != 0) {
       Comment parent = view.getThreadMember(review.getNumber(), input.getReplyToId());
@@ -297,11 +252,6 @@ final class CommentHandler {
       throw RefusedException.forOtherOwner("comment " + commentId, owner);
     }
     return comment;
-  }
-
-  private Optional<Long> findPublished(long draftKey) {
-    return new PublishedDrafts(context.view().tables(), review.getNumber(), actor.getId())
-        .findCommentId(draftKey);
   }
 
   private boolean isAuthor() {

@@ -9,7 +9,6 @@ import dev.legate.core.lease.LeaseRows;
 import dev.legate.core.lease.Scopes;
 import dev.legate.core.number.ReviewNumbers;
 import dev.legate.core.proto.Comment;
-import dev.legate.core.proto.LatestVote;
 import dev.legate.core.proto.RescueItem;
 import dev.legate.core.proto.Review;
 import dev.legate.core.proto.ReviewChange;
@@ -173,18 +172,15 @@ public final class DivergedReviews {
     }
     ReviewEmitter.emit(context, review.getNumber(), ReviewChange.newBuilder().setComment(copy));
     if (item.getCurrentVeto()) {
-      ReviewEmitter.emitVote(
+      ReviewRegisters.addVeto(
           context,
           review.getNumber(),
-          LatestVote.newBuilder()
-              .setUserId(late.getAuthor().getId())
-              .setLogicalTime(late.getCreated().getLogicalTime())
-              .setQueued(
-                  Vote.newBuilder()
-                      .setUser(late.getAuthor())
-                      .setVerdict(Verdict.REQUEST_CHANGES)
-                      .setRevision(copy.getRevision())
-                      .setSummaryId(copy.getId())));
+          Vote.newBuilder()
+              .setUser(late.getAuthor())
+              .setVerdict(Verdict.REQUEST_CHANGES)
+              .setRevision(copy.getRevision())
+              .setSummaryId(copy.getId())
+              .build());
     }
   }
 

@@ -11,11 +11,18 @@ import dev.legate.core.kv.Key;
 import dev.legate.core.kv.Table;
 import dev.legate.core.kv.Tables;
 import dev.legate.core.proto.Change;
+import dev.legate.core.proto.ConvertQueuedVote;
 import dev.legate.core.proto.DraftChange;
+import dev.legate.core.proto.NewComment;
+import dev.legate.core.proto.PublishComments;
 import dev.legate.core.proto.Refusal.Code;
+import dev.legate.core.proto.Review;
 import dev.legate.core.proto.ReviewDraft;
+import dev.legate.core.proto.ReviewUser;
 import dev.legate.core.proto.WriteDraft;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
 
 /**
  * Users' unpublished comments and votes. Each site shows only its own. They travel in records, so a
@@ -27,7 +34,13 @@ public final class Drafts {
 
   private Drafts() {}
 
-  /** Returns the draft at this site, which may have parts that {@link PublishedDrafts} lists. */
+  /** Returns the user's draft at this site, which is empty if they have none. */
+  public static ReviewDraft getDraft(ProjectView project, int number, long userId) {
+    return LegacyDrafts.removePublished(
+        project.tables(), number, userId, getStored(project, number, userId));
+  }
+
+  /** Returns the value that {@link WriteDraft} must expect. */
   public static ReviewDraft getStored(ProjectView project, int number, long userId) {
     return findRow(project.tables(), createKey(project.site(), number, userId))
         .map(encoded -> Messages.parse(ReviewDraft.parser(), encoded))
@@ -43,14 +56,59 @@ public final class Drafts {
           Code.CONFLICT,
           "your draft on review #%d was changed concurrently".formatted(write.getNumber()));
     }
-    Key key = createKey(context.site(), write.getNumber(), write.getUserId());
+    if (getDraft(context.view(), write.getNumber(), write.getUserId()).hasQueuedVote()) {
+      throw createConversionRefusal();
+    }
+    emitDraft(context, write.getNumber(), write.getUserId(), write.getDraft());
+  }
+
+  /** Comments that were drafted after the vote stay private. */
+  static void convertQueuedVote(CommandContext context, Review review, ConvertQueuedVote command) {
+    int number = review.getNumber();
+    ReviewUser voter = Reviews.toUser(context.actor());
+    ReviewDraft draft = getDraft(context.view(), number, voter.getId());
+    if (!draft.hasQueuedVote()) {
+      return;
+    }
+    if (!command.getRefusal().isEmpty()) {
+      emitDraft(context, number, voter.getId(), draft.toBuilder().clearQueuedVote().build());
+      AttentionSet attention = new AttentionSet(context, number);
+      attention.add(
+          voter, "your queued vote was refused and stays your draft: " + command.getRefusal());
+      attention.emitChanges();
+      return;
+    }
+    Set<Long> queuedIds =
+        draft.getQueuedVote().getCommentsList().stream()
+            .map(NewComment::getDraftId)
+            .collect(Collectors.toSet());
+    PublishComments.Builder batch = draft.getQueuedVote().toBuilder().clearComments();
+    ReviewDraft.Builder remaining = ReviewDraft.newBuilder();
+    for (NewComment comment : draft.getCommentsList()) {
+      if (queuedIds.contains(comment.getDraftId())) {
+        batch.addComments(comment);
+      } else {
+        remaining.addComments(comment);
+      }
+    }
+    emitDraft(context, number, voter.getId(), remaining.build());
+    new CommentHandler(context, review)
+        .publish(batch.build(), vote -> LegacyVotes.emitQueuedVote(context, number, vote));
+  }
+
+  static RefusedException createConversionRefusal() {
+    return new RefusedException(
+        Code.UNAVAILABLE,
+        "the vote that you queued before the upgrade is being published; try again");
+  }
+
+  private static void emitDraft(
+      CommandContext context, int number, long userId, ReviewDraft draft) {
+    Key key = createKey(context.site(), number, userId);
     DraftChange.Builder change =
         computeChange(
-            findRow(context.view().tables(), key).orElse(ByteString.EMPTY),
-            write.getDraft().toByteString());
-    context.emit(
-        Change.newBuilder()
-            .setDraft(change.setNumber(write.getNumber()).setUserId(write.getUserId())));
+            findRow(context.view().tables(), key).orElse(ByteString.EMPTY), draft.toByteString());
+    context.emit(Change.newBuilder().setDraft(change.setNumber(number).setUserId(userId)));
   }
 
   public static void applyChange(ChangeContext context, DraftChange change) {

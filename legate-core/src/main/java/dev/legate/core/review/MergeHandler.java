@@ -72,8 +72,7 @@ final class MergeHandler {
     ReviewView view = new ReviewView(context.view());
     // The tally was computed from this version and this target tip, outside the state machine.
     if (review.getVersion() != merge.getExpectedVersion()
-        || !QueuedVotes.listSummaryIds(context.view(), review.getNumber())
-            .equals(merge.getQueuedSummaryIdsList())) {
+        || !Reviews.listVoteIds(review).equals(merge.getVoteIdsList())) {
       throw new RefusedException(
           Code.CONFLICT, "review #%d changed during the merge".formatted(review.getNumber()));
     }

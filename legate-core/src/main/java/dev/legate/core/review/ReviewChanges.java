@@ -87,7 +87,8 @@ public final class ReviewChanges {
               change.getAttention().getUser().getId(),
               change.getAttention(),
               Attention::getStamp);
-      case LATEST_VOTE -> QueuedVotes.applyLatest(tables, number, change.getLatestVote());
+      case REGISTER_WRITE -> ReviewRegisters.applyWrite(tables, number, change.getRegisterWrite());
+      case LATEST_VOTE -> LegacyVotes.applyLatest(tables, number, change.getLatestVote());
       case STATUS -> applyStatus(change.getStatus());
       case RELEASE -> Releases.applyRelease(tables, change.getRelease());
       case ASSET -> ReleaseAssets.applyAsset(tables, change.getAsset());
@@ -137,14 +138,7 @@ public final class ReviewChanges {
       Refs.putReviewRef(context, Reviews.formatHeadRef(number), Reviews.getHeadId(review));
       Refs.advancePushTime(context);
     }
-    for (ReviewEvent event : update.getEventsList()) {
-      appendEvent(event);
-      // Writing a known label again would make all reviews with that label depend on each other.
-      if (event.getKind() == ReviewEvent.Kind.LABEL_ADDED
-          && tables.find(ReviewTables.LABELS, Key.of(event.getDetail())).isEmpty()) {
-        tables.put(ReviewTables.LABELS, Key.of(event.getDetail()), event.getDetail());
-      }
-    }
+    update.getEventsList().forEach(this::appendEvent);
     recordActivity(0, 0);
     if (previous.isPresent()) {
       indexLocalAutoMerge(tables, view, review);
@@ -168,7 +162,7 @@ public final class ReviewChanges {
   private void applyComment(Comment comment) {
     Key key = Key.of(number).add(comment.getId());
     Optional<Comment> previous = tables.find(ReviewTables.COMMENTS, key);
-    // A comment that was forwarded along with a vote belongs to the site of its author.
+    // A comment that format 5 forwarded along with a vote belongs to the site of its author.
     String writer =
         previous.isEmpty() ? context.record().getWriterSite() : context.record().getOrigin();
     String owner =
@@ -180,7 +174,7 @@ public final class ReviewChanges {
 
     tables.put(ReviewTables.COMMENTS, key, ReviewView.toHeader(comment));
     tables.put(ReviewTables.COMMENT_BODIES, key, comment.getBody());
-    PublishedDrafts.addComment(tables, comment);
+    LegacyDrafts.addComment(tables, comment);
     putIndexKey(ReviewIndex.byComment(comment.getId()));
     // Another site may have applied an older record before its upgrade, and the counts must agree.
     if (previous.isEmpty()
@@ -243,6 +237,11 @@ public final class ReviewChanges {
   private void appendEvent(ReviewEvent event) {
     Key prefix = addStamp(Key.of(number), event.getStamp());
     tables.put(ReviewTables.EVENTS, prefix.add(event.getIndex()), event);
+    // Writing a known label again would make all reviews with that label depend on each other.
+    if (event.getKind() == ReviewEvent.Kind.LABEL_ADDED
+        && tables.find(ReviewTables.LABELS, Key.of(event.getDetail())).isEmpty()) {
+      tables.put(ReviewTables.LABELS, Key.of(event.getDetail()), event.getDetail());
+    }
   }
 
   private void recordActivity(int generalCommentDelta, int inlineCommentDelta) {

@@ -2,16 +2,11 @@ package dev.legate.core.review;
 
 import dev.legate.core.CommandContext;
 import dev.legate.core.proto.Change;
-import dev.legate.core.proto.LatestVote;
 import dev.legate.core.proto.ReviewChange;
 
 /** Adds a change of a review to a command's record. */
 public final class ReviewEmitter {
   private ReviewEmitter() {}
-
-  static void emitVote(CommandContext context, int number, LatestVote.Builder latest) {
-    emit(context, number, ReviewChange.newBuilder().setLatestVote(latest));
-  }
 
   public static void emit(CommandContext context, int number, ReviewChange.Builder change) {
     context.emit(Change.newBuilder().setReview(change.setNumber(number)));

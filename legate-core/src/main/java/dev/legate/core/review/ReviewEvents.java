@@ -28,11 +28,12 @@ public final class ReviewEvents {
   }
 
   /** Adds an event without changing the review, which needs no lease. */
-  public static void emit(
-      CommandContext context, Review review, ReviewEvent.Kind kind, String detail) {
+  public static void emit(CommandContext context, Review review, ReviewEvent.Kind kind, String detail) {
+    emit(context, review.getNumber(), describe(review, kind, detail));
+  }
+
+  static void emit(CommandContext context, int number, ReviewEvent.Builder event) {
     ReviewEmitter.emit(
-        context,
-        review.getNumber(),
-        ReviewChange.newBuilder().setEvent(complete(context, describe(review, kind, detail), 0)));
+        context, number, ReviewChange.newBuilder().setEvent(complete(context, event, 0)));
   }
 }

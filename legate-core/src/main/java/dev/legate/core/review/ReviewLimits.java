@@ -15,6 +15,7 @@ public final class ReviewLimits {
   public static final int MAX_LABEL_COUNT = 100;
   public static final int MAX_REVIEWER_COUNT = 100;
   public static final int MAX_VOTER_COUNT = 500;
+  public static final int MAX_REGISTER_VALUE_COUNT = 2000;
   public static final int MAX_BRANCH_REVIEW_COUNT = 50;
   public static final int MAX_BATCH_COMMENT_COUNT = 500;
   public static final int MAX_BATCH_BYTES = 1 << 20;

@@ -5,8 +5,8 @@ import dev.legate.core.lease.LeaseRows;
 import dev.legate.core.lease.Scopes;
 import dev.legate.core.proto.Comment;
 import dev.legate.core.proto.CommentAnchor;
-import dev.legate.core.proto.LatestVote;
 import dev.legate.core.proto.ProjectRecord;
+import dev.legate.core.proto.RegisterWrite;
 import dev.legate.core.proto.Review;
 import dev.legate.core.proto.ReviewChange;
 import dev.legate.core.proto.ReviewEvent;
@@ -57,7 +57,8 @@ final class ReviewRescue {
           MissedStatuses.flagRescuedStatus(context, change.getStatus());
         }
       }
-      case LATEST_VOTE -> rescueVeto(change.getNumber(), change.getLatestVote().toBuilder());
+      case LATEST_VOTE -> rescueVeto(change.getNumber(), change.getLatestVote().getQueued());
+      case REGISTER_WRITE -> rescueWrite(change.getNumber(), change.getRegisterWrite());
       case ATTENTION,
           AUTO_MERGE,
           QUEUE_ENTRY,
@@ -68,34 +69,34 @@ final class ReviewRescue {
     }
   }
 
-  private void rescueVeto(int number, LatestVote.Builder latest) {
-    if (latest.getQueued().getVerdict() == Verdict.REQUEST_CHANGES) {
-      Vote.Builder vote = latest.getQueuedBuilder();
-      vote.setRevision(findSharedRevision(number, vote.getRevision()));
-      ReviewEmitter.emitVote(context, number, latest);
+  private void rescueVeto(int number, Vote vote) {
+    if (vote.getVerdict() == Verdict.REQUEST_CHANGES) {
+      int revision = findSharedRevision(number, vote.getRevision());
+      ReviewRegisters.addVeto(context, number, vote.toBuilder().setRevision(revision).build());
     }
   }
 
-  /** The site had lost its lease, so the vote that this record cast counts as a queued one. */
+  private void rescueWrite(int number, RegisterWrite late) {
+    RegisterWrite.Builder write = late.toBuilder();
+    Vote vote = late.getValue().getVote();
+    if (vote.getVerdict() == Verdict.REQUEST_CHANGES) {
+      write
+          .getValueBuilder()
+          .getVoteBuilder()
+          .setRevision(findSharedRevision(number, vote.getRevision()));
+    } else if (late.getValue().hasVote() || late.getValue().hasDismissal()) {
+      return;
+    }
+    ReviewRegisters.adoptWrite(context, number, write.build());
+  }
+
+  /** Keeps the vote that this record cast as the review's owner, before format 6. */
   private void rescueOwnerVote(Review late) {
     for (Vote vote : late.getVotesList()) {
       WriteStamp cast =
-          QueuedVotes.getSummaryStamp(context.view().tables(), late.getNumber(), vote);
+          LegacyVotes.getSummaryStamp(context.view().tables(), late.getNumber(), vote);
       if (cast.getSite().equals(retiredSite) && cast.getSequence() == record.getSequence()) {
-        // A forwarded vote has its sender's time, and a record of format 4 has no LatestVote.
-        long logicalTime =
-            record.getChangesList().stream()
-                .map(change -> change.getReview().getLatestVote())
-                .filter(latest -> latest.getUserId() == vote.getUser().getId())
-                .mapToLong(LatestVote::getLogicalTime)
-                .findFirst()
-                .orElse(cast.getLogicalTime());
-        rescueVeto(
-            late.getNumber(),
-            LatestVote.newBuilder()
-                .setUserId(vote.getUser().getId())
-                .setLogicalTime(logicalTime)
-                .setQueued(vote));
+        rescueVeto(late.getNumber(), vote);
       }
     }
   }
@@ -186,7 +187,7 @@ final class ReviewRescue {
         findSharedRevision(number, revision) == revision
             ? late.toBuilder()
             : toGeneralComment(late, formatRescueRef(retiredSite, number, revision));
-    // The queued vote refers to its summary.
+    // The vote refers to its summary.
     if (late.getVerdict() == Verdict.REQUEST_CHANGES) {
       comment.setKind(late.getKind()).setVerdict(late.getVerdict());
     }

@@ -37,7 +37,14 @@ public final class ReviewStateMachine {
     switch (command.getKindCase()) {
       case CREATE -> BranchReviews.create(context, command.getCreate());
       case EDIT -> editReview(context, review.get(), command.getEdit());
-      case PUBLISH -> comments.get().publish(command.getPublish());
+      case PUBLISH -> {
+        if (command.hasWriteDraft()) {
+          Drafts.writeDraft(context, command.getWriteDraft());
+        }
+        comments.get().publish(command.getPublish());
+      }
+      case CONVERT_QUEUED_VOTE ->
+          Drafts.convertQueuedVote(context, review.get(), command.getConvertQueuedVote());
       case EDIT_COMMENT -> comments.get().edit(command.getEditComment());
       case DELETE_COMMENT_ID -> comments.get().delete(command.getDeleteCommentId());
       case RESOLVE_THREAD -> comments.get().resolveThread(command.getResolveThread());
@@ -117,6 +124,10 @@ public final class ReviewStateMachine {
   }
 
   private static void editReview(CommandContext context, Review review, ReviewEdit edit) {
+    if (!RegisterEditor.needsLease(edit)) {
+      RegisterEditor.editWithoutLease(context, review, edit);
+      return;
+    }
     ReviewWriter writer = ReviewWriter.open(context, review);
     writer.applyEdit(edit);
     writer.commit();

@@ -31,10 +31,12 @@ public final class ReviewTables {
   /** (number, comment ID). Kept apart, so that the cost of a list does not depend on the bodies. */
   static final Table<String> COMMENT_BODIES = Table.ofStrings(0x2f);
 
-  /** (number, author ID, draft key); the value is the ID of the comment. */
+  /**
+   * (number, author ID, draft key); the value is the ID of the comment. See {@link LegacyDrafts}.
+   */
   static final Table<Long> PUBLISHED_DRAFTS = Table.ofLongs(0x2e);
 
-  /** (number, user ID). */
+  /** (number, user ID). See {@link LegacyVotes}. */
   static final Table<LatestVote> LATEST_VOTES = Table.ofMessages(0x32, LatestVote.parser());
 
   /**

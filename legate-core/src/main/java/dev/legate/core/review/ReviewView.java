@@ -21,7 +21,6 @@ import dev.legate.core.proto.SiteState;
 import dev.legate.core.proto.Verdict;
 import dev.legate.core.proto.Vote;
 import dev.legate.core.proto.WriteStamp;
-import dev.legate.core.stream.VersionVectors;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -58,11 +57,11 @@ public final class ReviewView {
     return project;
   }
 
-  /** Returns the owner's version of the review, with the votes that other sites have queued. */
+  /** Returns the owner's version of the review, with the values of its registers. */
   public Optional<Review> findReview(int number) {
     return tables
         .find(ReviewTables.REVIEWS, Key.of(number))
-        .map(stored -> QueuedVotes.addVotes(tables, stored));
+        .map(stored -> ReviewRegisters.resolveReview(tables, stored));
   }
 
   /** Returns the review, or refuses with {@code NOT_FOUND}. */
@@ -77,18 +76,12 @@ public final class ReviewView {
     return project.leases().getOwner(Reviews.getScope(review));
   }
 
-  /** Returns whether this site has a queued vote of the user that it has yet to deliver. */
-  public boolean hasUndeliveredVote(Review review, long userId) {
-    String peer = project.isPrimary() ? getOwner(review) : project.state().getPrimary();
-    Vote queued = QueuedVotes.getLatest(tables, review.getNumber(), userId).getQueued();
-    return findComment(queued.getSummaryId())
-        .map(Comment::getCreated)
-        .filter(stamp -> stamp.getSite().equals(project.site()) && !peer.equals(project.site()))
-        .filter(stamp ->
-            stamp.getSequence()
-                > VersionVectors.getSequence(
-                    project.log().getOutbox(peer).getAcknowledged(), stamp.getSite()))
-        .isPresent();
+  /** Returns the revision of {@code vote}, unless the vote was cast in another history. */
+  public Optional<Revision> findVotedRevision(Review review, Vote vote) {
+    return tables
+        .find(ReviewTables.REVISIONS, Key.of(review.getNumber()).add(vote.getRevision()))
+        .filter(revision ->
+            !vote.hasRevisionCreated() || vote.getRevisionCreated().equals(revision.getCreated()));
   }
 
   /** Visits reviews in the order of creation until the visitor returns false. */
@@ -289,7 +282,7 @@ public final class ReviewView {
     Optional<Vote> counted = Reviews.findVote(review, userId);
     WriteStamp latest =
         counted
-            .map(vote -> QueuedVotes.getSummaryStamp(tables, review.getNumber(), vote))
+            .map(vote -> LegacyVotes.getSummaryStamp(tables, review.getNumber(), vote))
             .orElseGet(() ->
                 findLastVote(review.getNumber(), header -> header.getAuthor().getId() == userId)
                     .orElse(summary)
@@ -303,14 +296,17 @@ public final class ReviewView {
             event.getKind() == ReviewEvent.Kind.VOTE_DISMISSED
                 && event.getDetail().equals(summary.getAuthor().getLogin())
                 && StampOrder.ASCENDING.compare(event.getStamp(), summary.getCreated()) > 0)
-        .findFirst()
-        .flatMap(dismissal -> findDismissedSummary(review.getNumber(), dismissal))
-        .filter(header -> header.getId() == summary.getId())
-        .isPresent();
+        .flatMap(dismissal -> findDismissedSummary(review.getNumber(), dismissal).stream())
+        .anyMatch(header -> header.getId() == summary.getId());
   }
 
-  /** Returns the header of the last vote before {@code dismissal} of the user that it names. */
+  /** Returns the header of the dismissed vote. Before format 6, that was its user's last one. */
   public Optional<Comment> findDismissedSummary(int number, ReviewEvent dismissal) {
+    if (dismissal.getDismissedSummaryId() != 0) {
+      return tables
+          .find(ReviewTables.COMMENTS, Key.of(number).add(dismissal.getDismissedSummaryId()))
+          .map(ReviewView::toHeader);
+    }
     return findLastVote(
         number,
         header ->

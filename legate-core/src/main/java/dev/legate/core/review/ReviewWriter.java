@@ -1,12 +1,10 @@
 package dev.legate.core.review;
 
-import com.google.common.collect.Iterables;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.legate.core.CommandContext;
 import dev.legate.core.RefusedException;
 import dev.legate.core.lease.LeaseRows;
 import dev.legate.core.number.ReviewNumbers;
-import dev.legate.core.proto.LatestVote;
 import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.proto.Review;
 import dev.legate.core.proto.ReviewChange;
@@ -20,11 +18,8 @@ import dev.legate.core.proto.ReviewResult.Outcome;
 import dev.legate.core.proto.ReviewUpdate;
 import dev.legate.core.proto.ReviewUser;
 import dev.legate.core.proto.Revision;
-import dev.legate.core.proto.Vote;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
-import java.util.TreeSet;
 
 /** Builds the next version of one review at its owner, with the events that explain it. */
 public final class ReviewWriter {
@@ -34,6 +29,7 @@ public final class ReviewWriter {
   private final ReviewUser actor;
   private final AttentionSet attention;
   private final List<ReviewEvent.Builder> events = new ArrayList<>();
+  private final RegisterEditor registers;
 
   private ReviewWriter(CommandContext context, Review previous, Review.Builder review) {
     this.context = context;
@@ -41,6 +37,7 @@ public final class ReviewWriter {
     this.review = review;
     this.actor = Reviews.toUser(context.actor());
     this.attention = new AttentionSet(context, review.getNumber());
+    this.registers = new RegisterEditor(context, review, attention, events);
   }
 
   /** Starts a change of {@code review}, or refuses with {@code NOT_OWNER}. */
@@ -148,20 +145,11 @@ public final class ReviewWriter {
     if (edit.hasDeleteSourceBranch()) {
       review.setDeleteSourceBranch(edit.getDeleteSourceBranch());
     }
-    edit.getRemovedReviewersList().forEach(this::removeReviewer);
-    edit.getAddedReviewersList().forEach(this::requestReviewer);
-    editLabels(edit);
-    if (edit.getDismissedVoterId() != 0) {
-      dismissVote(edit.getDismissedVoterId(), edit.getDismissedSummaryId());
-    }
+    registers.applyEdit(edit);
     if (edit.getClosed() && review.getState() != Review.State.CLOSED) {
       close(Review.State.CLOSED);
       addEvent(Kind.CLOSED, "");
     }
-  }
-
-  void castVote(Vote vote) {
-    Reviews.putVote(review, vote);
   }
 
   public void cancelAutoMerges() {
@@ -214,6 +202,7 @@ public final class ReviewWriter {
       }
       ReviewEmitter.emit(context, review.getNumber(), ReviewChange.newBuilder().setUpdate(update));
     }
+    registers.emitWrites();
     attention.emitChanges();
     return addResult(context, review).setOutcome(outcome);
   }
@@ -240,7 +229,9 @@ public final class ReviewWriter {
     if (review.getCurrentRevision().getNumber() != previous.getCurrentRevision().getNumber()) {
       return Outcome.REVISION_ADDED;
     }
-    return review.build().equals(previous) ? Outcome.UNCHANGED : Outcome.UPDATED;
+    return events.isEmpty() && review.build().equals(previous)
+        ? Outcome.UNCHANGED
+        : Outcome.UPDATED;
   }
 
   private void checkLimits() {
@@ -341,92 +332,6 @@ public final class ReviewWriter {
     return new ReviewView(context.view())
         .streamEvents(review.getNumber())
         .anyMatch(event -> event.getKind() == Kind.SOURCE_DELETED);
-  }
-
-  private void requestReviewer(ReviewUser user) {
-    // Scripts pass a team's whole list, which includes whoever is pushing.
-    if (user.getId() == review.getAuthor().getId()) {
-      return;
-    }
-    boolean requested = Reviews.listRequestedReviewers(review).contains(user);
-    if (findReviewerIndex(user) < 0) {
-      review.addReviewers(user);
-      ReviewLimits.checkCount(
-          "reviewers", review.getReviewersCount(), ReviewLimits.MAX_REVIEWER_COUNT);
-    }
-    if (!requested) {
-      review.getVotesBuilderList().stream()
-          .filter(vote -> vote.getUser().equals(user))
-          .forEach(vote -> vote.setReviewRequested(true));
-      addEvent(Kind.REVIEWER_ADDED, user.getLogin());
-    }
-    notifyReviewers(List.of(user), "requested a review");
-  }
-
-  /** Leaves the user's vote, so that an author cannot remove an objection. */
-  private void removeReviewer(ReviewUser user) {
-    int index = findReviewerIndex(user);
-    if (index >= 0) {
-      review.removeReviewers(index);
-      addEvent(Kind.REVIEWER_REMOVED, user.getLogin());
-      events.getLast().setRemovedReviewer(user);
-      attention.remove(user);
-    }
-  }
-
-  private int findReviewerIndex(ReviewUser user) {
-    return Iterables.indexOf(review.getReviewersList(), other -> other.getId() == user.getId());
-  }
-
-  private void dismissVote(long voterId, long summaryId) {
-    Reviews.requireOpen(review);
-    Vote vote = Reviews.findVote(review, voterId).orElse(null);
-    if (vote == null) {
-      return;
-    }
-    if (summaryId != 0 && summaryId != vote.getSummaryId()) {
-      throw new RefusedException(
-          Code.CONFLICT,
-          "%s has replaced vote %d with vote %d"
-              .formatted(vote.getUser().getLogin(), summaryId, vote.getSummaryId()));
-    }
-    addEvent(Kind.VOTE_DISMISSED, vote.getUser().getLogin());
-    Reviews.removeVote(review, voterId);
-    LatestVote latest = QueuedVotes.getLatest(context.view().tables(), review.getNumber(), voterId);
-    if (latest.hasQueued()) {
-      ReviewEmitter.emitVote(context, review.getNumber(), latest.toBuilder().clearQueued());
-    } else if (!vote.getOrdered()) {
-      // Keeps an earlier queued vote, which has yet to arrive, replaced.
-      long logicalTime =
-          QueuedVotes.getSummaryStamp(context.view().tables(), review.getNumber(), vote)
-              .getLogicalTime();
-      ReviewEmitter.emitVote(
-          context,
-          review.getNumber(),
-          LatestVote.newBuilder().setUserId(voterId).setLogicalTime(logicalTime));
-    }
-  }
-
-  private void editLabels(ReviewEdit edit) {
-    List<String> oldLabels = List.copyOf(review.getLabelsList());
-    Set<String> labels = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
-    if (!edit.getReplaceLabels()) {
-      labels.addAll(oldLabels);
-    }
-    edit.getRemovedLabelsList().forEach(label -> labels.remove(label.strip()));
-    for (String label : edit.getAddedLabelsList()) {
-      ReviewLimits.checkNotBlank("label", label);
-      ReviewLimits.checkLine("label", label, ReviewLimits.MAX_NAME_LENGTH);
-      labels.add(label.strip());
-    }
-    ReviewLimits.checkCount("labels", labels.size(), ReviewLimits.MAX_LABEL_COUNT);
-    review.clearLabels().addAllLabels(labels);
-    oldLabels.stream()
-        .filter(label -> !labels.contains(label))
-        .forEach(label -> addEvent(Kind.LABEL_REMOVED, label));
-    labels.stream()
-        .filter(label -> !oldLabels.contains(label))
-        .forEach(label -> addEvent(Kind.LABEL_ADDED, label));
   }
 
   private void notifyReviewers(List<ReviewUser> reviewers, String action) {

@@ -72,19 +72,9 @@ public final class Reviews {
         .findFirst();
   }
 
-  /** Replaces the vote of the same user, and makes that user a reviewer. */
-  static void putVote(Review.Builder review, Vote vote) {
-    long userId = vote.getUser().getId();
-    removeVote(review, userId);
-    review.addVotes(vote);
-    if (review.getReviewersList().stream().noneMatch(user -> user.getId() == userId)) {
-      review.addReviewers(vote.getUser());
-    }
-  }
-
-  static void removeVote(Review.Builder review, long userId) {
-    findVote(review, userId)
-        .ifPresent(vote -> review.removeVotes(review.getVotesList().indexOf(vote)));
+  /** Identifies the votes that count, which the version of the review does not cover. */
+  public static List<Long> listVoteIds(ReviewOrBuilder review) {
+    return review.getVotesList().stream().map(Vote::getSummaryId).toList();
   }
 
   public static String formatHeadRef(int number) {

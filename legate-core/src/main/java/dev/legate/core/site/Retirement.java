@@ -74,7 +74,10 @@ public final class Retirement {
 
   /** A primary that retired the site during a recovery lacks the reviews since its backup. */
   private static boolean concernsLostReview(ProjectView view, ReviewChange change) {
-    return (change.hasComment() || change.hasResolution() || change.hasLatestVote())
+    return (change.hasComment()
+            || change.hasResolution()
+            || change.hasLatestVote()
+            || change.hasRegisterWrite())
         && new ReviewView(view).findReview(change.getNumber()).isEmpty();
   }
 

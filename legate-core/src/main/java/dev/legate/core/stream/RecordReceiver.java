@@ -17,7 +17,7 @@ import dev.legate.core.proto.ObjectPayload;
 import dev.legate.core.proto.ProjectRecord;
 import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.proto.SiteState;
-import dev.legate.core.review.ReceivedVotes;
+import dev.legate.core.review.LateVotes;
 import dev.legate.core.site.Membership;
 import dev.legate.core.site.Retirement;
 import dev.legate.core.status.MissedStatuses;
@@ -139,7 +139,7 @@ public final class RecordReceiver {
                 change.hasLeaseRecalled()
                     || change.hasSite()
                     || MissedStatuses.isMerge(change)
-                    || ReceivedVotes.needsResponse(view.site(), change));
+                    || LateVotes.isVote(change));
   }
 
   /** Answers the record in the commit that applies it, so that no answer is forgotten. */
@@ -150,7 +150,7 @@ public final class RecordReceiver {
 
   /** The part of a response that is due when {@code changes} apply, early or in their stream. */
   public static void respondToChanges(CommandContext response, List<Change> changes) {
-    ReceivedVotes.respondToChanges(response, changes);
+    LateVotes.notifyVoters(response, changes);
     Leases.answerRecalls(response, changes);
     MissedStatuses.flagMerges(response, changes);
   }

@@ -204,7 +204,9 @@ class CommandCostTest extends TwoSiteFixture {
       measureOnReview(command -> command.setDeleteCommentId(threadId));
       measureOnReview(command -> command.getSetAttentionBuilder().setUser(BEN).setRequired(true));
       measureOnReview(command -> command.getEditBuilder().setTitle("Title"));
+      measureOnReview(command -> command.getEditBuilder().addAddedLabels("label"));
       measure(frankfurt, buildVote(BEN, number, Verdict.APPROVE));
+      measureOnReview(command -> command.getConvertQueuedVoteBuilder().setRefusal(""));
       measure(frankfurt, buildStatus(ReviewCommands.CHEN, HEAD, "ci", State.SUCCESS));
       measureOnReview(
           command -> command.getEditCheckRunBuilder().setCommitId(formatId(HEAD)).setName("lint"));

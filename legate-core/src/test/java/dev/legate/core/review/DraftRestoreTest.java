@@ -1,7 +1,7 @@
 package dev.legate.core.review;
 
 import static dev.legate.core.review.ReviewCommands.BEN;
-import static dev.legate.core.review.ReviewCommands.buildQueuedVote;
+import static dev.legate.core.review.ReviewCommands.buildVote;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.legate.core.LocalEntries;
@@ -92,7 +92,7 @@ class DraftRestoreTest extends TwoSiteFixture {
       message = "the votes after the restore")
   void undeliveredQueuedVoteSurvivesRestoreOfEarlierBackup() {
     MemoryStore backup = bangalore.store.copy();
-    bangalore.accept(buildQueuedVote(BEN, number, Verdict.REQUEST_CHANGES));
+    bangalore.accept(buildVote(BEN, number, Verdict.REQUEST_CHANGES));
 
     restoreReplica(backup);
 

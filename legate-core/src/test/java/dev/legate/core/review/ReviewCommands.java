@@ -37,9 +37,8 @@ final class ReviewCommands {
     return buildCommand(user, number, command -> command.getPublishBuilder().setVerdict(verdict));
   }
 
-  static Command.Builder buildQueuedVote(ReviewUser user, int number, Verdict verdict) {
-    return buildCommand(
-        user, number, command -> command.getPublishBuilder().setVerdict(verdict).setQueue(true));
+  static Command.Builder buildDismissal(int number, long summaryId) {
+    return buildEdit(number, ReviewEdit.newBuilder().setDismissedSummaryId(summaryId));
   }
 
   static Command.Builder buildInlineComment(ReviewUser user, int number, String body) {
@@ -83,7 +82,7 @@ final class ReviewCommands {
     CommitMerge.Builder merge =
         CommitMerge.newBuilder()
             .setExpectedVersion(new ReviewView(site.view()).getReview(number).getVersion())
-            .addAllQueuedSummaryIds(QueuedVotes.listSummaryIds(site.view(), number))
+            .addAllVoteIds(Reviews.listVoteIds(new ReviewView(site.view()).getReview(number)))
             .setOldTargetId(site.view().refs().getObjectId("refs/heads/main"))
             .setNewTargetId(TestSite.formatId(1_000_000 + number))
             .setTally(VoteTally.newBuilder().addApprovers(BEN));

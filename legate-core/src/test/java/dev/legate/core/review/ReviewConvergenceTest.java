@@ -19,6 +19,7 @@ import dev.legate.core.proto.Review;
 import dev.legate.core.proto.ReviewEdit;
 import dev.legate.core.proto.ReviewUser;
 import dev.legate.core.proto.Verdict;
+import dev.legate.core.proto.Vote;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -144,12 +145,21 @@ class ReviewConvergenceTest {
               : Command.newBuilder()
                   .setReleaseScope(
                       flag ? Scopes.ofReview(number) : Reviews.getScope(reviews.getReview(number)));
-      case 14 ->
-          ReviewCommands.buildQueuedVote(
-              user, number, flag ? Verdict.APPROVE : Verdict.REQUEST_CHANGES);
+      case 14 -> {
+        ReviewEdit.Builder edit = ReviewEdit.newBuilder();
+        String label = chooseItem(random, List.of("hold", "HOLD", "ready"));
+        yield ReviewCommands.buildEdit(
+            number,
+            flag
+                ? edit.addAddedLabels(label).addRemovedReviewers(user)
+                : edit.addRemovedLabels(label).addAddedReviewers(user));
+      }
       case 15 ->
-          ReviewCommands.buildEdit(
-              number, ReviewEdit.newBuilder().setDismissedVoterId(user.getId()));
+          ReviewCommands.buildDismissal(
+              number,
+              Reviews.findVote(reviews.getReview(number), user.getId())
+                  .map(Vote::getSummaryId)
+                  .orElse(comment.getId()));
       default -> ReviewCommands.buildInlineComment(user, number, "Comment " + commit);
     };
   }

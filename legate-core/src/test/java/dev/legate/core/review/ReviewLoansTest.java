@@ -103,8 +103,8 @@ class ReviewLoansTest extends TwoSiteFixture {
   }
 
   @Test
-  void onlyTheBorrowerTakesVotesAndNeitherSiteTakesRevisions() {
-    bangalore.expectRefusal(buildVote(BEN, number, Verdict.REQUEST_CHANGES), Code.NOT_OWNER);
+  void bothSitesTakeVotesAndNeitherTakesRevisions() {
+    bangalore.accept(buildVote(BEN, number, Verdict.REQUEST_CHANGES));
     frankfurt.accept(buildVote(BEN, number, Verdict.REQUEST_CHANGES));
     frankfurt.expectRefusal(
         buildCommand(

@@ -75,7 +75,7 @@ class ReviewRescueTest extends TwoSiteFixture {
   }
 
   @Test
-  void rescuedVetoDoesNotReplaceALaterVote() {
+  void rescuedVetoWinsOverConcurrentApprovalUntilItsUserVotesAgain() {
     int number = bangalore.accept(buildRevision(2)).getReviews(0).getNumber();
     bangalore.deliverTo(frankfurt);
     bangalore.accept(buildVote(number, 77, Verdict.REQUEST_CHANGES));
@@ -85,6 +85,10 @@ class ReviewRescueTest extends TwoSiteFixture {
 
     bangalore.buildDeliveries(frankfurt).forEach(frankfurt::accept);
 
+    assertThat(new ReviewView(frankfurt.view()).getReview(number).getVotesList())
+        .extracting(Vote::getVerdict)
+        .containsExactly(Verdict.REQUEST_CHANGES);
+    frankfurt.accept(buildVote(number, 77, Verdict.APPROVE));
     assertThat(new ReviewView(frankfurt.view()).getReview(number).getVotesList())
         .extracting(Vote::getVerdict)
         .containsExactly(Verdict.APPROVE);

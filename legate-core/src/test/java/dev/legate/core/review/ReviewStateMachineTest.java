@@ -174,14 +174,14 @@ class ReviewStateMachineTest extends TwoSiteFixture {
   }
 
   @Test
-  void commentNeedsNoLeaseButVoteAndForeignEditDo() {
+  void commentAndVoteNeedNoLeaseButForeignEditDoes() {
     int number = openReview();
     exchangeRecords();
     long commentId =
         frankfurt.accept(buildInlineComment(BEN, number, "Why?")).getReviews(0).getCreatedIds(0);
     exchangeRecords();
 
-    frankfurt.expectRefusal(buildVote(BEN, number, Verdict.APPROVE), Code.NOT_OWNER);
+    frankfurt.accept(buildVote(BEN, number, Verdict.APPROVE));
     bangalore.expectRefusal(
         buildCommand(BEN, number, command -> command.setDeleteCommentId(commentId)),
         Code.NOT_OWNER);
@@ -225,7 +225,9 @@ class ReviewStateMachineTest extends TwoSiteFixture {
     int number = openReview();
     bangalore.accept(buildVote(BEN, number, Verdict.REQUEST_CHANGES));
     bangalore.accept(buildVote(BEN, number, Verdict.APPROVE));
-    bangalore.accept(buildEdit(number, ReviewEdit.newBuilder().setDismissedVoterId(BEN.getId())));
+    bangalore.accept(
+        ReviewCommands.buildDismissal(
+            number, viewReviews(bangalore).getReview(number).getVotes(0).getSummaryId()));
 
     bangalore.accept(buildVote(BEN, number, Verdict.REQUEST_CHANGES));
     bangalore.accept(buildVote(BEN, number, Verdict.APPROVE));
@@ -258,7 +260,9 @@ class ReviewStateMachineTest extends TwoSiteFixture {
     bangalore.accept(buildVote(BEN, number, Verdict.APPROVE));
     bangalore.accept(buildVote(BEN, number, Verdict.REQUEST_CHANGES));
 
-    bangalore.accept(buildEdit(number, ReviewEdit.newBuilder().setDismissedVoterId(BEN.getId())));
+    bangalore.accept(
+        ReviewCommands.buildDismissal(
+            number, viewReviews(bangalore).getReview(number).getVotes(0).getSummaryId()));
 
     ReviewView reviews = viewReviews(bangalore);
     assertThat(reviews.listCommentHeaders(number))

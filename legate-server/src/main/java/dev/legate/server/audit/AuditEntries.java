@@ -66,6 +66,8 @@ record AuditEntries(CatalogView catalog, ProjectView project) {
 
   /** Such changes accompany votes, comments and edits. */
   private static boolean isSideEffect(Change change) {
-    return change.getReview().hasLatestVote() || change.getReview().hasAttention();
+    return change.getReview().hasRegisterWrite()
+        || change.getReview().hasLatestVote()
+        || change.getReview().hasAttention();
   }
 }

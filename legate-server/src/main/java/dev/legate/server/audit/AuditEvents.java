@@ -194,8 +194,14 @@ final class AuditEvents {
   }
 
   private static ObjectNode describeEvent(ReviewEvent event) {
-    return createEvent("review." + formatEnum(event.getKind()))
-        .put("detail", emptyToNull(event.getDetail()));
+    ObjectNode described =
+        createEvent("review." + formatEnum(event.getKind()))
+            .put("detail", emptyToNull(event.getDetail()));
+    return event.getDismissedSummaryId() == 0
+        ? described
+        : described
+            .put("id", event.getDismissedSummaryId())
+            .put("message", event.getDismissalMessage());
   }
 
   private static ObjectNode describeComment(Comment comment) {

@@ -24,7 +24,6 @@ import dev.legate.core.proto.Review;
 import dev.legate.core.proto.ReviewCommand;
 import dev.legate.core.proto.ScopeList;
 import dev.legate.core.review.MergeRules;
-import dev.legate.core.review.QueuedVotes;
 import dev.legate.core.review.ReviewLoans;
 import dev.legate.core.review.Reviews;
 import dev.legate.federation.Federation;
@@ -261,8 +260,7 @@ public final class MergeExecutor {
                     options, users.createIdentity(request.getActor().getUserId()));
         return CommitMerge.newBuilder()
             .setExpectedVersion(review.getVersion())
-            .addAllQueuedSummaryIds(
-                QueuedVotes.listSummaryIds(snapshot.project(), review.getNumber()))
+            .addAllVoteIds(Reviews.listVoteIds(review))
             .setOldTargetId(oldTip.orElseThrow().name())
             .setNewTargetId(newTip.name())
             .setBaseId(checker.getBaseId(snapshot, review))

@@ -28,10 +28,10 @@ import dev.legate.core.stream.LogView;
 import dev.legate.federation.Federation;
 import dev.legate.server.auth.Permission;
 import dev.legate.server.auth.ProjectAccess;
+import dev.legate.server.review.QueuedVoteMigration;
 import dev.legate.server.review.ReviewSnapshot;
 import dev.legate.server.review.ReviewStore;
 import dev.legate.server.review.ReviewUsers;
-import dev.legate.server.review.VoteQueue;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
 import java.io.IOException;
@@ -49,7 +49,7 @@ public final class MergeService {
   private final Federation federation;
   private final MergeChecker checker;
   private final MergeExecutor executor;
-  private final VoteQueue voteQueue;
+  private final QueuedVoteMigration voteMigration;
   private final HeadUpdater headUpdater;
   private final MeterRegistry meters;
 
@@ -66,14 +66,14 @@ public final class MergeService {
       Federation federation,
       MergeChecker checker,
       MergeExecutor executor,
-      VoteQueue voteQueue,
+      QueuedVoteMigration voteMigration,
       ReviewUsers users,
       MeterRegistry meters) {
     this.store = store;
     this.federation = federation;
     this.checker = checker;
     this.executor = executor;
-    this.voteQueue = voteQueue;
+    this.voteMigration = voteMigration;
     this.headUpdater = new HeadUpdater(users);
     this.meters = meters;
   }
@@ -178,7 +178,7 @@ public final class MergeService {
 
   /** Appends the review to its target's merge queue, behind this site's queued votes. */
   void enqueueReview(Project project, int number, AutoMerge request, Actor actor) {
-    voteQueue.sendVotes(project.getId(), number);
+    voteMigration.convertVotes(project.getId(), number);
     Command.Builder command = Command.newBuilder().setProjectId(project.getId()).setActor(actor);
     command.getReviewBuilder().setNumber(number).setEnqueue(request.getStamp());
     requireAccepted(federation.execute(command.build()));
@@ -275,7 +275,8 @@ public final class MergeService {
     String outcome = "failed";
     CommandResult result;
     try {
-      MergeRequests.listNumbers(request).forEach(number -> voteQueue.sendVotes(projectId, number));
+      MergeRequests.listNumbers(request)
+          .forEach(number -> voteMigration.convertVotes(projectId, number));
       result =
           switch (store.read(projectId, snapshot -> planMerge(snapshot, project, request))) {
             case Repeat repeat -> repeat.result();

@@ -75,8 +75,8 @@ final class VoteCounter {
     }
     Revision current = review.getCurrentRevision();
 
-    Revision approved = snapshot.reviews().getRevision(review, vote.getRevision());
-    if (!hasSameDestination(snapshot, review, approved, current)) {
+    Revision approved = snapshot.reviews().findVotedRevision(review, vote).orElse(null);
+    if (approved == null || !hasSameDestination(snapshot, review, approved, current)) {
       return Validity.OUTDATED;
     }
     RangePair pair =

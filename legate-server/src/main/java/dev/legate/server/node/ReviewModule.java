@@ -30,11 +30,10 @@ import dev.legate.server.pulls.VoteRoutes;
 import dev.legate.server.purge.PurgeList;
 import dev.legate.server.purge.PurgeRoutes;
 import dev.legate.server.purge.PurgeWorker;
+import dev.legate.server.review.QueuedVoteMigration;
 import dev.legate.server.review.ReviewServices;
 import dev.legate.server.review.ReviewStore;
 import dev.legate.server.review.ReviewUsers;
-import dev.legate.server.review.VoteQueue;
-import dev.legate.server.review.VoteQueueWorker;
 import dev.legate.server.search.ReviewSearch;
 import dev.legate.server.search.SearchIndexer;
 import dev.legate.storage.admission.Admission;
@@ -50,7 +49,7 @@ public final class ReviewModule implements AutoCloseable {
   private final MergeService merges;
   private final AutoMergeWorker autoMergeWorker;
   private final TargetWorker targetWorker;
-  private final VoteQueueWorker voteQueueWorker;
+  private final QueuedVoteMigration voteMigration;
   private final PurgeWorker purgeWorker;
   private final PurgeRoutes purgeRoutes;
   private final SearchIndexer indexer;
@@ -72,17 +71,18 @@ public final class ReviewModule implements AutoCloseable {
       MeterRegistry meters) {
     ReviewStore store = new ReviewStore(cluster, federation);
     ReviewUsers users = new ReviewUsers(catalog.catalog(), catalog.authorizer());
-    VoteQueue voteQueue =
-        new VoteQueue(store, federation, catalog.catalog(), users, catalog.suspensions());
-    voteQueueWorker = new VoteQueueWorker(cluster, voteQueue, scheduler, meters);
-    services = ReviewServices.create(store, federation, users, diffs, voteQueue, clock);
+    voteMigration =
+        new QueuedVoteMigration(
+            federation, catalog.catalog(), users, catalog.suspensions(), scheduler, meters);
+    services = ReviewServices.create(store, federation, users, diffs);
     StatusCollector collector = new StatusCollector(store, federation, federationConfig);
     mergeChecker = new MergeChecker(federation, users, services.ranges(), diffs, collector);
     MergeExecutor executor =
         new MergeExecutor(
             store, federation, catalog.catalog(), users, mergeChecker, collector, admission);
     executor.registerHandler();
-    merges = new MergeService(store, federation, mergeChecker, executor, voteQueue, users, meters);
+    merges =
+        new MergeService(store, federation, mergeChecker, executor, voteMigration, users, meters);
     autoMergeWorker =
         new AutoMergeWorker(
             cluster,
@@ -171,7 +171,7 @@ public final class ReviewModule implements AutoCloseable {
   public void start() {
     autoMergeWorker.start();
     targetWorker.start();
-    voteQueueWorker.start();
+    voteMigration.start();
     purgeWorker.start();
     indexer.start();
   }
@@ -180,7 +180,7 @@ public final class ReviewModule implements AutoCloseable {
   public void close() {
     autoMergeWorker.close();
     targetWorker.close();
-    voteQueueWorker.close();
+    voteMigration.close();
     purgeWorker.close();
     indexer.close();
   }

@@ -4,9 +4,9 @@ import static dev.legate.server.pulls.PullRequests.READER;
 import static dev.legate.server.pulls.PullRequests.getNumber;
 
 import dev.legate.core.proto.NewComment;
+import dev.legate.core.review.Drafts;
 import dev.legate.server.http.RequestContext;
 import dev.legate.server.http.Routes;
-import dev.legate.server.review.DraftService;
 import dev.legate.server.review.ReviewServices;
 import java.io.IOException;
 
@@ -34,7 +34,7 @@ public final class DraftRoutes {
     int number = context.getReview(request).getNumber();
     request.respond(
         ReviewJson.renderDraft(
-            DraftService.getDraft(context.snapshot().project(), number, request.principal().id())));
+            Drafts.getDraft(context.snapshot().project(), number, request.principal().id())));
   }
 
   private void discardDraft(RequestContext request) {

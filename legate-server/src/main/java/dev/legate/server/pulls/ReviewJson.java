@@ -107,10 +107,17 @@ final class ReviewJson {
   }
 
   ObjectNode renderEvent(ReviewEvent event) {
-    return renderStamp(event.getActor(), event.getStamp())
-        .put("kind", formatEnum(event.getKind()))
-        .put("detail", event.getDetail())
-        .put("revision", event.getRevision());
+    ObjectNode json =
+        renderStamp(event.getActor(), event.getStamp())
+            .put("kind", formatEnum(event.getKind()))
+            .put("detail", event.getDetail())
+            .put("revision", event.getRevision());
+    if (event.getDismissedSummaryId() != 0) {
+      json.putObject("dismissed_review")
+          .put("review_id", event.getDismissedSummaryId())
+          .put("dismissal_message", event.getDismissalMessage());
+    }
+    return json;
   }
 
   /** Renders {@code thread} at its position in {@code revision}. */

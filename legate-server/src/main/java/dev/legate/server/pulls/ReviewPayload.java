@@ -53,9 +53,8 @@ record ReviewPayload(RenderContext context, ObjectNode payload) {
     }
   }
 
-  void putDismissal(Review review, ReviewEvent dismissal) throws IOException {
-    Comment summary =
-        context.reviews().findDismissedSummary(review.getNumber(), dismissal).orElseThrow();
+  void putDismissal(ReviewEvent dismissal, int number) throws IOException {
+    Comment summary = context.reviews().findDismissedSummary(number, dismissal).orElseThrow();
     putComment("dismissed", context.reviews().loadBody(summary));
     payload.withObjectProperty("review").put("state", "dismissed");
   }
@@ -81,8 +80,8 @@ record ReviewPayload(RenderContext context, ObjectNode payload) {
 
   /** Prefers the record, which can arrive long before the catalog's record of a new user. */
   private ReviewUser getReviewer(Review review, ReviewEvent event) {
-    if (event.hasRemovedReviewer()) {
-      return event.getRemovedReviewer();
+    if (event.hasReviewer()) {
+      return event.getReviewer();
     }
     String login = event.getDetail();
     return review.getReviewersList().stream()

@@ -73,6 +73,7 @@ public final class ReviewWebhookEvents implements WebhookEvent.Source {
       case RESOLUTION,
           ATTENTION,
           LATEST_VOTE,
+          REGISTER_WRITE,
           AUTO_MERGE,
           QUEUE_ENTRY,
           PURGED_REVISION,
@@ -87,11 +88,10 @@ public final class ReviewWebhookEvents implements WebhookEvent.Source {
   private static Stream<Event> describeEvent(ReviewChange change, ReviewEvent event) {
     String key = formatKey(event.getIndex(), event.getStamp());
     if (event.getKind() == ReviewEvent.Kind.VOTE_DISMISSED) {
+      int number =
+          change.hasUpdate() ? change.getUpdate().getReview().getNumber() : change.getNumber();
       return Stream.of(
-          new Event(
-              "pull_request_review",
-              key,
-              payload -> payload.putDismissal(change.getUpdate().getReview(), event)));
+          new Event("pull_request_review", key, payload -> payload.putDismissal(event, number)));
     }
     return Stream.ofNullable(findAction(event.getKind()))
         .map(action ->

@@ -12,11 +12,11 @@ import dev.legate.core.proto.ReviewEdit;
 import dev.legate.core.proto.ReviewUser;
 import dev.legate.core.proto.Revision;
 import dev.legate.core.proto.Verdict;
+import dev.legate.core.review.Drafts;
 import dev.legate.core.review.ReviewView;
 import dev.legate.server.auth.Permission;
 import dev.legate.server.http.AccessRule;
 import dev.legate.server.http.HttpError;
-import dev.legate.server.http.Json;
 import dev.legate.server.http.Parameters;
 import dev.legate.server.http.RequestContext;
 import dev.legate.server.http.Routes;
@@ -42,8 +42,9 @@ public final class VoteRoutes {
       @Nullable String event,
       @Nullable String commitId,
       @Nullable Integer revision,
-      @Nullable List<CommentInput> comments,
-      boolean queue) {}
+      @Nullable List<CommentInput> comments) {}
+
+  private record DismissalInput(@Nullable String message) {}
 
   private final ReviewServices services;
   private final PullRenderers renderers;
@@ -206,7 +207,7 @@ public final class VoteRoutes {
                 request.access().projectId(),
                 snapshot -> {
                   ReviewDraft.Builder draft =
-                      DraftService.getDraft(snapshot.project(), number, request.principal().id())
+                      Drafts.getDraft(snapshot.project(), number, request.principal().id())
                           .toBuilder();
                   Optional.ofNullable(input.body()).ifPresent(draft::setBody);
                   Optional.ofNullable(input.event())
@@ -250,13 +251,8 @@ public final class VoteRoutes {
                 summary.getVerdict(),
                 summary.getRevision(),
                 /* targetTipId= */ "",
-                input.queue(),
                 request.requestId());
-    if (comments.isEmpty()) {
-      request.respond(202, Json.object().put("queued", true));
-    } else {
-      respondWithSummary(request, comments.getFirst());
-    }
+    respondWithSummary(request, comments.getFirst());
   }
 
   private void discardPending(RequestContext request) {
@@ -284,8 +280,8 @@ public final class VoteRoutes {
     }
     ReviewEdit edit =
         ReviewEdit.newBuilder()
-            .setDismissedVoterId(summary.getAuthor().getId())
             .setDismissedSummaryId(summary.getId())
+            .setDismissalMessage(nullToEmpty(request.readBody(DismissalInput.class).message()))
             .build();
     services
         .reviews()

@@ -1,7 +1,6 @@
 package dev.legate.server.review;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
-import dev.legate.core.OutcomeUnknownException;
 import dev.legate.core.RefusedException;
 import dev.legate.core.proto.Comment;
 import dev.legate.core.proto.CommentAnchor;
@@ -15,34 +14,30 @@ import dev.legate.core.proto.ReviewDraft;
 import dev.legate.core.proto.ReviewResult;
 import dev.legate.core.proto.ThreadResolution;
 import dev.legate.core.proto.Verdict;
+import dev.legate.core.review.Drafts;
 import dev.legate.core.review.ReviewLimits;
 import dev.legate.server.auth.Permission;
 import dev.legate.server.auth.ProjectAccess;
 import dev.legate.server.auth.TokenScope;
 import java.io.IOException;
-import java.time.Clock;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 
-/** Publishes and edits comments and votes. All but a vote work at any site during a cut. */
+/** Publishes and edits comments and votes. Any site publishes them, also during a cut. */
 public final class CommentService {
   private final ReviewStore store;
   private final ReviewUsers users;
   private final CommentAnchors anchors;
   private final DraftService drafts;
-  private final VoteQueue voteQueue;
-  private final Clock clock;
+  private final BlockerDelivery delivery;
 
-  public CommentService(
+  CommentService(
       ReviewStore store,
       ReviewUsers users,
       CommentAnchors anchors,
       DraftService drafts,
-      VoteQueue voteQueue,
-      Clock clock) {
-    this.clock = clock;
-    this.voteQueue = voteQueue;
+      BlockerDelivery delivery) {
+    this.delivery = delivery;
     this.store = store;
     this.users = users;
     this.anchors = anchors;
@@ -50,102 +45,38 @@ public final class CommentService {
   }
 
   /**
-   * Publishes all of {@code batch} or none of it. A vote that gets no answer from the review's
-   * owner is kept, with its comments, as the user's draft.
+   * Publishes all of {@code batch} or none of it. A summary removes equal parts of the user's
+   * draft.
    *
    * @return the new comments, the summary or general comment first
    */
   @CanIgnoreReturnValue
   public List<Comment> publishComments(
       ProjectAccess access, int number, PublishComments batch, String requestId) {
-    return publishBatch(access, number, batch, /* mayQueue= */ false, requestId);
-  }
-
-  private List<Comment> publishBatch(
-      ProjectAccess access, int number, PublishComments batch, boolean mayQueue, String requestId) {
-    boolean votes = batch.getVerdict() != Verdict.NO_VERDICT;
-    // A vote counts by the permission of its account, which must not exceed the credential's.
-    if (votes
-        && !access.has(Permission.WRITE)
-        && users.hasPermission(access.project(), access.principal().id(), Permission.WRITE)) {
-      access.principal().requireScope(TokenScope.REPO);
-      throw new RefusedException(
-          Code.FORBIDDEN,
-          "a vote with your account's write permission needs the scopes repo and site_admin");
-    }
-    PublishComments identified = votes ? DraftService.assignIds(batch, requestId) : batch;
-    record Publication(PublishComments batch, boolean isRepeat) {}
-    Publication publication =
-        store.read(
-            access.projectId(),
-            snapshot ->
-                new Publication(
-                    prepareBatch(snapshot, access, number, identified),
-                    snapshot.project().log().findResult(requestId).isPresent()));
-    PublishComments prepared = publication.batch();
-    ReviewResult result;
-    try {
-      result =
-          votes
-              ? castVote(access, number, prepared, mayQueue, requestId)
-              : executeBatch(access, number, prepared, requestId);
-    } catch (RefusedException e) {
-      if (e.getCode() != Code.SITE_DISCONNECTED) {
-        throw e;
-      }
-      throw new RefusedException(
-          e.getRefusal().toBuilder()
-              .setMessage(
-                  e.getMessage()
-                      + (votes
-                          ? "; to queue the vote, use the review's page or `legate review`"
-                          : "; your drafts may have reached it with your earlier vote, so they stay saved until the link returns"))
-              .build());
-    } catch (OutcomeUnknownException e) {
-      throw votes ? keepUnconfirmed(access, number, prepared, e) : e;
-    }
-    List<Comment> published =
-        store.readResult(
-            access.projectId(),
-            snapshot ->
-                result.getCreatedIdsList().stream()
-                    .map(id -> snapshot.reviews().findComment(id).orElseThrow())
-                    .toList());
-    // A draft that exists at the repeat of a vote which came from no draft is a later one.
-    boolean precedesDraft = publication.isRepeat() && batch.getDraftId() == 0;
-    if (!precedesDraft && (votes || prepared.getSummary())) {
-      drafts.removePublished(access, number, prepared, published);
-    }
-    return result.getVoteQueued() ? List.of() : published;
-  }
-
-  private ReviewResult castVote(
-      ProjectAccess access, int number, PublishComments vote, boolean mayQueue, String requestId) {
-    voteQueue.sendVotes(access.projectId(), number);
-    try {
-      return executeBatch(access, number, vote, requestId);
-    } catch (RefusedException e) {
-      if (e.getCode() != Code.SITE_DISCONNECTED || !mayQueue) {
-        throw e;
-      }
-      return executeBatch(access, number, vote.toBuilder().setQueue(true).build(), requestId);
-    }
-  }
-
-  private ReviewResult executeBatch(
-      ProjectAccess access, int number, PublishComments batch, String requestId) {
-    return store
-        .execute(access, ReviewCommand.newBuilder().setNumber(number).setPublish(batch), requestId)
-        .getReviews(0);
+    return publishBatch(
+        access,
+        number,
+        requestId,
+        snapshot -> {
+          PublishComments prepared = prepareBatch(snapshot, access, number, batch);
+          ReviewCommand.Builder command = ReviewCommand.newBuilder().setPublish(prepared);
+          if (batch.getVerdict() != Verdict.NO_VERDICT || batch.getSummary()) {
+            ReviewDraft draft =
+                Drafts.getDraft(snapshot.project(), number, access.principal().id());
+            DraftService.planWrite(
+                    snapshot, access, number, DraftService.subtractBatch(draft, prepared))
+                .ifPresent(command::setWriteDraft);
+          }
+          return command;
+        });
   }
 
   /**
-   * Publishes the user's draft comments with a summary.
+   * Publishes the user's draft comments with a summary, and empties the draft in the same record.
    *
    * @param revision the revision that the user reviewed, or 0 for the current one
    * @param targetTipId the target's tip against which the user saw it, or empty for the current one
-   * @param mayQueue whether a vote is queued, instead of refused, if the owner is disconnected
-   * @return the new comments, or none if the vote was queued
+   * @return the new comments, the summary first
    */
   @CanIgnoreReturnValue
   public List<Comment> publishDraft(
@@ -155,55 +86,60 @@ public final class CommentService {
       Verdict verdict,
       int revision,
       String targetTipId,
-      boolean mayQueue,
       String requestId) {
-    ReviewDraft draft =
-        store.read(
-            access.projectId(),
-            snapshot -> DraftService.getDraft(snapshot.project(), number, access.principal().id()));
-    boolean hasComments = draft.getCommentsCount() > 0;
-    PublishComments batch =
-        PublishComments.newBuilder()
-            .setSummary(true)
-            .setBody(body)
-            .setVerdict(verdict)
-            .setRevision(revision)
-            .setBaseId(
-                targetTipId.isEmpty() || verdict != Verdict.APPROVE
-                    ? ""
-                    : store.read(
-                        access.projectId(),
-                        snapshot ->
-                            anchors.getShownBaseId(snapshot, number, revision, targetTipId)))
-            .addAllComments(draft.getCommentsList())
-            // Two pages that publish the same comments at once must agree on the summary's ID.
-            .setDraftId(
-                draft.getDraftId() == 0 && hasComments
-                    ? draft.getComments(0).getDraftId()
-                    : draft.getDraftId())
-            .setUnconfirmed(draft.getUnconfirmed() && hasComments)
-            .build();
-    return publishBatch(access, number, batch, mayQueue, requestId);
+    return publishBatch(
+        access,
+        number,
+        requestId,
+        snapshot -> {
+          ReviewDraft draft = Drafts.getDraft(snapshot.project(), number, access.principal().id());
+          PublishComments batch =
+              PublishComments.newBuilder()
+                  .setSummary(true)
+                  .setBody(body)
+                  .setVerdict(verdict)
+                  .setRevision(revision)
+                  .setBaseId(
+                      targetTipId.isEmpty() || verdict != Verdict.APPROVE
+                          ? ""
+                          : anchors.getShownBaseId(snapshot, number, revision, targetTipId))
+                  .addAllComments(draft.getCommentsList())
+                  .build();
+          ReviewCommand.Builder command =
+              ReviewCommand.newBuilder().setPublish(prepareBatch(snapshot, access, number, batch));
+          DraftService.planWrite(snapshot, access, number, ReviewDraft.getDefaultInstance())
+              .ifPresent(command::setWriteDraft);
+          return command;
+        });
   }
 
-  private OutcomeUnknownException keepUnconfirmed(
-      ProjectAccess access, int number, PublishComments batch, OutcomeUnknownException failure) {
-    try {
-      drafts.saveBatch(
-          access,
-          number,
-          batch.toBuilder().setUnconfirmed(true).build(),
-          /* ambiguousRevision= */ 0,
-          /* requestId= */ "");
-    } catch (RefusedException e) {
-      // A refusal would deny that the vote may have arrived.
-      failure.addSuppressed(e);
-      return failure;
+  private List<Comment> publishBatch(
+      ProjectAccess access,
+      int number,
+      String requestId,
+      ReviewStore.Query<ReviewCommand.Builder> planCommand) {
+    ReviewCommand.Builder command = store.read(access.projectId(), planCommand).setNumber(number);
+    // A vote counts by the permission of its account, which must not exceed the credential's.
+    if (command.getPublish().getVerdict() != Verdict.NO_VERDICT
+        && !access.has(Permission.WRITE)
+        && users.hasPermission(access.project(), access.principal().id(), Permission.WRITE)) {
+      access.principal().requireScope(TokenScope.REPO);
+      throw new RefusedException(
+          Code.FORBIDDEN,
+          "a vote with your account's write permission needs the scopes repo and site_admin");
     }
-    return new OutcomeUnknownException(
-        failure.getMessage()
-            + "; the vote was saved as your draft, and publishing it again duplicates nothing",
-        failure);
+    ReviewResult result = store.execute(access, command, requestId).getReviews(0);
+    List<Comment> published =
+        store.readResult(
+            access.projectId(),
+            snapshot ->
+                result.getCreatedIdsList().stream()
+                    .map(id -> snapshot.reviews().findComment(id).orElseThrow())
+                    .toList());
+    if (published.getFirst().getVerdict() == Verdict.REQUEST_CHANGES) {
+      delivery.awaitTargetOwner(access.projectId(), number, "your request for changes");
+    }
+    return published;
   }
 
   /** Adds the comments of {@code batch} to the user's draft, and makes its body the draft's. */
@@ -249,15 +185,11 @@ public final class CommentService {
     ReviewLimits.checkCount(
         "comments in one batch", batch.getCommentsCount(), ReviewLimits.MAX_BATCH_COMMENT_COUNT);
     Review review = snapshot.reviews().getReview(number);
-    // The owner may already have a later revision, which this user has not seen.
+    // A later revision, which this user has not seen, may arrive before the command runs.
     int revision = snapshot.reviews().getRevision(review, batch.getRevision()).getNumber();
     PublishComments.Builder prepared =
         batch.toBuilder()
             .setRevision(revision)
-            .setVoteLogicalTime(
-                Math.max(
-                    snapshot.project().log().state().getLogicalTime(),
-                    TimeUnit.MILLISECONDS.toMicros(clock.millis())))
             .setBaseId(
                 batch.getBaseId().isEmpty()
                     ? anchors.getBaseId(

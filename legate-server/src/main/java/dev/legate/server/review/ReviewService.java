@@ -19,12 +19,14 @@ import java.io.IOException;
 import java.util.Optional;
 import org.eclipse.jgit.lib.ObjectId;
 
-/** Opens and edits reviews. Each write runs at the review's owner, except for the attention set. */
+/** Opens and edits reviews. Labels, reviewers, dismissals and the attention set need no lease. */
 public final class ReviewService {
   private final ReviewStore store;
   private final ReviewUsers users;
+  private final BlockerDelivery delivery;
 
-  public ReviewService(ReviewStore store, ReviewUsers users) {
+  ReviewService(ReviewStore store, ReviewUsers users, BlockerDelivery delivery) {
+    this.delivery = delivery;
     this.store = store;
     this.users = users;
   }
@@ -72,10 +74,13 @@ public final class ReviewService {
   @CanIgnoreReturnValue
   public Review editReview(ProjectAccess access, int number, ReviewEdit edit, String requestId) {
     requireAuthorOrWriter(access, number);
-    if (edit.getDismissedVoterId() != 0) {
+    if (edit.getDismissedSummaryId() != 0) {
       access.require(Permission.ADMIN);
     }
     store.execute(access, ReviewCommand.newBuilder().setNumber(number).setEdit(edit), requestId);
+    if (edit.getDismissedSummaryId() != 0) {
+      delivery.awaitTargetOwner(access.projectId(), number, "the dismissal");
+    }
     return store.readResult(access.projectId(), snapshot -> snapshot.reviews().getReview(number));
   }
 

@@ -2,7 +2,6 @@ package dev.legate.server.review;
 
 import dev.legate.federation.Federation;
 import dev.legate.server.diff.DiffService;
-import java.time.Clock;
 
 /** The services of this package, for the adapters that use most of them. */
 public record ReviewServices(
@@ -19,14 +18,10 @@ public record ReviewServices(
     StatusService statuses) {
 
   public static ReviewServices create(
-      ReviewStore store,
-      Federation federation,
-      ReviewUsers users,
-      DiffService diffs,
-      VoteQueue voteQueue,
-      Clock clock) {
+      ReviewStore store, Federation federation, ReviewUsers users, DiffService diffs) {
     RevisionRanges ranges = new RevisionRanges();
     CommentAnchors anchors = new CommentAnchors(ranges, diffs);
+    BlockerDelivery delivery = new BlockerDelivery(store, federation);
     DraftService drafts = new DraftService(store, anchors);
     return new ReviewServices(
         store,
@@ -35,8 +30,8 @@ public record ReviewServices(
         ranges,
         diffs,
         anchors,
-        new ReviewService(store, users),
-        new CommentService(store, users, anchors, drafts, voteQueue, clock),
+        new ReviewService(store, users, delivery),
+        new CommentService(store, users, anchors, drafts, delivery),
         drafts,
         new SuggestionService(store, users, anchors),
         new StatusService(store));

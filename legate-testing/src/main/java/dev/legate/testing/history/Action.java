@@ -41,8 +41,8 @@ sealed interface Action {
   /** A comment or a vote with a unique {@code body}. Repeats share an idempotency key. */
   record Comment(int number, String body, long id) implements Action {}
 
-  /** A vote with a unique {@code body}, which its site may queue until the link returns. */
-  record QueueVote(int number, String body, boolean queued) implements Action {}
+  /** An approval or a request for changes, with a unique {@code body}. */
+  record Vote(int number, String body, boolean veto) implements Action {}
 
   /** A read of the comments and votes of a review. */
   record ReadComments(int number, List<String> bodies) implements Action {}

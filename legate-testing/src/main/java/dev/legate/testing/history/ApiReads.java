@@ -45,7 +45,9 @@ final class ApiReads {
   static List<ProjectState.Comment> readComments(RestClient api, TestProject project, int number) {
     return Stream.of("/issues/" + number + "/comments", "/pulls/" + number + "/reviews")
         .flatMap(path -> api.getAllPages(project.apiPath(path)).valueStream())
-        .map(item -> new ProjectState.Comment(item.path("id").asLong(), item.path("body").asText()))
+        .map(item ->
+            new ProjectState.Comment(
+                item.path("id").asLong(), item.path("body").asText(), item.path("state").asText()))
         .toList();
   }
 }

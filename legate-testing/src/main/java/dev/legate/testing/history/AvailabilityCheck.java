@@ -7,6 +7,7 @@ import dev.legate.testing.history.Action.PushRevision;
 import dev.legate.testing.history.Action.PushWithRedirect;
 import dev.legate.testing.history.Action.RepeatUpload;
 import dev.legate.testing.history.Action.ReportStatus;
+import dev.legate.testing.history.Action.Vote;
 import java.util.regex.Pattern;
 
 /** A write that its site owns needs neither the link nor any one node of three. */
@@ -53,6 +54,8 @@ final class AvailabilityCheck extends Check {
   private boolean isLocalWrite(Operation<?> operation) {
     return switch (operation.action()) {
       case OpenReview _, RepeatUpload _, Comment _, ReportStatus _ -> true;
+      // While connected, the answer to a veto waits for the target's owner.
+      case Vote vote -> !vote.veto() || operation.wasRefused();
       // A merge may borrow the review, but never its source branch.
       case PushRevision push -> push.toSourceBranch();
       case Push push ->

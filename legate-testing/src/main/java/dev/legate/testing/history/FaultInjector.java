@@ -264,7 +264,7 @@ final class FaultInjector {
     clientPauseLock.lock();
     try {
       if (isBackupOutdated) {
-        QueuedVoteClient.awaitDelivery(workspace, recorder);
+
         cluster.awaitConvergence();
       } else {
         operator.createBackup();

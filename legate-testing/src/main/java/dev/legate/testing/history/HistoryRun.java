@@ -233,7 +233,7 @@ final class HistoryRun {
       workspace.membership().listAllMembers().forEach(cluster::awaitReady);
       cluster.awaitConvergence();
       awaitAutoMerges();
-      QueuedVoteClient.awaitDelivery(workspace, recorder);
+
       cluster.awaitConvergence();
     } catch (CommandException | AssertionError e) {
       recorder.addViolation(Violation.of(Promise.RECOVERY, "The backlog did not drain", e));

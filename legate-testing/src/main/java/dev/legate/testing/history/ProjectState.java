@@ -2,6 +2,7 @@ package dev.legate.testing.history;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 
 /**
  * A project as one node serves it after the faults have ended and the sites have converged.
@@ -24,9 +25,21 @@ record ProjectState(
       boolean merged,
       List<String> revisions,
       List<String> mergedRevisions,
-      List<Comment> comments) {}
+      List<Comment> comments) {
+    /** Returns the last vote that is not dismissed, as GitHub's clients determine it. */
+    Optional<Comment> findCountedVote() {
+      return comments.reversed().stream()
+          .filter(comment -> List.of("APPROVED", "CHANGES_REQUESTED").contains(comment.state()))
+          .findFirst();
+    }
+  }
 
-  record Comment(long id, String body) {}
+  /** {@code state} is GitHub's state of a vote, or empty. */
+  record Comment(long id, String body, String state) {
+    Comment(long id, String body) {
+      this(id, body, "");
+    }
+  }
 
   List<RefChange> getHistory(String ref) {
     return histories.getOrDefault(ref, List.of());

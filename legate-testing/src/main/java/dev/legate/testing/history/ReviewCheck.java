@@ -6,11 +6,11 @@ import dev.legate.testing.history.Action.Comment;
 import dev.legate.testing.history.Action.Merge;
 import dev.legate.testing.history.Action.OpenReview;
 import dev.legate.testing.history.Action.PushRevision;
-import dev.legate.testing.history.Action.QueueVote;
 import dev.legate.testing.history.Action.ReadComments;
 import dev.legate.testing.history.Action.ReadReview;
 import dev.legate.testing.history.Action.ReportStatus;
 import dev.legate.testing.history.Action.SetAutoMerge;
+import dev.legate.testing.history.Action.Vote;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -40,6 +40,7 @@ final class ReviewCheck extends Check {
     checkComments();
     checkMerges();
     checkFailingStatuses();
+    checkVotes();
     history.listReferenceStates().stream()
         .filter(state -> !ProjectClient.isCreatedByClient(state.project()))
         .forEach(this::checkProtectedBranch);
@@ -89,9 +90,7 @@ final class ReviewCheck extends Check {
         comments.addAttempt(comment.action().body(), comment.action().id(), comment);
       }
     }
-    history
-        .selectAll(QueueVote.class)
-        .forEach(vote -> comments.addAttempt(vote.action().body(), vote));
+    history.selectAll(Vote.class).forEach(vote -> comments.addAttempt(vote.action().body(), vote));
     for (ProjectState.Review review : finalReviews.values()) {
       review.comments().forEach(comment -> comments.addEffect(comment.body(), comment.id()));
     }
@@ -155,6 +154,48 @@ final class ReviewCheck extends Check {
         report(Promise.P5, "A merge missed a failing status", status);
       }
     }
+  }
+
+  /** Clients cast a veto on a review that they merge only between its approval and its merge. */
+  private void checkVotes() {
+    var votes =
+        Multimaps.index(
+            history.selectAll(Vote.class), vote -> vote.qualify(vote.action().number()));
+    for (Operation<Vote> vote : history.selectAcknowledged(Vote.class)) {
+      ProjectKey<Integer> number = vote.qualify(vote.action().number());
+      ProjectState.Review review = finalReviews.get(number);
+      if (review == null) {
+        continue;
+      }
+      if (vote.action().veto() && review.merged()) {
+        report(Promise.P5, "A merge missed a request for changes", vote);
+      }
+      String countedBody = review.findCountedVote().map(ProjectState.Comment::body).orElse("");
+      if (!countedBody.equals(vote.action().body())
+          && review.comments().stream()
+              .anyMatch(listed -> listed.body().equals(vote.action().body()))
+          && votes.get(number).stream()
+              .noneMatch(
+                  other -> other.action().body().equals(countedBody) && mayOverride(other, vote))) {
+        report(Promise.P1, "A vote does not count, although no other vote overrides it", vote);
+      }
+    }
+  }
+
+  /** An approval overrides only a vote that its site had, and a veto also a concurrent one. */
+  private boolean mayOverride(Operation<Vote> counted, Operation<Vote> other) {
+    if (counted.action().veto()) {
+      return !counted.mustBeVisibleTo(other);
+    }
+    boolean isSeparated =
+        !counted.site().equals(other.site())
+            && counted.wasAcknowledged()
+            && history.faults().stream()
+                .anyMatch(fault ->
+                    fault.kind() == Fault.Kind.CUT_LINK
+                        && fault.covers(counted)
+                        && fault.covers(other));
+    return !isSeparated && !(counted.wasAcknowledged() && counted.endedBefore(other));
   }
 
   private void checkProtectedBranch(ProjectState state) {

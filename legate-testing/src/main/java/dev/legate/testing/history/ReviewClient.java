@@ -137,6 +137,8 @@ final class ReviewClient {
     if (context.drawPercent(20)) {
       new ReviewClient(context.forkAt(context.drawSite()), pool)
           .reportStatus(review, /* successful= */ false);
+    } else if (context.drawPercent(10)) {
+      VoteClient.sendVote(context, review, /* veto= */ true);
     }
     try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
       if (context.drawPercent(35)) {

@@ -37,7 +37,7 @@ final class Workload {
     addStep(4, leases::changeUnusedScope);
     addStep(12, reviews::openReview);
     addStep(2, reviews::reviseAndRepeatUpload);
-    addStep(2, new QueuedVoteClient(context, reviews)::openAndVote);
+    addStep(2, new VoteClient(context, reviews)::openAndVote);
     addStep(14, reviews::addComment);
     addStep(5, reviews::mergeReview);
     addStep(4, new AutoMergeClient(context, reviews)::requestAndCancel);

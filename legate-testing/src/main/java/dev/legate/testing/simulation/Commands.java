@@ -17,7 +17,6 @@ import dev.legate.core.proto.ReviewUser;
 import dev.legate.core.proto.ScopeList;
 import dev.legate.core.proto.UploadedCommit;
 import dev.legate.core.proto.VoteTally;
-import dev.legate.core.review.QueuedVotes;
 import dev.legate.core.review.Reviews;
 import java.util.Arrays;
 import java.util.HexFormat;
@@ -90,7 +89,7 @@ final class Commands {
   static CommitMerge.Builder createMerge(ProjectView view, Review review, String newTargetId) {
     return CommitMerge.newBuilder()
         .setExpectedVersion(review.getVersion())
-        .addAllQueuedSummaryIds(QueuedVotes.listSummaryIds(view, review.getNumber()))
+        .addAllVoteIds(Reviews.listVoteIds(review))
         .setOldTargetId(view.refs().getObjectId(Reviews.getTargetRef(review)))
         .setNewTargetId(newTargetId)
         .setTally(

@@ -157,6 +157,20 @@ final class Workload {
     return values.get(random.nextInt(values.size()));
   }
 
+  /** Resolves or reopens the thread of {@code comment}, or edits registers if it has no thread. */
+  private ReviewCommand.Builder resolveOrLabel(ReviewCommand.Builder command, Comment comment) {
+    boolean enabled = random.nextBoolean();
+    if (comment.getVerdict() == Verdict.NO_VERDICT) {
+      return command.setResolveThread(
+          ThreadResolution.newBuilder().setThreadId(comment.getThreadId()).setResolved(enabled));
+    }
+    ReviewEdit.Builder edit = ReviewEdit.newBuilder();
+    return command.setEdit(
+        enabled
+            ? edit.addAddedLabels("hold").addAddedReviewers(comment.getAuthor())
+            : edit.addRemovedLabels("hold").addRemovedReviewers(comment.getAuthor()));
+  }
+
   private ReviewCommand.Builder createReviewCommand(ProjectView view) {
     List<Review> reviews = new ArrayList<>();
     List<Comment> comments = new ArrayList<>();
@@ -187,22 +201,20 @@ final class Workload {
       case 1 ->
           command.setPublish(
               PublishComments.newBuilder()
-                  .setVerdict(Verdict.APPROVE)
-                  .setQueue(random.nextBoolean()));
+                  .setVerdict(random.nextBoolean() ? Verdict.REQUEST_CHANGES : Verdict.APPROVE));
       case 2 ->
           command.setAddStatus(
               CommitStatus.newBuilder()
                   .setCommitId(review.getCurrentRevision().getHeadId())
                   .setContext("ci")
                   .setStateValue(random.nextInt(3)));
-      case 3 ->
-          command
-              .setNumber(comment.getReviewNumber())
-              .setResolveThread(
-                  ThreadResolution.newBuilder()
-                      .setThreadId(comment.getThreadId())
-                      .setResolved(random.nextBoolean()));
-      case 4 -> command.setNumber(comment.getReviewNumber()).setDeleteCommentId(comment.getId());
+      case 3 -> resolveOrLabel(command.setNumber(comment.getReviewNumber()), comment);
+      case 4 ->
+          comment.getVerdict() == Verdict.NO_VERDICT
+              ? command.setNumber(comment.getReviewNumber()).setDeleteCommentId(comment.getId())
+              : command
+                  .setNumber(comment.getReviewNumber())
+                  .setEdit(ReviewEdit.newBuilder().setDismissedSummaryId(comment.getId()));
       case 5, 6 ->
           command.setMerge(
               Commands.createMerge(view, review, createObjectId())

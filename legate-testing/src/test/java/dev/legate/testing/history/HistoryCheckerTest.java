@@ -15,13 +15,13 @@ import dev.legate.testing.history.Action.OpenReview;
 import dev.legate.testing.history.Action.Push;
 import dev.legate.testing.history.Action.PushRevision;
 import dev.legate.testing.history.Action.PushWithRedirect;
-import dev.legate.testing.history.Action.QueueVote;
 import dev.legate.testing.history.Action.ReadComments;
 import dev.legate.testing.history.Action.ReadRef;
 import dev.legate.testing.history.Action.ReadRefHistory;
 import dev.legate.testing.history.Action.ReadReview;
 import dev.legate.testing.history.Action.ReportStatus;
 import dev.legate.testing.history.Action.SetAutoMerge;
+import dev.legate.testing.history.Action.Vote;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -505,11 +505,60 @@ class HistoryCheckerTest {
   }
 
   @Test
-  void detectsLostQueuedVote() {
+  void detectsLostVote() {
     openReview(PRIMARY, 1);
-    history.acknowledge(REPLICA, new QueueVote(1, "body", /* queued= */ true));
+    history.acknowledge(REPLICA, new Vote(1, "body", /* veto= */ false));
 
     assertViolations("P1: An acknowledged comment was lost");
+  }
+
+  @Test
+  void acceptsApprovalThatMayHaveSeenVeto() {
+    openReviewWithVotes("CHANGES_REQUESTED", "APPROVED");
+    vetoAtReplicaAndApproveAt(PRIMARY);
+
+    assertViolations();
+  }
+
+  @Test
+  void detectsApprovalThatOverrodeConcurrentVeto() {
+    openReviewWithVotes("CHANGES_REQUESTED", "APPROVED");
+    history.duringCut(() -> vetoAtReplicaAndApproveAt(PRIMARY));
+
+    assertViolations("P1: A vote does not count, although no other vote overrides it");
+  }
+
+  @Test
+  void detectsVetoThatOutlastedApprovalAtItsSite() {
+    openReviewWithVotes("CHANGES_REQUESTED", "DISMISSED");
+    vetoAtReplicaAndApproveAt(REPLICA);
+
+    assertViolations("P1: A vote does not count, although no other vote overrides it");
+  }
+
+  @Test
+  void detectsMergeAfterVeto() {
+    history.acknowledge(REPLICA, new OpenReview("title", 1));
+    history.acknowledge(REPLICA, new Vote(1, "no", /* veto= */ true));
+    history.acknowledge(PRIMARY, new Merge(1, "merge"));
+    history.addFinalReview(
+        1, "title", true, new ProjectState.Comment(1, "no", "CHANGES_REQUESTED"));
+    history.apply(new RefChange(Workspace.PROTECTED_REF, "root", "merge"));
+
+    assertViolations("P5: A merge missed a request for changes");
+  }
+
+  private void openReviewWithVotes(String firstState, String secondState) {
+    openReview(
+        PRIMARY,
+        1,
+        new ProjectState.Comment(1, "first", firstState),
+        new ProjectState.Comment(2, "second", secondState));
+  }
+
+  private void vetoAtReplicaAndApproveAt(String site) {
+    history.acknowledge(REPLICA, new Vote(1, "first", /* veto= */ true));
+    history.acknowledge(site, new Vote(1, "second", /* veto= */ false));
   }
 
   private void mergeDuringCut(String mergingSite, String ownerSite) {

@@ -46,12 +46,10 @@ class ReviewThroughCutTest {
             "Good",
             "comments",
             List.of(Map.of("path", "a.txt", "line", 1, "body", "With the vote")));
-    assertRefused(
-        ben.send("POST", fixture.formatPullPath(remote, "/reviews"), vote),
-        503,
-        "to queue the vote");
+    assertThat(ben.post(fixture.formatPullPath(remote, "/reviews"), vote).path("state").asText())
+        .isEqualTo("APPROVED");
     assertThat(listValues(fixture.getReview(remote, "/threads"), "/comments/0/final"))
-        .containsExactly("false");
+        .containsExactly("false", "false");
     assertRefused(fixture.tryMerge(replica, local, Map.of()), 503, "site_disconnected");
     assertRefused(fixture.tryMerge(primary, local, Map.of()), 503, "site_disconnected");
     int ownedByPrimary = fixture.openReview(primary, "own", "c.txt", "c\n");
@@ -63,8 +61,6 @@ class ReviewThroughCutTest {
     assertThat(fixture.getReview(local, "").path("state").asText()).isEqualTo("open");
     fixture.tryMerge(replica, local, Map.of()).requireSuccess();
     fixture.tryMerge(primary, ownedByPrimary, Map.of()).requireSuccess();
-    assertThat(ben.post(fixture.formatPullPath(remote, "/reviews"), vote).path("state").asText())
-        .isEqualTo("APPROVED");
     fixture.cluster.awaitConvergence();
 
     JsonNode threads = fixture.getReview(remote, "/threads");

@@ -142,9 +142,9 @@ class StatusOrderTest {
         .put(fixture.formatReviewPath(number, "/auto-merge"), Map.of());
     cluster.awaitConvergence();
     cluster.cutLinkAndAwaitDetection();
-    queueVote(number, "APPROVE");
+    voteAtReplica(number, "APPROVE");
     createBacklog();
-    queueVote(number, "REQUEST_CHANGES");
+    voteAtReplica(number, "REQUEST_CHANGES");
 
     startSlowDrain();
     cluster.awaitConvergence();
@@ -152,13 +152,13 @@ class StatusOrderTest {
     assertRefused(fixture.tryMerge(fixture.primary, number, Map.of()), 405, "requested changes");
   }
 
-  private void queueVote(int number, String event) {
+  private void voteAtReplica(int number, String event) {
     fixture
         .replica
         .api(fixture.ben)
         .post(
             fixture.formatReviewPath(number, "/draft/publish"),
-            Map.of("event", event, "body", event, "queue", true));
+            Map.of("event", event, "body", event));
   }
 
   private void assertMergeDuringCutIsFlagged() {

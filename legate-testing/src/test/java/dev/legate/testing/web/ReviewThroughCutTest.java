@@ -84,7 +84,7 @@ class ReviewThroughCutTest {
 
     Page reviewer = chromium.openPage(cluster.replica(), fixture.reviewer(), frankfurtReviewPath);
     commentOnFrankfurtReview(reviewer);
-    checkVoteIsQueued(reviewer);
+    checkVoteIsPending(reviewer);
     commentOnChangedLine(reviewer);
 
     String fix =
@@ -128,19 +128,19 @@ class ReviewThroughCutTest {
 
   private static void commentOnFrankfurtReview(Page page) {
     assertThat(page.locator(".sidebar .notice:visible"))
-        .containsText("Changing this review needs frankfurt");
+        .containsText("Changing the state of this review needs frankfurt");
     fillField(page, "Add a comment", "Greetings from Bangalore.");
     submitForm(page, "Comment");
     assertThat(page.locator(".comment:has(.pending)")).containsText("Greetings from Bangalore.");
   }
 
-  private static void checkVoteIsQueued(Page page) {
+  private static void checkVoteIsPending(Page page) {
     page.locator("#review-menu").click();
     findField(page, "Approve").check();
     findButton(page, "Publish review").click();
-    assertThat(page.locator("#review-menu")).containsText("queued vote");
+    assertThat(page.locator("#review-menu")).containsText("pending vote");
     page.reload();
-    assertThat(page.locator("#review-menu")).containsText("queued vote");
+    assertThat(page.locator("#review-menu")).containsText("pending vote");
   }
 
   private static void commentOnChangedLine(Page page) {

@@ -10,6 +10,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.microsoft.playwright.Page;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -44,19 +45,19 @@ class UnansweredVoteTest {
     } else {
       cluster.cutLink();
     }
-    findButton(page, "Publish review").click();
-    assertThat(page.locator("[role=alert]")).containsText("saved as your draft");
-    page.reload();
-    page.locator("#review-menu").click();
-    assertThat(findField(page, "Approve")).isChecked();
+    submitForm(page, "Publish review");
+    assertThat(page.locator("#review-menu")).containsText("pending vote");
 
     cluster.healLink();
     cluster.awaitConvergence();
-    submitForm(page, "Publish review");
 
-    assertThat(page.locator(".comment > .markdown"))
-        .hasText(new String[] {"Looks good.", "A detail."});
-    assertThat(page.locator("#reviewers")).containsText("approved revision 1");
-    assertThat(page.locator("#review-menu .badge")).hasCount(0);
+    Page ownerPage = chromium.openPage(cluster.primary(), fixture.reviewer(), path);
+    page.reload();
+    for (Page shown : List.of(page, ownerPage)) {
+      assertThat(shown.locator(".comment > .markdown"))
+          .hasText(new String[] {"Looks good.", "A detail."});
+      assertThat(shown.locator("#reviewers")).containsText("approved revision 1");
+      assertThat(shown.locator("#review-menu .badge")).hasCount(0);
+    }
   }
 }

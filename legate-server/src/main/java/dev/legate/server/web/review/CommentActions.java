@@ -136,7 +136,6 @@ public final class CommentActions {
         form.getChoice("verdict", VERDICTS),
         form.getInt("revision"),
         form.get("target_tip"),
-        /* mayQueue= */ true,
         request.requestId());
   }
 

@@ -143,8 +143,8 @@ public final class ReviewActions {
         ReviewEdit.newBuilder()
             .addAllAddedLabels(form.getList("add_labels"))
             .addAllRemovedLabels(form.getAll("remove_label"))
-            .setDismissedVoterId(form.getLong("dismiss_voter"));
-    edit.setDismissedSummaryId(form.getLong("vote_of_" + edit.getDismissedVoterId()));
+            .setDismissedSummaryId(form.getLong("dismiss_vote"))
+            .setDismissalMessage(form.getTrimmed("dismissal_message"));
     form.getList("add_reviewers")
         .forEach(
             name -> edit.addAddedReviewers(users.requireReader(request.access().project(), name)));

@@ -5,14 +5,15 @@ import dev.legate.core.proto.Review;
 import dev.legate.core.proto.ReviewDraft;
 import dev.legate.core.proto.ReviewUser;
 import dev.legate.core.proto.WriteStamp;
+import dev.legate.core.review.Drafts;
 import dev.legate.core.review.ReviewView;
+import dev.legate.core.review.Reviews;
 import dev.legate.server.auth.Permission;
 import dev.legate.server.auth.ProjectAccess;
 import dev.legate.server.http.AccessRule;
 import dev.legate.server.http.RequestContext;
 import dev.legate.server.http.RouteHandler;
 import dev.legate.server.merge.CountedStatuses;
-import dev.legate.server.review.DraftService;
 import dev.legate.server.review.ReviewSnapshot;
 import dev.legate.server.review.ReviewStore;
 import dev.legate.server.web.page.Slice;
@@ -43,8 +44,7 @@ public record ReviewContext(
             snapshot -> {
               Review review = snapshot.reviews().getReview(getNumber(request));
               ReviewDraft draft =
-                  DraftService.getDraft(
-                      snapshot.project(), review.getNumber(), request.principal().id());
+                  Drafts.getDraft(snapshot.project(), review.getNumber(), request.principal().id());
               handler.handle(request, new ReviewContext(request.access(), snapshot, review, draft));
               return review;
             });
@@ -105,6 +105,14 @@ public record ReviewContext(
 
   public boolean isFinal(WriteStamp stamp) {
     return snapshot.project().isFinal(stamp.getSite(), stamp.getSequence());
+  }
+
+  /** Returns whether the user's vote has yet to reach the primary. */
+  public boolean hasPendingVote() {
+    return Reviews.findVote(review, access.principal().id())
+        .flatMap(vote -> reviews().findComment(vote.getSummaryId()))
+        .filter(summary -> !isFinal(summary.getCreated()))
+        .isPresent();
   }
 
   public boolean isCurrentUser(ReviewUser user) {

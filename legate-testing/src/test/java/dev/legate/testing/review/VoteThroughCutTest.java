@@ -3,7 +3,6 @@ package dev.legate.testing.review;
 import static dev.legate.testing.federation.Conditions.waitUntil;
 import static dev.legate.testing.review.ReviewFixture.assertRefused;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assumptions.assumeThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.legate.cli.client.RestClient;
@@ -11,16 +10,16 @@ import dev.legate.cli.client.RestResponse;
 import dev.legate.testing.client.ProcessResult;
 import dev.legate.testing.cluster.TestUser;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.function.IntSupplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-class QueuedVoteTest {
+class VoteThroughCutTest {
   private final ReviewFixture fixture;
 
-  QueuedVoteTest(@TempDir Path directory) {
+  VoteThroughCutTest(@TempDir Path directory) {
     fixture = new ReviewFixture(directory);
   }
 
@@ -35,7 +34,7 @@ class QueuedVoteTest {
     fixture.cluster.cutLinkAndAwaitDetection();
 
     for (int number : List.of(approved, vetoed, closed, revised)) {
-      queueVote(number == vetoed ? "request-changes" : "approve", number);
+      voteAtReplica(number == vetoed ? "request-changes" : "approve", number);
       fixture
           .replica
           .api(fixture.asha)
@@ -50,39 +49,36 @@ class QueuedVoteTest {
     fixture.cluster.healLink();
 
     fixture.awaitText(approved, "state", "merged");
-    fixture.awaitText(closed, "attention", "your queued vote arrived after the review was closed");
-    fixture.awaitText(revised, "attention", "your queued vote is for revision 1");
+    fixture.awaitText(closed, "attention", "your vote arrived after the review was closed");
+    fixture.awaitText(revised, "attention", "your vote is for revision 1");
     assertRefused(fixture.tryMerge(fixture.replica, vetoed, Map.of()), 405, "requested changes");
     assertRefused(fixture.tryMerge(fixture.replica, revised, Map.of()), 405, "0 of 1");
   }
 
   @Test
-  void refusedOrSecondVoteKeepsQueuedVote() {
+  void secondVoteKeepsEarlierSummariesAndPendingReview() {
     int number = openReviewAndCutLink();
-    queueVote(fixture.ben, number, "REQUEST_CHANGES", "This drops a table");
-    queueVote(fixture.chen, number, "APPROVE", "First remark");
-    queueVote(fixture.chen, number, "APPROVE", "Second remark");
+    voteAtReplica(fixture.ben, number, "REQUEST_CHANGES", "This drops a table");
+    voteAtReplica(fixture.chen, number, "APPROVE", "First remark");
+    voteAtReplica(fixture.chen, number, "APPROVE", "Second remark");
     RestClient api = fixture.replica.api(fixture.ben);
     String votesPath = fixture.formatPullPath(number, "/reviews");
     api.post(votesPath, Map.of("body", "A pending summary"));
 
-    assertRefused(
-        api.send("POST", votesPath, Map.of("event", "APPROVE", "body", "Also a typo")),
-        503,
-        "site_disconnected");
+    api.post(votesPath, Map.of("event", "REQUEST_CHANGES", "body", "Also a typo"));
 
     assertThat(api.get(fixture.formatReviewPath(number, "/draft")).path("body").asText())
         .isEqualTo("A pending summary");
     healLink();
     assertThat(listSummaries(number, "/body"))
-        .containsExactly("This drops a table", "First remark", "Second remark");
+        .containsExactly("This drops a table", "First remark", "Second remark", "Also a typo");
     assertVetoed(number);
   }
 
   @Test
-  void queuedApprovalKeepsLaterVetoAtOwner() {
+  void replicaApprovalKeepsLaterVetoAtOwner() {
     int number = openReviewAndCutLink();
-    queueVote(fixture.ben, number, "APPROVE", "Earlier");
+    voteAtReplica(fixture.ben, number, "APPROVE", "Earlier");
     requestChanges(number);
 
     healLink();
@@ -92,24 +88,24 @@ class QueuedVoteTest {
   }
 
   @Test
-  void repeatOfQueuedVoteHasNoEffect() {
+  void repeatOfReplicaVoteHasNoEffect() {
     int number = openReviewAndCutLink();
-    Map<String, ?> approval = Map.of("event", "APPROVE", "queue", true);
-    assertThat(publishWithKey(number, approval).status()).isEqualTo(202);
+    Map<String, ?> approval = Map.of("event", "APPROVE");
+    assertThat(publishWithKey(number, approval).status()).isEqualTo(200);
     healLink();
     requestChanges(number);
     fixture.cluster.awaitConvergence();
 
-    assertThat(publishWithKey(number, approval).status()).isEqualTo(202);
+    assertThat(publishWithKey(number, approval).status()).isEqualTo(200);
 
     assertThat(listSummaries(number, "/state")).containsExactly("APPROVED", "CHANGES_REQUESTED");
     assertVetoed(number);
   }
 
   @Test
-  void archivingKeepsQueuedVeto() {
+  void archivingKeepsReplicaVeto() {
     int number = openReviewAndCutLink();
-    queueVote(fixture.ben, number, "REQUEST_CHANGES", "Do not merge");
+    voteAtReplica(fixture.ben, number, "REQUEST_CHANGES", "Do not merge");
     RestClient api = fixture.primary.api(fixture.asha);
     api.patch(fixture.project.apiPath(""), Map.of("archived", true));
 
@@ -126,14 +122,14 @@ class QueuedVoteTest {
   }
 
   @Test
-  void queuedVoteIsPendingWriteOfItsCredential() {
+  void replicaVoteIsPendingWriteOfItsCredential() {
     int number = openReviewAndCutLink();
     fixture
         .primary
         .api(fixture.cluster.admin())
         .delete("/api/v3/admin/users/" + fixture.ben.login() + "/authorizations");
 
-    queueVote(fixture.ben, number, "APPROVE", "");
+    voteAtReplica(fixture.ben, number, "APPROVE", "");
 
     String auditPath = fixture.project.legateApiPath("/audit-log");
     JsonNode entry = fixture.replica.api(fixture.asha).get(auditPath).path(0);
@@ -168,37 +164,89 @@ class QueuedVoteTest {
   }
 
   @Test
-  void voteThatWasUnansweredTwiceLeavesNoDraft() {
+  void vetoInUndetectedCutIsPublishedOnceAndLeavesNoDraft() {
     int number = openReview("change");
     fixture.cluster.awaitConvergence();
-    RestClient api = fixture.replica.api(fixture.ben);
-    IntSupplier vote =
-        () ->
-            api.send(
-                    "POST",
-                    fixture.formatPullPath(number, "/reviews"),
-                    Map.of("event", "APPROVE", "body", "Fine"),
-                    Map.of("Idempotency-Key", "vote"))
-                .status();
-
+    Map<String, ?> veto = Map.of("event", "REQUEST_CHANGES", "body", "No");
     fixture.cluster.cutLinkOneWay(fixture.primary, fixture.replica);
-    // On a slow machine the cut is detected first, and the vote is refused.
-    assumeThat(vote.getAsInt()).isEqualTo(504);
-    fixture.cluster.cutLinkAndAwaitDetection();
-    assertThat(vote.getAsInt()).isEqualTo(504);
-    healLink();
 
-    assertThat(vote.getAsInt()).isEqualTo(200);
+    assertThat(publishWithKey(number, veto).status()).isIn(200, 504);
+    fixture.cluster.cutLinkAndAwaitDetection();
+    assertThat(publishWithKey(number, veto).status()).isEqualTo(200);
+    healLink();
+    assertThat(publishWithKey(number, veto).status()).isEqualTo(200);
+
+    RestClient api = fixture.replica.api(fixture.ben);
     assertThat(api.get(fixture.formatReviewPath(number, "/draft")).path("body").asText()).isEmpty();
-    assertThat(listSummaries(number, "/body")).containsExactly("Fine");
+    assertThat(listSummaries(number, "/body")).containsExactly("No");
   }
 
   @Test
-  void queuedApprovalOutlastsItsTokenButNotItsVotersAccess() {
+  void laterApprovalAtOwnerDoesNotReplaceConcurrentVeto() {
+    int number = openReviewAndCutLink();
+    voteAtReplica(fixture.ben, number, "REQUEST_CHANGES", "Earlier");
+    fixture.approveReview(fixture.primary, fixture.ben, number);
+
+    healLink();
+
+    assertThat(listSummaries(number, "/state")).containsExactly("CHANGES_REQUESTED", "DISMISSED");
+    assertVetoed(number);
+    fixture.awaitText(number, "attention", "you voted differently at two sites");
+  }
+
+  @Test
+  void targetOwnerHasVetoWhenItIsAcknowledged() {
+    fixture.push(fixture.primary, "HEAD:refs/heads/frankfurt/unprotected");
+    int number = openReview("change");
+    RestClient ownerApi = fixture.primary.api(fixture.asha);
+    ownerApi.patch(fixture.formatPullPath(number, ""), Map.of("base", "frankfurt/unprotected"));
+    fixture.cluster.awaitConvergence();
+    fixture.cluster.setRoundTripTime(Duration.ofSeconds(1));
+
+    voteAtReplica(fixture.ben, number, "REQUEST_CHANGES", "No");
+
+    assertVetoed(number);
+  }
+
+  @Test
+  void labelsReviewersAndDismissalWorkOnPrimarysReviewDuringCut() {
+    int number = openReview("change");
+    String labelsPath = fixture.project.apiPath("/issues/" + number + "/labels");
+    String reviewersPath = fixture.formatPullPath(number, "/requested_reviewers");
+    RestClient primaryApi = fixture.primary.api(fixture.asha);
+    RestClient replicaApi = fixture.replica.api(fixture.asha);
+    primaryApi.post(labelsPath, List.of("old"));
+    requestChanges(number);
+    fixture.cluster.awaitConvergence();
+    fixture.cluster.cutLinkAndAwaitDetection();
+    String vetoId = listSummaries(number, "/id").getFirst();
+
+    replicaApi.put(labelsPath, List.of("replica"));
+    replicaApi.post(reviewersPath, Map.of("reviewers", List.of(fixture.chen.login())));
+    replicaApi.put(
+        fixture.formatPullPath(number, "/reviews/" + vetoId + "/dismissals"),
+        Map.of("message", "Ben is on leave"));
+    primaryApi.post(labelsPath, List.of("primary"));
+    healLink();
+
+    for (RestClient api : List.of(primaryApi, replicaApi)) {
+      assertThat(api.get(labelsPath).findValuesAsText("name"))
+          .containsExactly("primary", "replica");
+      assertThat(api.get(reviewersPath).findValuesAsText("login")).contains(fixture.chen.login());
+      assertThat(
+              api.get(fixture.formatReviewPath(number, "/events"))
+                  .findValuesAsText("dismissal_message"))
+          .containsExactly("Ben is on leave");
+    }
+    assertThat(listSummaries(number, "/state")).containsExactly("DISMISSED");
+  }
+
+  @Test
+  void replicaApprovalOutlastsItsTokenButNotItsVotersAccess() {
     int number = openReviewAndCutLink();
     RestClient api = fixture.primary.api(fixture.asha);
     fixture.revokeTokens(fixture.chen);
-    queueVote(fixture.chen, number, "APPROVE", "After the revocation");
+    voteAtReplica(fixture.chen, number, "APPROVE", "After the revocation");
     healLink();
     awaitSummaryCount(number, 1);
 
@@ -259,7 +307,7 @@ class QueuedVoteTest {
     return fixture.openReview(fixture.primary, name, name, "text\n");
   }
 
-  private void queueVote(TestUser user, int number, String event, String body) {
+  private void voteAtReplica(TestUser user, int number, String event, String body) {
     RestResponse response =
         fixture
             .replica
@@ -267,11 +315,11 @@ class QueuedVoteTest {
             .send(
                 "POST",
                 fixture.formatReviewPath(number, "/draft/publish"),
-                Map.of("event", event, "body", body, "queue", true));
-    assertThat(response.status()).as(response.body()).isEqualTo(202);
+                Map.of("event", event, "body", body));
+    assertThat(response.status()).as(response.body()).isEqualTo(200);
   }
 
-  private void queueVote(String command, int number) {
+  private void voteAtReplica(String command, int number) {
     ProcessResult result =
         fixture.replica.runCli(
             fixture.ben,
@@ -280,6 +328,6 @@ class QueuedVoteTest {
             Integer.toString(number),
             "--project",
             fixture.project.fullName());
-    assertThat(result.requireSuccess().output()).contains("Queued");
+    assertThat(result.requireSuccess().output()).contains("review #" + number);
   }
 }

@@ -1,0 +1,263 @@
+package dev.legate.core.review;
+
+import com.google.common.collect.Iterables;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import dev.legate.core.CommandContext;
+import dev.legate.core.RefusedException;
+import dev.legate.core.proto.LabelState;
+import dev.legate.core.proto.Refusal.Code;
+import dev.legate.core.proto.RegisterValue;
+import dev.legate.core.proto.RegisterWrite;
+import dev.legate.core.proto.Review;
+import dev.legate.core.proto.ReviewEdit;
+import dev.legate.core.proto.ReviewEvent;
+import dev.legate.core.proto.ReviewEvent.Kind;
+import dev.legate.core.proto.ReviewResult;
+import dev.legate.core.proto.ReviewUser;
+import dev.legate.core.proto.ReviewerState;
+import dev.legate.core.proto.ReviewerState.State;
+import dev.legate.core.proto.Vote;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.BinaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/** Turns an edit of labels and reviewers, or a dismissal, into writes of a review's registers. */
+final class RegisterEditor {
+  private final CommandContext context;
+  private final Review.Builder review;
+  private final AttentionSet attention;
+  private final List<ReviewEvent.Builder> events;
+  private final List<RegisterWrite> writes = new ArrayList<>();
+
+  /** The stored values with {@link #writes} applied, or null before the first read. */
+  private @Nullable List<RegisterValue> editedValues;
+
+  /** Edits also update {@code review}, {@code attention} and {@code events}. */
+  RegisterEditor(
+      CommandContext context,
+      Review.Builder review,
+      AttentionSet attention,
+      List<ReviewEvent.Builder> events) {
+    this.context = context;
+    this.review = review;
+    this.attention = attention;
+    this.events = events;
+  }
+
+  /** Returns whether {@code edit} changes a field that only the review's owner writes. */
+  static boolean needsLease(ReviewEdit edit) {
+    return !edit.toBuilder()
+        .clearAddedReviewers()
+        .clearRemovedReviewers()
+        .clearAddedLabels()
+        .clearRemovedLabels()
+        .clearReplaceLabels()
+        .clearDismissedSummaryId()
+        .clearDismissalMessage()
+        .build()
+        .equals(ReviewEdit.getDefaultInstance());
+  }
+
+  /** Handles an edit for which {@link #needsLease} is false. */
+  static void editWithoutLease(CommandContext context, Review review, ReviewEdit edit) {
+    AttentionSet attention = new AttentionSet(context, review.getNumber());
+    List<ReviewEvent.Builder> events = new ArrayList<>();
+    RegisterEditor editor = new RegisterEditor(context, review.toBuilder(), attention, events);
+    editor.applyEdit(edit);
+    editor.emitWrites();
+    events.forEach(event -> ReviewEvents.emit(context, review.getNumber(), event));
+    attention.emitChanges();
+    ReviewWriter.addResult(context, review)
+        .setOutcome(
+            events.isEmpty() ? ReviewResult.Outcome.UNCHANGED : ReviewResult.Outcome.UPDATED);
+  }
+
+  /** Of a concurrent addition and removal, the addition wins. */
+  static void resolveLabels(Review.Builder review, List<RegisterValue> values) {
+    List<LabelState> states =
+        values.stream().filter(RegisterValue::hasLabel).map(RegisterValue::getLabel).toList();
+    Set<String> labels = createLabelSet(review.getLabelsList());
+    states.forEach(state -> labels.remove(state.getName()));
+    states.stream().filter(LabelState::getPresent).forEach(state -> labels.add(state.getName()));
+    review.clearLabels().addAllLabels(labels);
+  }
+
+  /** A request wins over a concurrent vote or removal. The review's votes must be resolved. */
+  static void resolveReviewers(Review.Builder review, List<RegisterValue> values) {
+    Map<Long, ReviewerState> states = new LinkedHashMap<>();
+    for (RegisterValue value : Iterables.filter(values, RegisterValue::hasReviewer)) {
+      states.merge(
+          value.getReviewer().getUser().getId(),
+          value.getReviewer(),
+          BinaryOperator.maxBy(Comparator.comparingInt(ReviewerState::getStateValue)));
+    }
+    Map<Long, ReviewUser> reviewers = new LinkedHashMap<>();
+    review.getReviewersList().forEach(user -> reviewers.put(user.getId(), user));
+    states.forEach((userId, state) -> {
+      if (state.getState() == State.REMOVED) {
+        reviewers.remove(userId);
+      } else if (state.getState() == State.REQUESTED || review.getState() != Review.State.MERGED) {
+        reviewers.putIfAbsent(userId, state.getUser());
+      }
+    });
+    review.clearReviewers().addAllReviewers(reviewers.values());
+    for (Vote.Builder vote : review.getVotesBuilderList()) {
+      ReviewerState state = states.get(vote.getUser().getId());
+      if (state != null) {
+        vote.setReviewRequested(state.getState() == State.REQUESTED);
+      }
+    }
+  }
+
+  void applyEdit(ReviewEdit edit) {
+    edit.getRemovedReviewersList().forEach(this::removeReviewer);
+    edit.getAddedReviewersList().stream().distinct().forEach(this::requestReviewer);
+    editLabels(edit);
+    if (edit.getDismissedSummaryId() != 0) {
+      dismissVote(edit.getDismissedSummaryId(), edit.getDismissalMessage());
+    }
+  }
+
+  /** The review must exist. */
+  void emitWrites() {
+    writes.forEach(write -> ReviewRegisters.emitWrite(context, review.getNumber(), write));
+  }
+
+  /** Also writes a present request, which then outlasts a concurrent removal. */
+  private void requestReviewer(ReviewUser user) {
+    // Scripts pass a team's whole list, which includes whoever is pushing.
+    if (user.getId() == review.getAuthor().getId()) {
+      return;
+    }
+    if (!isReviewer(user)) {
+      ReviewLimits.checkCount(
+          "reviewers", review.getReviewersCount() + 1, ReviewLimits.MAX_REVIEWER_COUNT);
+    }
+    if (!Reviews.listRequestedReviewers(review).contains(user)) {
+      addEvent(Kind.REVIEWER_ADDED, user.getLogin()).setReviewer(user);
+    }
+    setReviewerState(user, State.REQUESTED);
+    if (Reviews.isOpen(review) && !review.getDraft()) {
+      attention.addOthers(List.of(user), "requested a review");
+    }
+  }
+
+  /** Leaves the user's vote, so that an author cannot remove an objection. */
+  private void removeReviewer(ReviewUser user) {
+    if (isReviewer(user)) {
+      addEvent(Kind.REVIEWER_REMOVED, user.getLogin()).setReviewer(user);
+      setReviewerState(user, State.REMOVED);
+      attention.remove(user);
+    }
+  }
+
+  private boolean isReviewer(ReviewUser user) {
+    return review.getReviewersList().stream().anyMatch(other -> other.getId() == user.getId());
+  }
+
+  private void setReviewerState(ReviewUser user, State state) {
+    RegisterValue.Builder value = RegisterValue.newBuilder();
+    value.getReviewerBuilder().setUser(user).setState(state);
+    replaceValue(value);
+    resolveReviewers(review, List.of(value.build()));
+  }
+
+  /** Also writes an added label that is present, which then outlasts a concurrent removal. */
+  private void editLabels(ReviewEdit edit) {
+    List<String> oldLabels = List.copyOf(review.getLabelsList());
+    Set<String> labels = createLabelSet(edit.getReplaceLabels() ? List.of() : oldLabels);
+    edit.getRemovedLabelsList().forEach(label -> labels.remove(label.strip()));
+    Set<String> addedLabels = createLabelSet(List.of());
+    for (String label : edit.getAddedLabelsList()) {
+      ReviewLimits.checkNotBlank("label", label);
+      ReviewLimits.checkLine("label", label, ReviewLimits.MAX_NAME_LENGTH);
+      addedLabels.add(label.strip());
+    }
+    // Concurrent additions can exceed the limit, which must not prevent a removal.
+    if (labels.addAll(addedLabels)) {
+      ReviewLimits.checkCount("labels", labels.size(), ReviewLimits.MAX_LABEL_COUNT);
+    }
+    for (String label : Iterables.filter(oldLabels, name -> !labels.contains(name))) {
+      setLabelState(label, /* present= */ false);
+      addEvent(Kind.LABEL_REMOVED, label);
+    }
+    for (String label : Iterables.filter(labels, addedLabels::contains)) {
+      setLabelState(label, /* present= */ true);
+      if (!oldLabels.contains(label)) {
+        addEvent(Kind.LABEL_ADDED, label);
+      }
+    }
+    review.clearLabels().addAllLabels(labels);
+  }
+
+  private void setLabelState(String name, boolean present) {
+    RegisterValue.Builder value = RegisterValue.newBuilder();
+    value.getLabelBuilder().setName(name).setPresent(present);
+    replaceValue(value);
+  }
+
+  private void dismissVote(long summaryId, String message) {
+    Reviews.requireOpen(review);
+    ReviewLimits.checkBody("dismissal's message", message);
+    ReviewUser voter = new ReviewView(context.view()).getComment(summaryId).getAuthor();
+    if (!Votes.isLive(review.build(), listValues(), summaryId)) {
+      Optional<Vote> counted = Reviews.findVote(review, voter.getId());
+      if (counted.isEmpty()) {
+        return;
+      }
+      throw new RefusedException(
+          Code.CONFLICT,
+          "%s has replaced vote %d with vote %d"
+              .formatted(voter.getLogin(), summaryId, counted.get().getSummaryId()));
+    }
+    RegisterValue.Builder value = RegisterValue.newBuilder();
+    value.getDismissalBuilder().setVoterId(voter.getId()).setSummaryId(summaryId);
+    writes.add(ReviewRegisters.createWrite(context, value, List.of()));
+    addEvent(Kind.VOTE_DISMISSED, voter.getLogin())
+        .setDismissedSummaryId(summaryId)
+        .setDismissalMessage(message);
+  }
+
+  /** A removed label or reviewer keeps its register, so the limit applies to new registers. */
+  private void replaceValue(RegisterValue.Builder value) {
+    List<RegisterValue> values = listValues();
+    RegisterWrite write = ReviewRegisters.createWrite(context, value, values);
+    boolean isAddition =
+        value.getLabel().getPresent() || value.getReviewer().getState() == State.REQUESTED;
+    if (isAddition && write.getReplacedCount() == 0) {
+      ReviewLimits.checkCount(
+          "votes, and labels and reviewers that the review has ever had",
+          values.size() + 1,
+          ReviewLimits.MAX_REGISTER_VALUE_COUNT);
+    }
+    writes.add(write);
+    editedValues = ReviewRegisters.addWrite(values, write);
+  }
+
+  /** Reads the registers only for an edit of them. */
+  private List<RegisterValue> listValues() {
+    if (editedValues == null) {
+      editedValues = ReviewRegisters.listValues(context.view().tables(), review.getNumber());
+    }
+    return editedValues;
+  }
+
+  @CanIgnoreReturnValue
+  private ReviewEvent.Builder addEvent(Kind kind, String detail) {
+    events.add(ReviewEvents.describe(review, kind, detail));
+    return events.getLast();
+  }
+
+  private static Set<String> createLabelSet(List<String> labels) {
+    Set<String> set = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
+    set.addAll(labels);
+    return set;
+  }
+}

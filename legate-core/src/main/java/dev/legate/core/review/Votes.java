@@ -1,0 +1,110 @@
+package dev.legate.core.review;
+
+import dev.legate.core.CommandContext;
+import dev.legate.core.kv.Tables;
+import dev.legate.core.proto.RegisterValue;
+import dev.legate.core.proto.Review;
+import dev.legate.core.proto.ReviewerState;
+import dev.legate.core.proto.Verdict;
+import dev.legate.core.proto.Vote;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** Casts votes, and decides which value of each voter's register counts. */
+final class Votes {
+  private Votes() {}
+
+  /** Replaces the votes of the same user that this site has, and ends the request to that user. */
+  static void castVote(CommandContext context, Review review, Vote vote) {
+    Tables tables = context.view().tables();
+    int number = review.getNumber();
+    long voterId = vote.getUser().getId();
+    List<RegisterValue> values = ReviewRegisters.listValues(tables, number);
+    Set<Long> legacyIds = new TreeSet<>(LegacyVotes.listSummaryIds(tables, number, voterId));
+    legacyIds.addAll(
+        listReplacedLegacyIds(
+            values.stream().filter(value -> getVoterId(value) == voterId).toList()));
+    RegisterValue.Builder reviewer = RegisterValue.newBuilder();
+    reviewer.getReviewerBuilder().setUser(vote.getUser()).setState(ReviewerState.State.VOTED);
+    for (RegisterValue.Builder value :
+        List.of(
+            RegisterValue.newBuilder().setVote(vote).addAllReplacedLegacyIds(legacyIds),
+            reviewer)) {
+      ReviewRegisters.emitWrite(
+          context, number, ReviewRegisters.createWrite(context, value, values));
+    }
+  }
+
+  /**
+   * Returns at most one vote of each user. Of concurrent votes a veto wins. Its dismissal does not
+   * make a concurrent approval count, because the user may have cast the veto later.
+   */
+  static List<Vote> selectCounted(List<Vote> legacyVotes, List<RegisterValue> values) {
+    Set<Long> dismissedIds = listDismissedIds(values);
+    Map<Long, List<Vote>> votesByUser =
+        Stream.concat(legacyVotes.stream(), streamVotes(values))
+            .collect(
+                Collectors.groupingBy(
+                    vote -> vote.getUser().getId(), LinkedHashMap::new, Collectors.toList()));
+    List<Vote> counted = new ArrayList<>();
+    for (List<Vote> concurrent : votesByUser.values()) {
+      boolean hasVeto = concurrent.stream().anyMatch(Votes::isVeto);
+      // An owner's next version keeps only the counted vote, so a legacy veto must win its ties.
+      concurrent.stream()
+          .filter(vote -> isVeto(vote) == hasVeto && !dismissedIds.contains(vote.getSummaryId()))
+          .reduce((first, next) ->
+              (hasVeto && !first.hasRevisionCreated()) || first.getRevision() > next.getRevision()
+                  ? first
+                  : next)
+          .ifPresent(counted::add);
+    }
+    return counted;
+  }
+
+  /** Returns whether the user of {@code vote} has a concurrent vote with another verdict. */
+  static boolean isContested(List<RegisterValue> values, Vote vote) {
+    return streamVotes(values)
+        .anyMatch(other ->
+            other.getUser().getId() == vote.getUser().getId()
+                && other.getVerdict() != vote.getVerdict());
+  }
+
+  /** Returns whether {@code summaryId} names a vote that is neither replaced nor dismissed. */
+  static boolean isLive(Review review, List<RegisterValue> values, long summaryId) {
+    return !listDismissedIds(values).contains(summaryId)
+        && Stream.concat(review.getVotesList().stream(), streamVotes(values))
+            .anyMatch(vote -> vote.getSummaryId() == summaryId);
+  }
+
+  static Set<Long> listReplacedLegacyIds(List<RegisterValue> values) {
+    return values.stream()
+        .flatMap(value -> value.getReplacedLegacyIdsList().stream())
+        .collect(Collectors.toSet());
+  }
+
+  /** Returns 0 for the value of a label or a reviewer. */
+  static long getVoterId(RegisterValue value) {
+    return value.hasVote() ? value.getVote().getUser().getId() : value.getDismissal().getVoterId();
+  }
+
+  private static Set<Long> listDismissedIds(List<RegisterValue> values) {
+    return values.stream()
+        .filter(RegisterValue::hasDismissal)
+        .map(value -> value.getDismissal().getSummaryId())
+        .collect(Collectors.toSet());
+  }
+
+  private static Stream<Vote> streamVotes(List<RegisterValue> values) {
+    return values.stream().filter(RegisterValue::hasVote).map(RegisterValue::getVote);
+  }
+
+  private static boolean isVeto(Vote vote) {
+    return vote.getVerdict() == Verdict.REQUEST_CHANGES;
+  }
+}
