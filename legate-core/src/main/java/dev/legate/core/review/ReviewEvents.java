@@ -28,7 +28,8 @@ public final class ReviewEvents {
   }
 
   /** Adds an event without changing the review, which needs no lease. */
-  public static void emit(CommandContext context, Review review, ReviewEvent.Kind kind, String detail) {
+  public static void emit(
+      CommandContext context, Review review, ReviewEvent.Kind kind, String detail) {
     emit(context, review.getNumber(), describe(review, kind, detail));
   }
 

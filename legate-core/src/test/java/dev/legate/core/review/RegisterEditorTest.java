@@ -6,12 +6,12 @@ import static dev.legate.core.review.ReviewCommands.CHEN;
 import static dev.legate.core.review.ReviewCommands.buildEdit;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.legate.core.TestSite;
 import dev.legate.core.kv.Key;
 import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.proto.Review;
 import dev.legate.core.proto.ReviewEdit;
 import dev.legate.core.proto.ReviewUser;
-import dev.legate.core.TestSite;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;

@@ -5,6 +5,7 @@ import static dev.legate.core.review.ReviewCommands.buildVote;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import dev.legate.core.TestSite;
 import dev.legate.core.TwoSiteFixture;
 import dev.legate.core.kv.MutableTables;
 import dev.legate.core.kv.WriteBuffer;
@@ -12,7 +13,6 @@ import dev.legate.core.proto.Attention;
 import dev.legate.core.proto.Review;
 import dev.legate.core.proto.Verdict;
 import dev.legate.core.proto.Vote;
-import dev.legate.core.TestSite;
 import java.util.List;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.BeforeEach;
