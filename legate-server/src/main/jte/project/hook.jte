@@ -7,6 +7,9 @@
 @param Webhook hook
 @param Slice<Delivery> deliveries
 @template.project.layout(page = page, title = "Webhook", content = @`
+  @if(!hook.getRevokedEditor().isEmpty())
+    <p class="notice warning">This hook was deactivated, because ${hook.getRevokedEditor()} edited it while the revocation of their access had not reached ${page.site()}. Check its URL and secret before you activate it.</p>
+  @endif
   @template.project.hookForm(page, hook)
   <section id="deliveries" class="card" data-live="${deliveries.getPageUrl(deliveries.number())}">
     <div class="card-header"><h2>Recent deliveries</h2></div>

@@ -92,23 +92,21 @@ class RequestTableTest extends TwoSiteFixture {
   }
 
   @Test
-  void completedRequestStopsTheReversibleStepOfAPausedAttempt() {
+  void completedRequestStopsTheStepOfAPausedAttempt() {
     frankfurt.accept(frankfurt.buildPush("trunk", 2));
     Command.Builder completion = Command.newBuilder().setRequestId(KEY);
     completion.getRequestStepBuilder().setCloseAsComplete(true);
     frankfurt.accept(completion);
 
     frankfurt.accept(
-        Command.newBuilder()
-            .setRequestId(RepeatableIds.deriveReversibleStepId(KEY, "paused"))
-            .setProtectDefaultBranch("trunk"));
+        Command.newBuilder().setRequestId(KEY + "/paused").setProtectDefaultBranch("trunk"));
 
     assertThat(frankfurt.view().isProtected("refs/heads/trunk")).isFalse();
   }
 
   @Test
-  void listsTheUnansweredAttemptOfAReversibleStep() {
-    String stepId = RepeatableIds.deriveReversibleStepId(KEY, "paused");
+  void listsTheUnansweredAttemptOfAStep() {
+    String stepId = KEY + "/paused";
     bangalore.accept(buildBegin(Command.newBuilder().setRequestId(stepId), "first"));
 
     assertThat(bangalore.view().requests().listUnanswered(KEY)).hasSize(1);

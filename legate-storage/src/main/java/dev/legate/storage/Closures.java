@@ -50,7 +50,7 @@ public final class Closures {
       throws IOException {
     ObjectPayload.Builder payload = ObjectPayload.newBuilder();
     try (var _ = project.getShard().getResources().startTransfer();
-        TieredObjectReader reader = project.newReader()) {
+        TieredObjectReader reader = project.newUnrestrictedReader()) {
       requirePresent(reader, tips);
       List<ObjectId> commonIds = new ArrayList<>();
       for (ObjectId id : receiverIds) {
@@ -121,7 +121,7 @@ public final class Closures {
     }
     long partBytes = Math.max(MIN_PART_BYTES, project.computeSizeBytes() / MAX_PART_COUNT);
     try (var _ = project.getShard().getResources().startTransfer();
-        TieredObjectReader reader = project.newReader()) {
+        TieredObjectReader reader = project.newUnrestrictedReader()) {
       requirePresent(reader, tips);
       Reachability search = Reachability.withBitmaps(reader);
       ObjectSet closure = search.newSet();
@@ -145,7 +145,7 @@ public final class Closures {
   public static StoredFile packObjects(ProjectObjects project, Collection<ObjectId> ids)
       throws IOException {
     try (var _ = project.getShard().getResources().startTransfer();
-        TieredObjectReader reader = project.newReader()) {
+        TieredObjectReader reader = project.newUnrestrictedReader()) {
       OutgoingPack pack = OutgoingPack.ofUnpruned(reader, ids);
       if (pack.countObjects() < ids.size()) {
         throw new IOException("Objects of a snapshot were pruned: " + project);

@@ -8,7 +8,10 @@ import dev.legate.storage.pack.ObjectCaches;
 import dev.legate.storage.pack.PackBuilder;
 import dev.legate.storage.scheduler.Scheduler;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiConsumer;
+import java.util.function.LongFunction;
 import java.util.function.Predicate;
 import org.eclipse.jgit.lib.ObjectId;
 
@@ -23,6 +26,7 @@ record NodeResources(
     Admission.Job maintenanceJob,
     Admission.Job transferJob,
     StorageMeters meters,
+    AtomicReference<LongFunction<Set<ObjectId>>> purgeList,
     List<BiConsumer<Long, Quarantine>> createdObjectChecks,
     List<Predicate<ObjectId>> allowLists) {
   boolean isAllowedObject(ObjectId id) {

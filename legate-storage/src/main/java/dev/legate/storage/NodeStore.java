@@ -20,9 +20,12 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiConsumer;
+import java.util.function.LongFunction;
 import java.util.function.Predicate;
 import org.eclipse.jgit.lib.ObjectId;
 
@@ -101,6 +104,7 @@ public final class NodeStore implements AutoCloseable {
               admission.newJob("maintenance", config.maintenanceProcessors()),
               admission.newJob("replication", Double.MAX_VALUE),
               StorageMeters.register(meters, database, disk),
+              new AtomicReference<>(_ -> Set.of()),
               new CopyOnWriteArrayList<>(),
               new CopyOnWriteArrayList<>()));
     } catch (IOException | RuntimeException e) {
@@ -141,6 +145,11 @@ public final class NodeStore implements AutoCloseable {
 
   public StorageConfig config() {
     return resources.config();
+  }
+
+  /** Makes readers refuse the objects that {@code purgeList} returns for their project's ID. */
+  public void setPurgeList(LongFunction<Set<ObjectId>> purgeList) {
+    resources.purgeList().set(purgeList);
   }
 
   /** Enables the repair of damaged files. Without a source, damage is only reported. */

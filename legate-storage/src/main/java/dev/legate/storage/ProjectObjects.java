@@ -1,5 +1,7 @@
 package dev.legate.storage;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
 import dev.legate.core.RefusedException;
@@ -16,6 +18,7 @@ import dev.legate.storage.ingest.StagedPack;
 import dev.legate.storage.pack.ObjectSource;
 import dev.legate.storage.pack.ObjectTables;
 import dev.legate.storage.pack.OutgoingPack;
+import dev.legate.storage.pack.PurgedIds;
 import dev.legate.storage.pack.RawIds;
 import dev.legate.storage.pack.TieredObjectReader;
 import dev.legate.storage.proto.ObjectManifest;
@@ -62,8 +65,18 @@ public final class ProjectObjects {
             () -> shard.getMaintenance().scheduleBitmapsIfOutdated(this));
   }
 
+  /** Returns a reader that refuses the content of a purged object. */
   public TieredObjectReader newReader() {
+    return source.newReader(/* quarantine= */ null, getPurgedIds());
+  }
+
+  /** Returns a reader for replication, checks and maintenance, whose results no user reads. */
+  public TieredObjectReader newUnrestrictedReader() {
     return source.newReader();
+  }
+
+  public PurgedIds getPurgedIds() {
+    return new PurgedIds(requireNonNull(shard.getResources().purgeList().get()).apply(projectId));
   }
 
   public FileStore files() {
@@ -137,7 +150,7 @@ public final class ProjectObjects {
 
   public List<ObjectId> findMissing(List<ByteString> requiredIds) throws IOException {
     List<ObjectId> missing = new ArrayList<>();
-    try (ObjectReader reader = newReader()) {
+    try (ObjectReader reader = newUnrestrictedReader()) {
       for (ByteString rawId : requiredIds) {
         ObjectId id = RawIds.decode(rawId);
         if (!reader.has(id)) {
@@ -171,7 +184,7 @@ public final class ProjectObjects {
   public void writeAllObjects(OutputStream output) throws IOException {
     try (var _ = shard.getResources().startTransfer();
         var _ = shard.suspendFileDeletion();
-        TieredObjectReader reader = newReader()) {
+        TieredObjectReader reader = newUnrestrictedReader()) {
       OutgoingPack.ofUnpruned(reader, Inventory.take(this).listAllIds())
           .writeTo(output, /* allowsOffsetDeltas= */ true);
     }

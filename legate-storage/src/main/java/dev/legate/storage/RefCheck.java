@@ -108,7 +108,7 @@ final class RefCheck {
   private static Result checkRefs(
       ProjectObjects project, ShardSnapshot snapshot, Set<ObjectId> candidates) throws IOException {
     var view = snapshot.getProjectView(project.getProjectId());
-    try (TieredObjectReader reader = project.newReader()) {
+    try (TieredObjectReader reader = project.newUnrestrictedReader()) {
       reader.ignoreTombstones(candidates);
       RefCheck check = new RefCheck(reader, candidates);
       if (view.log().state().getNextSnapshotChunk() == 0) {

@@ -42,7 +42,7 @@ public final class WritableQuarantine implements AutoCloseable {
 
   /** Reads the inserted objects and the project's store. */
   public ObjectReader newReader() {
-    return source.newReader(inserted);
+    return source.newReader(inserted, project.getPurgedIds());
   }
 
   /** Returns the inserted objects that {@code tips} reach. A tip may also be a stored object. */

@@ -1,6 +1,7 @@
 package dev.legate.core.catalog;
 
 import com.google.common.collect.Comparators;
+import com.google.common.collect.Sets;
 import dev.legate.core.ProjectView;
 import dev.legate.core.RefusedException;
 import dev.legate.core.proto.Actor;
@@ -9,6 +10,12 @@ import dev.legate.core.proto.Grant;
 import dev.legate.core.proto.Membership;
 import dev.legate.core.proto.Project;
 import dev.legate.core.proto.Refusal.Code;
+import dev.legate.core.proto.Revocation;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Predicate;
 
 /** Derives roles from one state of the catalog, and checks earlier authorizations against it. */
 public record Authorizations(CatalogView catalog) {
@@ -59,6 +66,37 @@ public record Authorizations(CatalogView catalog) {
     return membership.getAdmin()
         ? Grant.Role.ADMIN
         : catalog.requireAccount(membership.getOrganizationId()).getMemberRole();
+  }
+
+  /**
+   * Returns the revocations after the catalog version {@code version} that may have reduced a
+   * user's access to the project or organization {@code resourceId}.
+   */
+  public List<Revocation> listLaterRevocations(long userId, long resourceId, long version) {
+    Optional<Project> project = catalog.findProject(resourceId);
+    List<Revocation> projectRevocations =
+        project.isEmpty() ? List.of() : catalog.listRevocationsAfter(resourceId, version);
+    Set<Long> resourceIds =
+        Sets.newHashSet(0L, resourceId, project.map(Project::getOwnerId).orElse(resourceId));
+    projectRevocations.forEach(revocation -> resourceIds.add(revocation.getFormerOwnerId()));
+    Predicate<Revocation> concernsResource =
+        revocation -> resourceIds.contains(revocation.getResourceId());
+
+    // The user's teams in `version` are among the current ones and those that the user has left.
+    Set<Long> subjectIds = new LinkedHashSet<>(List.of(userId));
+    catalog.listMemberships(userId).stream()
+        .filter(member -> resourceIds.contains(member.getOrganizationId()))
+        .forEach(member -> subjectIds.add(member.getTeamId()));
+    catalog.listRevocationsAfter(userId, version).stream()
+        .filter(concernsResource.and(Revocation::hasTeamId))
+        .forEach(revocation -> subjectIds.add(revocation.getTeamId()));
+    if (project.isPresent()) {
+      subjectIds.add(resourceId);
+    }
+    return subjectIds.stream()
+        .flatMap(subjectId -> catalog.listRevocationsAfter(subjectId, version).stream())
+        .filter(concernsResource)
+        .toList();
   }
 
   private boolean hasProjectRole(long userId, Authorization used) {

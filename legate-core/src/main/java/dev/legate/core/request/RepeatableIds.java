@@ -11,9 +11,6 @@ import java.util.stream.IntStream;
 public final class RepeatableIds {
   static final char STEP_SEPARATOR = '/';
 
-  /** No ref name contains it. */
-  static final char REVERSIBLE_STEP_SEPARATOR = '^';
-
   private static final int LENGTH = 32;
   private static final CharMatcher HEX_DIGITS = CharMatcher.anyOf("0123456789abcdef");
 
@@ -23,21 +20,10 @@ public final class RepeatableIds {
     return Hashing.sha256().hashString(identity, UTF_8).toString().substring(0, LENGTH);
   }
 
-  /**
-   * Returns the ID of a step that prepares its request's write. The request's stored outcome stops
-   * the step, which does not count as an effect of the request.
-   */
-  public static String deriveReversibleStepId(String requestId, String uniqueSuffix) {
-    return requestId + REVERSIBLE_STEP_SEPARATOR + uniqueSuffix;
-  }
-
   /** Returns {@code requestId}, and the ID of each request that it is a step of. */
   static List<String> listEnclosingIds(String requestId) {
     return IntStream.rangeClosed(LENGTH, requestId.length())
-        .filter(end ->
-            end == requestId.length()
-                || requestId.charAt(end) == STEP_SEPARATOR
-                || requestId.charAt(end) == REVERSIBLE_STEP_SEPARATOR)
+        .filter(end -> end == requestId.length() || requestId.charAt(end) == STEP_SEPARATOR)
         .mapToObj(end -> requestId.substring(0, end))
         .toList();
   }

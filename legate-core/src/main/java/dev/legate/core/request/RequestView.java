@@ -1,6 +1,5 @@
 package dev.legate.core.request;
 
-import com.google.common.collect.Streams;
 import com.google.common.primitives.Longs;
 import dev.legate.core.RefusedException;
 import dev.legate.core.kv.Key;
@@ -118,11 +117,7 @@ public final class RequestView {
   public List<Attempt> listUnanswered(String requestId) {
     String key = RowKeys.ofUnanswered(requestId);
     return Stream.concat(
-            Streams.concat(
-                    findRow(key).stream(),
-                    listStepRows(key).stream(),
-                    tables.stream(
-                        ROWS, Key.ofPrefix(key + RepeatableIds.REVERSIBLE_STEP_SEPARATOR)))
+            Stream.concat(findRow(key).stream(), listStepRows(key).stream())
                 .map(RequestRow::getUnanswered),
             Format3Attempts.streamAttempts(tables, requestId))
         .toList();

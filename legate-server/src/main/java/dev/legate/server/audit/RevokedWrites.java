@@ -2,21 +2,16 @@ package dev.legate.server.audit;
 
 import static dev.legate.core.ProjectView.CATALOG_ID;
 
-import com.google.common.collect.Sets;
 import dev.legate.core.SiteSettings;
+import dev.legate.core.catalog.Authorizations;
 import dev.legate.core.catalog.CatalogView;
 import dev.legate.core.proto.Change;
-import dev.legate.core.proto.Project;
 import dev.legate.core.proto.ProjectRecord;
 import dev.legate.core.proto.Revocation;
 import dev.legate.core.stream.ArrivalStamp;
 import java.util.HashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
-import java.util.Set;
-import java.util.function.Predicate;
 
 /** Recognizes writes that a site accepted because a revocation had not reached it. */
 final class RevokedWrites {
@@ -75,37 +70,11 @@ final class RevokedWrites {
         && record.getChangesList().stream().noneMatch(Change::hasRef);
   }
 
-  private List<Revocation> listLaterRevocations(Authorization authorization) {
-    long userId = authorization.userId();
-    long resourceId = authorization.resourceId();
-    long version = authorization.catalogVersion();
+  private List<Revocation> listLaterRevocations(Authorization used) {
     // The primary checks every change of the catalog itself against all revocations.
-    if (userId == 0 || resourceId == CATALOG_ID) {
-      return List.of();
-    }
-    Optional<Project> project = catalog.findProject(resourceId);
-    List<Revocation> projectRevocations =
-        project.isEmpty() ? List.of() : catalog.listRevocationsAfter(resourceId, version);
-    Set<Long> resourceIds =
-        Sets.newHashSet(0L, resourceId, project.map(Project::getOwnerId).orElse(resourceId));
-    projectRevocations.forEach(revocation -> resourceIds.add(revocation.getFormerOwnerId()));
-    Predicate<Revocation> concernsResource =
-        revocation -> resourceIds.contains(revocation.getResourceId());
-
-    // The user's teams in `version` are among the current ones and those that the user has left.
-    Set<Long> subjectIds = new LinkedHashSet<>(List.of(userId));
-    catalog.listMemberships(userId).stream()
-        .filter(member -> resourceIds.contains(member.getOrganizationId()))
-        .forEach(member -> subjectIds.add(member.getTeamId()));
-    catalog.listRevocationsAfter(userId, version).stream()
-        .filter(concernsResource.and(Revocation::hasTeamId))
-        .forEach(revocation -> subjectIds.add(revocation.getTeamId()));
-    if (project.isPresent()) {
-      subjectIds.add(resourceId);
-    }
-    return subjectIds.stream()
-        .flatMap(subjectId -> catalog.listRevocationsAfter(subjectId, version).stream())
-        .filter(concernsResource)
-        .toList();
+    return used.userId() == 0 || used.resourceId() == CATALOG_ID
+        ? List.of()
+        : new Authorizations(catalog)
+            .listLaterRevocations(used.userId(), used.resourceId(), used.catalogVersion());
   }
 }

@@ -196,6 +196,7 @@ public final class FetchService {
               .putLong(access.projectId())
               // A purged object must not be served from the cache.
               .putLong(project.view().log().state().getPruneEpoch())
+              .putLong(project.objects().getPurgedIds().computeDigest())
               .putLong(listing.computeTagDigest())
               .putBytes(command.encode())
               .hash();

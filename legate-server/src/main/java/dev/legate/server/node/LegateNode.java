@@ -129,7 +129,9 @@ public final class LegateNode implements AutoCloseable {
     CatalogModule catalog =
         closeOnStop(
             new CatalogModule(config.catalog(), cluster, federation, scheduler, meters, clock));
-    store.addCreatedObjectCheck(new PurgeList(catalog.catalog())::requireNoPurgedObject);
+    PurgeList purges = new PurgeList(catalog.catalog());
+    store.addCreatedObjectCheck(purges::requireNoPurgedObject);
+    store.setPurgeList(purges::listIds);
     AllowedObjects allowedObjects = new AllowedObjects(catalog.catalog());
     store.addAllowList(allowedObjects::isAllowed);
     RescueNotices rescueNotices = new RescueNotices(catalog.catalog(), catalog.authorizer());
@@ -166,6 +168,7 @@ public final class LegateNode implements AutoCloseable {
                 federation,
                 catalog.catalog(),
                 reviews.webhookEvents(),
+                scheduler,
                 admission,
                 meters,
                 clock));

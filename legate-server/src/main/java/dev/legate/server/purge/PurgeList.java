@@ -9,6 +9,7 @@ import dev.legate.core.proto.Refusal.Code;
 import dev.legate.server.auth.Catalog;
 import dev.legate.storage.Quarantine;
 import java.util.List;
+import java.util.Set;
 import org.eclipse.jgit.lib.ObjectId;
 
 /** The objects that no site may keep. Each is a setting of the site where it was requested. */
@@ -30,7 +31,7 @@ public final class PurgeList {
 
   /** Refuses a write that would bring a purged object back. */
   public void requireNoPurgedObject(long projectId, Quarantine pushed) {
-    for (ObjectId id : getIdsByProject().get(projectId)) {
+    for (ObjectId id : listIds(projectId)) {
       if (pushed.contains(id)) {
         throw new RefusedException(
             Code.FORBIDDEN,
@@ -38,6 +39,11 @@ public final class PurgeList {
                 .formatted(id.name()));
       }
     }
+  }
+
+  /** Returns a project's purged objects, from this node's copy of the catalog. */
+  public Set<ObjectId> listIds(long projectId) {
+    return getIdsByProject().get(projectId);
   }
 
   List<Purge> listPurges(long projectId) {

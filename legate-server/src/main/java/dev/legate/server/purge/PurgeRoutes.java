@@ -1,11 +1,14 @@
 package dev.legate.server.purge;
 
+import static dev.legate.core.ProjectView.CATALOG_ID;
+
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.base.Suppliers;
 import com.google.protobuf.BoolValue;
 import com.google.protobuf.StringValue;
 import dev.legate.cluster.ProjectHandle;
 import dev.legate.cluster.SiteCluster;
+import dev.legate.cluster.concurrent.Parallel;
 import dev.legate.core.LocalEntries;
 import dev.legate.core.OutcomeUnknownException;
 import dev.legate.core.RefusedException;
@@ -21,6 +24,7 @@ import dev.legate.server.http.HttpError;
 import dev.legate.server.http.Json;
 import dev.legate.server.http.RequestContext;
 import dev.legate.server.http.Routes;
+import dev.legate.server.webhook.PayloadRedactor;
 import dev.legate.storage.Referrers;
 import dev.legate.storage.pack.TieredObjectReader;
 import java.io.IOException;
@@ -34,9 +38,12 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import org.eclipse.jgit.lib.Constants;
 import org.eclipse.jgit.lib.ObjectId;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Lets a project's administrators purge an object, and see which sites still have it. */
 public final class PurgeRoutes {
+  private static final Logger logger = LoggerFactory.getLogger(PurgeRoutes.class);
   private static final String PATH = "/api/legate/v1/repos/{owner}/{repo}/purges";
   private static final int MAX_NAMED_REF_COUNT = 20;
   private static final SiteMethod<StringValue, BoolValue> HAS_OBJECT =
@@ -92,7 +99,21 @@ public final class PurgeRoutes {
         LocalEntries.putValue(PurgeList.formatKey(projectId, id.name()), purge.toByteString())
             .build(),
         request.requestId());
+    announcePurge();
     request.respond(202, createRenderer(request).apply(purge));
+  }
+
+  /** Makes the connected sites stop serving the object before the request is answered. */
+  private void announcePurge() {
+    Parallel.runAll(
+        federation.sites().stream().filter(federation::isConnected).toList(),
+        site -> {
+          try {
+            federation.synchronize(site, CATALOG_ID);
+          } catch (RefusedException | OutcomeUnknownException e) {
+            logger.debug("The purge reaches a site later: site={}", site, e);
+          }
+        });
   }
 
   private void deletePurge(RequestContext request) {
@@ -121,7 +142,7 @@ public final class PurgeRoutes {
 
   private void requirePurgeable(long projectId, ObjectId id) throws IOException {
     try (ProjectHandle project = cluster.read(projectId);
-        TieredObjectReader reader = project.objects().newReader()) {
+        TieredObjectReader reader = project.objects().newUnrestrictedReader()) {
       if (project.view().isClosed()) {
         throw new RefusedException(Code.PROJECT_CLOSED, "unarchive the project for the purge");
       }
@@ -183,8 +204,22 @@ public final class PurgeRoutes {
   }
 
   private boolean hasBytes(long projectId, String objectId) {
-    return hasObject(projectId, objectId)
+    // The payloads come before the erasure, which then covers their former values.
+    return purges.listPurges(projectId).stream()
+            .noneMatch(purge -> purge.getObjectId().equals(objectId))
+        || hasObject(projectId, objectId)
+        || redactPayloads(projectId)
         || !cluster.eraseObject(projectId, ObjectId.fromString(objectId));
+  }
+
+  /** Returns whether a webhook's payload may have had the object until now. */
+  private boolean redactPayloads(long projectId) {
+    try {
+      return PayloadRedactor.redactStoredPayloads(cluster, projectId);
+    } catch (RefusedException _) {
+      // The worker, or an attempt to send the payload, has changed the delivery.
+      return true;
+    }
   }
 
   private boolean hasObject(long projectId, String objectId) {

@@ -14,6 +14,7 @@ import dev.legate.core.proto.Purge;
 import dev.legate.core.proto.Revision;
 import dev.legate.core.review.ReviewView;
 import dev.legate.federation.Federation;
+import dev.legate.server.webhook.PayloadRedactor;
 import dev.legate.storage.ProjectObjects;
 import dev.legate.storage.Referrers;
 import dev.legate.storage.WritableQuarantine;
@@ -32,6 +33,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import org.eclipse.jgit.lib.CommitBuilder;
 import org.eclipse.jgit.lib.ObjectId;
@@ -40,15 +42,18 @@ import org.eclipse.jgit.lib.PersonIdent;
 import org.eclipse.jgit.lib.TreeFormatter;
 
 /**
- * Removes purged objects from the shards that this node leads. Each site replaces the revisions of
- * the reviews that it owns, and prunes once no ref and no undelivered record needs the objects. It
+ * Removes purged objects from the shards that this node leads. Each site has the revisions that
+ * reach them replaced, and prunes once no ref and no undelivered record needs the objects. It
  * starts again if a late push or a restore brings them back.
  */
 public final class PurgeWorker implements AutoCloseable {
   /** An attempt reads the whole project, so the pause after it is a multiple of its duration. */
   private static final int PAUSE_FACTOR = 5;
 
-  private record Attempt(Set<ObjectId> ids, LogState log, Deadline pause) {}
+  private record Inputs(Set<ObjectId> ids, LogState log, List<String> connectedSites) {}
+
+  /** {@code handledInputs} is empty after a failure. */
+  private record Attempt(Optional<Inputs> handledInputs, Deadline pause) {}
 
   private record Erasure(Set<ObjectId> ids, long purgedPosition) {}
 
@@ -105,29 +110,35 @@ public final class PurgeWorker implements AutoCloseable {
 
   private void purgeProject(long projectId, Set<ObjectId> ids) throws IOException {
     ProjectObjects objects = cluster.getObjects(projectId);
-    LogState log = cluster.readStale(projectId, view -> view.log().state());
+    Inputs inputs =
+        new Inputs(
+            ids,
+            cluster.readStale(projectId, view -> view.log().state()),
+            federation.sites().stream().filter(federation::isConnected).toList());
     Attempt last = lastAttemptByProject.get(projectId);
     boolean due =
         last == null
-            || (last.pause().isExpired() && !(last.ids().equals(ids) && last.log().equals(log)));
+            || (last.pause().isExpired() && !last.handledInputs().equals(Optional.of(inputs)));
     if (!due || !hasAnyObject(objects, ids)) {
       return;
     }
     Stopwatch stopwatch = Stopwatch.createStarted();
-    LogState handledLog = LogState.getDefaultInstance();
+    Optional<Inputs> handledInputs = Optional.empty();
     try {
+      // The erasure of the Raft log ends at the prune, so the redactions must precede that.
+      redactPayloads(projectId);
       replaceRevisions(projectId, ids);
       objects
           .planPurge(ids)
           .map(plan -> Command.newBuilder().setProjectId(projectId).setPruneObjects(plan).build())
           // A refusal means that the log has changed, which makes another attempt due.
           .ifPresent(cluster::submit);
-      handledLog = log;
+      handledInputs = Optional.of(inputs);
     } finally {
       lastAttemptByProject.put(
           projectId,
           new Attempt(
-              ids, handledLog, Deadline.after(stopwatch.elapsed().multipliedBy(PAUSE_FACTOR))));
+              handledInputs, Deadline.after(stopwatch.elapsed().multipliedBy(PAUSE_FACTOR))));
     }
   }
 
@@ -140,19 +151,29 @@ public final class PurgeWorker implements AutoCloseable {
     }
     List<ObjectId> prunedIds =
         cluster.getObjects(projectId).findMissing(ids.stream().map(RawIds::encode).toList());
+    if (!prunedIds.isEmpty()) {
+      redactPayloads(projectId);
+    }
     if (prunedIds.stream().filter(id -> cluster.eraseObject(projectId, id)).count() == ids.size()) {
       lastErasureByProject.put(projectId, erasure);
     }
   }
 
+  private void redactPayloads(long projectId) {
+    try (var _ = job.startTask()) {
+      var _ = PayloadRedactor.redactStoredPayloads(cluster, projectId);
+    }
+  }
+
+  /** Also covers other sites' reviews, because an owner that has lost a revision cannot read it. */
   private void replaceRevisions(long projectId, Set<ObjectId> ids) throws IOException {
     try (var _ = job.startTask();
         ProjectHandle project = cluster.read(projectId);
-        TieredObjectReader reader = project.objects().newReader()) {
+        TieredObjectReader reader = project.objects().newUnrestrictedReader()) {
       Referrers referrers = new Referrers(project.objects(), reader, ids);
       ReviewView reviews = new ReviewView(project.view());
       for (int number : reviews.listNumbers()) {
-        if (reviews.getOwner(reviews.getReview(number)).equals(federation.site())) {
+        if (federation.isConnected(reviews.getOwner(reviews.getReview(number)))) {
           for (Revision revision : reviews.listRevisions(number)) {
             if (referrers.reachesTarget(ObjectId.fromString(revision.getHeadId()))) {
               replaceRevision(project, number, revision);

@@ -16,6 +16,7 @@ import dev.legate.core.proto.LocalWrite;
 import dev.legate.server.webhook.proto.Delivery;
 import dev.legate.server.webhook.proto.DeliveryCursor;
 import dev.legate.server.webhook.proto.Webhook;
+import dev.legate.storage.pack.PurgedIds;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.HexFormat;
@@ -35,6 +36,10 @@ import java.util.stream.Stream;
  * later deliveries of its own subject wait for it. Those are <i>held</i> among the overtaken ones.
  */
 public final class DeliveryQueue {
+  static final String KEY_PREFIX = "webhook/";
+  static final String DELIVERY_SEGMENT = "delivery/";
+  static final String PAYLOAD_SEGMENT = "payload/";
+
   /** Beyond this count, events wait in the project's log, where they take no extra space. */
   private static final int MAX_PENDING_COUNT = 1000;
 
@@ -50,7 +55,7 @@ public final class DeliveryQueue {
 
   DeliveryQueue(ProjectView project, Webhook hook) {
     this.project = project;
-    this.prefix = "webhook/" + hook.getId() + "/";
+    this.prefix = KEY_PREFIX + hook.getId() + "/";
     this.order = new ApplicationOrder(project, prefix + "early/");
   }
 
@@ -158,9 +163,9 @@ public final class DeliveryQueue {
         .map(value -> Messages.parse(Delivery.parser(), value));
   }
 
-  Entry loadEntry(Delivery delivery) {
-    return new Entry(
-        delivery, project.local().find(formatPayloadKey(delivery.getId())).orElseThrow());
+  Entry loadEntry(Delivery delivery, PurgedIds purgedIds) {
+    ByteString payload = project.local().find(formatPayloadKey(delivery.getId())).orElseThrow();
+    return new Entry(delivery, PayloadRedactor.redactIfOutdated(delivery, payload, purgedIds));
   }
 
   /** Returns the pending and the retained completed deliveries, newest first. */
@@ -169,7 +174,7 @@ public final class DeliveryQueue {
     project
         .local()
         .scan(
-            prefix + "delivery/",
+            prefix + DELIVERY_SEGMENT,
             ScanOrder.DESCENDING,
             (_, value) ->
                 deliveries.add(Messages.parse(Delivery.parser(), value))
@@ -271,11 +276,11 @@ public final class DeliveryQueue {
   }
 
   private String formatDeliveryKey(long id) {
-    return prefix + "delivery/" + HexFormat.of().toHexDigits(id);
+    return prefix + DELIVERY_SEGMENT + HexFormat.of().toHexDigits(id);
   }
 
   private String formatPayloadKey(long id) {
-    return prefix + "payload/" + HexFormat.of().toHexDigits(id);
+    return prefix + PAYLOAD_SEGMENT + HexFormat.of().toHexDigits(id);
   }
 
   private String formatOvertakenKey(Delivery delivery) {

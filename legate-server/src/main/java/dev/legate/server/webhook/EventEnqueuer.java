@@ -146,8 +146,13 @@ final class EventEnqueuer {
                     : 0));
   }
 
-  /** Completes {@code event} with the fields that all events share. */
-  DeliveryQueue.Entry createEntry(Project project, Webhook hook, Actor actor, WebhookEvent event) {
+  /**
+   * Completes {@code event} with the fields that all events share.
+   *
+   * @param purgeDigest from before the creation of any reader that {@code event} uses
+   */
+  DeliveryQueue.Entry createEntry(
+      Project project, Webhook hook, Actor actor, WebhookEvent event, long purgeDigest) {
     GitHubJson json = new GitHubJson(hook.getBaseUrl(), hook.getSshBaseUrl());
     ObjectNode payload = renderEvent(project, event);
     try (ProjectHandle handle = cluster.readStale(project.getId())) {
@@ -178,6 +183,7 @@ final class EventEnqueuer {
             .setEvent(event.name())
             .setAction(payload.path("action").asText())
             .setSubject(getSubject(event, payload))
+            .setPurgeDigest(purgeDigest)
             .setCreatedAtMillis(clock.millis())
             .build();
     return new DeliveryQueue.Entry(delivery, encodePayload(payload));
@@ -235,6 +241,7 @@ final class EventEnqueuer {
     private final ProjectHandle handle;
     private final DeliveryCursor.Builder cursor;
     private final List<DeliveryQueue.Entry> entries = new ArrayList<>();
+    private final long purgeDigest;
     private int byteCount;
 
     Batch(Project project, Webhook hook, ProjectHandle handle, DeliveryCursor.Builder cursor) {
@@ -242,6 +249,7 @@ final class EventEnqueuer {
       this.hook = hook;
       this.handle = handle;
       this.cursor = cursor;
+      this.purgeDigest = handle.objects().getPurgedIds().computeDigest();
     }
 
     @Override
@@ -263,7 +271,12 @@ final class EventEnqueuer {
             return false;
           }
           DeliveryQueue.Entry entry =
-              createEntry(project, hook, record.getActor(), rebuilt ? event.markRebuilt() : event);
+              createEntry(
+                  project,
+                  hook,
+                  record.getActor(),
+                  rebuilt ? event.markRebuilt() : event,
+                  purgeDigest);
           entries.add(entry);
           byteCount += entry.payload().size();
         }

@@ -42,7 +42,14 @@ final class HookStore {
 
   /** Returns the active hooks that observe {@code project}, from this node's copy. */
   List<Webhook> listObservers(Project project) {
-    return listObservers(catalog.settings(), project);
+    return listObservers(catalog.settings(), project).stream()
+        .filter(hook -> HookEditors.findRevokedEditor(hook, catalog.view()).isEmpty())
+        .toList();
+  }
+
+  /** Returns the active hooks of all targets, from this node's copy. */
+  List<Webhook> listActiveHooks() {
+    return readHooks(catalog.settings(), KEY_PREFIX).stream().filter(Webhook::getActive).toList();
   }
 
   /** Never waits for another node, so the thread that applies records can call it. */
@@ -116,8 +123,10 @@ final class HookStore {
   }
 
   void replaceHook(Actor actor, Webhook previous, Webhook hook, String requestId) {
+    Webhook edited =
+        actor.getUserId() == 0 ? hook : HookEditors.addEdit(hook, actor, cluster.syncCatalog());
     catalog.writeSetting(
-        actor, putHook(hook).setExpectedValue(previous.toByteString()).build(), requestId);
+        actor, putHook(edited).setExpectedValue(previous.toByteString()).build(), requestId);
   }
 
   void deleteHook(Actor actor, Webhook hook, String requestId) {

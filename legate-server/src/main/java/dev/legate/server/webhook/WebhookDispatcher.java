@@ -277,7 +277,7 @@ final class WebhookDispatcher implements AutoCloseable {
         return Optional.empty();
       }
       admission.getCurrentTask().newReservation().add(delivery.get().getPayloadBytes());
-      entry = queue.loadEntry(delivery.get());
+      entry = queue.loadEntry(delivery.get(), handle.objects().getPurgedIds());
     }
     // A recovering site would refuse the fetch with which the receiver responds to the event.
     catalog.requireSiteReadable();

@@ -7,8 +7,11 @@ import dev.legate.server.auth.Catalog;
 import dev.legate.server.catalog.CatalogConfig;
 import dev.legate.server.http.Routes;
 import dev.legate.storage.admission.Admission;
+import dev.legate.storage.scheduler.PeriodicTask;
+import dev.legate.storage.scheduler.Scheduler;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.time.Clock;
+import java.time.Duration;
 import java.util.List;
 
 /** Wires webhooks. Create it before the cluster starts, so that it sees every election. */
@@ -16,6 +19,8 @@ public final class WebhookModule implements AutoCloseable {
   private final WebhookSender sender;
   private final WebhookDispatcher dispatcher;
   private final WebhookService service;
+  private final PeriodicTask editorCheck;
+  private long checkedSettingsVersion;
 
   public WebhookModule(
       CatalogConfig config,
@@ -23,6 +28,7 @@ public final class WebhookModule implements AutoCloseable {
       Federation federation,
       Catalog catalog,
       WebhookEvent.Source reviewEvents,
+      Scheduler scheduler,
       Admission admission,
       MeterRegistry meters,
       Clock clock) {
@@ -49,6 +55,11 @@ public final class WebhookModule implements AutoCloseable {
             dispatcher,
             new QueueUpdater(cluster, catalog),
             clock);
+    editorCheck =
+        scheduler.repeat(
+            "webhook-editors",
+            Duration.ofSeconds(1),
+            () -> checkEditors(cluster, federation, catalog));
   }
 
   public WebhookService service() {
@@ -61,7 +72,21 @@ public final class WebhookModule implements AutoCloseable {
 
   @Override
   public void close() {
+    editorCheck.close();
     dispatcher.close();
     sender.close();
+  }
+
+  private void checkEditors(SiteCluster cluster, Federation federation, Catalog catalog) {
+    if (!cluster.isReady()
+        || !cluster.isLeader(SiteCluster.METADATA_SHARD_ID)
+        || !federation.isReadable()) {
+      return;
+    }
+    long version = catalog.settings().getVersion();
+    if (version != checkedSettingsVersion) {
+      service.deactivateRevokedHooks();
+      checkedSettingsVersion = version;
+    }
   }
 }

@@ -179,6 +179,9 @@ final class WebhookRoutes {
             .put("updated_at", formatTime(hook.getUpdatedAtMillis()));
     hook.getEventsList().forEach(json.putArray("events")::add);
     json.putObject("last_response").putNull("code").putNull("status").putNull("message");
+    if (!hook.getRevokedEditor().isEmpty()) {
+      json.put("revoked_editor", hook.getRevokedEditor());
+    }
     ObjectNode config =
         json.putObject("config")
             .put("url", hook.getUrl())

@@ -23,6 +23,7 @@ import dev.legate.server.auth.TokenScope;
 import dev.legate.server.catalog.OrganizationService;
 import dev.legate.server.webhook.proto.Delivery;
 import dev.legate.server.webhook.proto.Webhook;
+import dev.legate.storage.pack.PurgedIds;
 import java.time.Clock;
 import java.util.Comparator;
 import java.util.List;
@@ -86,14 +87,14 @@ public final class WebhookService {
     private final long id;
     private final Actor actor;
 
-    private Target(long id, Principal caller) {
+    private Target(long id, Actor actor) {
       this.id = id;
-      this.actor = caller.toActor();
+      this.actor = actor;
     }
 
     public static Target of(ProjectAccess access) {
       access.require(Permission.ADMIN);
-      return new Target(access.projectId(), access.principal());
+      return new Target(access.projectId(), access.toCatalogActor());
     }
   }
 
@@ -125,7 +126,7 @@ public final class WebhookService {
     OrganizationService.requireOwner(view, caller, id);
     // Payloads disclose the content of every project.
     caller.requireScope(TokenScope.READ_REPO);
-    return new Target(id, caller);
+    return new Target(id, caller.toOwnerActor(id));
   }
 
   public List<Webhook> listHooks(Target target) {
@@ -210,6 +211,8 @@ public final class WebhookService {
     applySettings(hook, settings);
     boolean activated = hook.getActive() && !previous.getActive();
     if (activated) {
+      // The administrator who activates a hook adopts it.
+      hook.clearEdits().clearRevokedEditor();
       hook.setActivatedAtMillis(Math.max(clock.millis(), previous.getActivatedAtMillis() + 1));
       startQueues(hook);
     }
@@ -220,6 +223,22 @@ public final class WebhookService {
       endPeriods(previous);
     }
     return hook.build();
+  }
+
+  /** Deactivates the hooks that {@link HookEditors} finds, which already send no events. */
+  void deactivateRevokedHooks() {
+    for (Webhook hook : hooks.listActiveHooks()) {
+      HookEditors.findRevokedEditor(hook, catalog.view())
+          .ifPresent(login -> {
+            Webhook inactive = hook.toBuilder().setActive(false).setRevokedEditor(login).build();
+            hooks.replaceHook(Actor.getDefaultInstance(), hook, inactive, /* requestId= */ "");
+            endPeriods(hook);
+            logger.warn(
+                "Deactivated a webhook that a revoked user had edited: hookId={}, user={}",
+                hook.getId(),
+                login);
+          });
+    }
   }
 
   public void deleteHook(Target target, int hookId, String requestId) {
@@ -254,7 +273,12 @@ public final class WebhookService {
     appendEntry(
         access,
         hookId,
-        enqueuer.createEntry(access.project(), getObserver(access, hookId), access.toActor(), ping),
+        enqueuer.createEntry(
+            access.project(),
+            getObserver(access, hookId),
+            access.toActor(),
+            ping,
+            /* purgeDigest= */ 0),
         requestId);
   }
 
@@ -267,6 +291,7 @@ public final class WebhookService {
             .setAction(original.delivery().getAction())
             .setSubject(original.delivery().getSubject())
             .setRedelivery(true)
+            .setPurgeDigest(original.delivery().getPurgeDigest())
             .setCreatedAtMillis(clock.millis())
             .build();
     appendEntry(access, hookId, new DeliveryQueue.Entry(copy, original.payload()), requestId);
@@ -282,7 +307,11 @@ public final class WebhookService {
   }
 
   public DeliveryQueue.Entry getDelivery(ProjectAccess access, int hookId, long deliveryId) {
-    return readQueue(access, hookId, queue -> queue.findDelivery(deliveryId).map(queue::loadEntry))
+    PurgedIds purgedIds = cluster.getObjects(access.projectId()).getPurgedIds();
+    return readQueue(
+            access,
+            hookId,
+            queue -> queue.findDelivery(deliveryId).map(found -> queue.loadEntry(found, purgedIds)))
         .orElseThrow(() ->
             new RefusedException(Code.NOT_FOUND, "delivery %d not found".formatted(deliveryId)));
   }
@@ -348,7 +377,7 @@ public final class WebhookService {
         .noneMatch(name -> name.equals("*") || EVENT_NAMES.contains(name))) {
       throw new RefusedException(Code.INVALID, "events must include * or one of " + EVENT_NAMES);
     }
-    if (hook.build().getSerializedSize() > MAX_HOOK_BYTES) {
+    if (hook.clone().clearEdits().build().getSerializedSize() > MAX_HOOK_BYTES) {
       throw new RefusedException(
           Code.INVALID, "a webhook's settings are limited to %d bytes".formatted(MAX_HOOK_BYTES));
     }

@@ -14,6 +14,7 @@ import java.util.AbstractList;
 import java.util.List;
 import org.eclipse.jgit.lib.AnyObjectId;
 import org.eclipse.jgit.lib.ObjectId;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Everything that a reader needs to find a project's objects.
@@ -45,12 +46,17 @@ public record ObjectSource(
   }
 
   public TieredObjectReader newReader() {
-    return new TieredObjectReader(this, null);
+    return new TieredObjectReader(this, null, PurgedIds.NONE);
   }
 
   /** Returns a reader that also finds the objects of {@code quarantine}. */
   public TieredObjectReader newReader(Pack quarantine) {
-    return new TieredObjectReader(this, quarantine);
+    return new TieredObjectReader(this, quarantine, PurgedIds.NONE);
+  }
+
+  /** Returns a reader that refuses the content of {@code purgedIds}. */
+  public TieredObjectReader newReader(@Nullable Pack quarantine, PurgedIds purgedIds) {
+    return new TieredObjectReader(this, quarantine, purgedIds);
   }
 
   /** Returns a view of the IDs in a stored pack, in the order of their entries. */

@@ -134,6 +134,8 @@ public final class OutgoingPack {
   private void copyEntries(
       OutputStream output, boolean allowsOffsetDeltas, @Nullable RecordTable entries)
       throws IOException {
+    PurgedIds purgedIds = reader.getPurgedIds();
+    purgedIds.ids().stream().filter(this::contains).forEach(purgedIds::requireUnpurged);
     // Git rejects a pack whose deltas form a cycle, even if it has one of the objects.
     PackCopier copier =
         new PackCopier(

@@ -51,6 +51,7 @@ public final class TieredObjectReader extends ObjectReader implements ObjectReus
 
   private final ObjectSource source;
   private final @Nullable Pack quarantine;
+  private final PurgedIds purgedIds;
   private final ObjectLocator locator;
   private final ObjectDecoder decoder;
   private final MessageDigest sha1 = Constants.newMessageDigest();
@@ -58,7 +59,8 @@ public final class TieredObjectReader extends ObjectReader implements ObjectReus
   private @Nullable Reservation reservation;
   private boolean searchesDeltas;
 
-  TieredObjectReader(ObjectSource source, @Nullable Pack quarantine) {
+  TieredObjectReader(ObjectSource source, @Nullable Pack quarantine, PurgedIds purgedIds) {
+    this.purgedIds = purgedIds;
     this.source = source;
     this.quarantine = quarantine;
     this.locator = new ObjectLocator(source, quarantine);
@@ -67,7 +69,7 @@ public final class TieredObjectReader extends ObjectReader implements ObjectReus
 
   @Override
   public TieredObjectReader newReader() {
-    return new TieredObjectReader(source, quarantine);
+    return new TieredObjectReader(source, quarantine, purgedIds);
   }
 
   @Override
@@ -167,6 +169,7 @@ public final class TieredObjectReader extends ObjectReader implements ObjectReus
       PackWriter writer, ProgressMonitor monitor, Iterable<ObjectToPack> objects)
       throws IOException {
     for (ObjectToPack object : objects) {
+      purgedIds.requireUnpurged(object);
       writer.select(
           object,
           detectCorruption(() ->
@@ -223,6 +226,10 @@ public final class TieredObjectReader extends ObjectReader implements ObjectReus
     searchesDeltas = true;
   }
 
+  PurgedIds getPurgedIds() {
+    return purgedIds;
+  }
+
   ObjectSource getSource() {
     return source;
   }
@@ -263,6 +270,7 @@ public final class TieredObjectReader extends ObjectReader implements ObjectReus
   }
 
   private ObjectLoader load(AnyObjectId id, StoredEntry entry) throws IOException {
+    purgedIds.requireUnpurged(id);
     EntryHeader header = entry.header();
     return header.type() == Constants.OBJ_BLOB && header.inflatedSize() >= MIN_STREAMED_BLOB_BYTES
         ? new StreamedObject(id.copy(), header.type(), header.inflatedSize())

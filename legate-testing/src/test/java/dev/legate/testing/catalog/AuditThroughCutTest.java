@@ -9,6 +9,7 @@ import dev.legate.testing.client.StockGit;
 import dev.legate.testing.cluster.TestCluster;
 import dev.legate.testing.cluster.TestProject;
 import dev.legate.testing.cluster.TestUser;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -112,6 +113,49 @@ class AuditThroughCutTest {
     healLink();
 
     assertFlagged(project, "user_suspended");
+  }
+
+  @Test
+  void deactivatesOnlyTheHookThatARemovedUserCreatedDuringTheCut(@TempDir Path directory)
+      throws IOException {
+    TestProject project = cluster.createProject(cluster.admin());
+    String memberPath = project.apiPath("/collaborators/" + user.login());
+    admin.put(memberPath, Map.of("permission", "admin"));
+    RestClient replicaAdmin = cluster.replica().api(cluster.admin());
+    StockGit git = StockGit.init(directory, cluster.primary().remoteUrl(cluster.admin(), project));
+    try (WebhookReceiver earlier = new WebhookReceiver();
+        WebhookReceiver late = new WebhookReceiver()) {
+      String earlierPath = createReplicaHook(project, earlier);
+      cluster.awaitConvergence();
+      cluster.cutLinkAndAwaitDetection();
+      admin.delete(memberPath);
+      String privateId = git.commitFile("file", "private", "Push after the removal");
+      git.run("push", "origin", "main");
+      String latePath = createReplicaHook(project, late);
+      // Another user's edit does not adopt the hook.
+      replicaAdmin.patch(latePath, Map.of("active", true, "events", List.of("push", "create")));
+      healLink();
+
+      earlier.awaitBodyContaining(privateId);
+      await()
+          .atMost(TestCluster.TIMEOUT)
+          .until(() -> !replicaAdmin.get(latePath).path("active").asBoolean());
+      assertThat(replicaAdmin.get(latePath).path("revoked_editor").asText())
+          .isEqualTo(user.login());
+      assertThat(replicaAdmin.get(earlierPath).path("active").asBoolean()).isTrue();
+
+      replicaAdmin.patch(latePath, Map.of("active", true));
+      String laterId = git.commitFile("file", "later", "Push after the adoption");
+      git.run("push", "origin", "main");
+      late.awaitBodyContaining(laterId);
+      assertThat(late.listPushedIds("refs/heads/main")).containsExactly(laterId);
+    }
+  }
+
+  private String createReplicaHook(TestProject project, WebhookReceiver receiver) {
+    Map<String, ?> hook = Map.of("config", Map.of("url", receiver.getUrl()));
+    JsonNode created = cluster.replica().api(user).post(project.apiPath("/hooks"), hook);
+    return project.apiPath("/hooks/" + created.path("id"));
   }
 
   @Test

@@ -4,6 +4,7 @@ import static dev.legate.testing.federation.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.google.protobuf.ByteString;
 import dev.legate.cli.client.RestClient;
 import dev.legate.core.kv.MemoryStore;
@@ -16,7 +17,6 @@ import dev.legate.testing.cluster.TestCluster;
 import dev.legate.testing.cluster.TestProject;
 import dev.legate.testing.cluster.TestSite;
 import dev.legate.testing.cluster.TestUser;
-import dev.legate.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -31,9 +31,6 @@ class LostRevisionPurgeTest {
   private static final int SHARD_ID = 1;
 
   @Test
-  @ExpectedFailure(
-      journal = "bugs/prune-drops-live-refs.md",
-      message = "blob status at the replica")
   void replicaPurgesRevisionThatTheReviewOwnerLost(@TempDir Path directory) throws IOException {
     try (TestCluster cluster = TestCluster.builder().nodesPerSite(1).start()) {
       TestSite primary = cluster.primary();
@@ -85,6 +82,12 @@ class LostRevisionPurgeTest {
       await("blob status at the replica")
           .atMost(Duration.ofSeconds(10))
           .until(() -> replicaApi.send("GET", blobPath, null).status() == 404);
+      await("purge states")
+          .atMost(TestCluster.TIMEOUT)
+          .untilAsserted(() ->
+              assertThat(replicaApi.get(purgesPath).at("/0/sites"))
+                  .map(JsonNode::asText)
+                  .containsExactly("removed", "removed"));
     }
   }
 }

@@ -8,6 +8,8 @@ import static org.awaitility.Awaitility.await;
 import com.google.common.io.MoreFiles;
 import com.google.common.primitives.Bytes;
 import dev.legate.cli.client.RestResponse;
+import dev.legate.testing.catalog.WebhookReceiver;
+import dev.legate.testing.client.ProcessResult;
 import dev.legate.testing.client.StockGit;
 import dev.legate.testing.client.WebSession;
 import dev.legate.testing.cluster.TestCluster;
@@ -25,6 +27,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.UUID;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -210,6 +213,122 @@ class SecretPurgeTest {
     fixture.push(fixture.primary, "HEAD:refs/heads/frankfurt/new");
 
     assertThat(api.get(fixture.project.apiPath("/commits/" + newId + "/pulls"))).isEmpty();
+  }
+
+  @Test
+  void noSiteServesAPurgedObjectThatALatePushKeepsReachable() {
+    String commitId = fixture.git.commitFile("leak.txt", SECRET, "Message " + SECRET);
+    String blobId = fixture.git.resolveRevision("HEAD:leak.txt");
+    fixture.push(fixture.primary, "HEAD:refs/heads/frankfurt/leak");
+    fixture.push(fixture.primary, ":refs/heads/frankfurt/leak");
+    fixture.cluster.awaitConvergence();
+    List<String> apiSuffixes =
+        List.of(
+            "/git/blobs/" + blobId,
+            "/contents/leak.txt?ref=bangalore/late",
+            "/commits/bangalore/late",
+            "/compare/main...bangalore/late");
+    fixture.cluster.cutLinkAndAwaitDetection();
+    fixture.push(fixture.replica, "HEAD:refs/heads/bangalore/late");
+    fixture.push(fixture.replica, "HEAD:refs/heads/bangalore/later");
+    // These requests also fill the caches of diffs and fetches.
+    apiSuffixes.forEach(
+        suffix -> fixture.replica.api(fixture.ben).get(fixture.project.apiPath(suffix)));
+    assertThat(tryFetch(fixture.replica, "before", commitId).isSuccessful()).isTrue();
+
+    tryPurge(fixture.primary, blobId).requireSuccess();
+    fixture.cluster.healLink();
+    fixture.cluster.awaitConvergence();
+
+    for (TestSite site : fixture.cluster.sites()) {
+      for (String suffix : apiSuffixes) {
+        assertRefused(
+            site.api(fixture.ben).send("GET", fixture.project.apiPath(suffix), null),
+            404,
+            "purged");
+      }
+      WebSession session = WebSession.signIn(site.url(), fixture.ben.token());
+      for (String view : List.of("blob", "raw", "blame")) {
+        String path = "/%s/%s/%s/leak.txt".formatted(fixture.project.fullName(), view, commitId);
+        assertThat(session.get(path).body()).as(view).contains("purged").doesNotContain(SECRET);
+      }
+      assertThat(tryFetch(site, site.name(), commitId).stderr()).contains("purged");
+      assertThat(site.api(fixture.asha).get(purgesPath).at("/0/sites/" + site.name()).asText())
+          .isEqualTo("pending");
+    }
+    assertRefused(tryPurge(fixture.replica, blobId), 409, "refs/heads/bangalore/late");
+  }
+
+  @Test
+  void branchesWithAPurgedCommitCanStillBeRewrittenAndDeleted() {
+    String commitId = fixture.git.commitFile("file.txt", "text", "Message " + SECRET);
+    fixture.push(fixture.primary, "HEAD:refs/heads/frankfurt/leak");
+    fixture.push(fixture.primary, ":refs/heads/frankfurt/leak");
+    fixture.cluster.awaitConvergence();
+    fixture.cluster.cutLinkAndAwaitDetection();
+    for (String branch : List.of("rewritten", "deleted", "deleted-by-api")) {
+      fixture.push(fixture.replica, "HEAD:refs/heads/bangalore/" + branch);
+    }
+    tryPurge(fixture.primary, commitId).requireSuccess();
+    fixture.cluster.healLink();
+    fixture.cluster.awaitConvergence();
+    var api = fixture.replica.api(fixture.asha);
+    assertRefused(
+        api.send("GET", fixture.project.apiPath("/git/commits/" + commitId), null), 404, "purged");
+
+    fixture.git.run("commit", "--amend", "--message=Clean");
+    fixture.push(fixture.replica, "+HEAD:refs/heads/bangalore/rewritten");
+    fixture.push(fixture.replica, ":refs/heads/bangalore/deleted");
+    api.delete(fixture.project.apiPath("/git/refs/heads/bangalore/deleted-by-api"));
+
+    fixture.cluster.awaitConvergence();
+    purgeAndWait(commitId);
+  }
+
+  @Test
+  void webhookPayloadsLoseThePurgedDiffAndMessageOnEveryDisk() throws IOException {
+    String secret = UUID.randomUUID().toString();
+    var api = fixture.primary.api(fixture.asha);
+    try (WebhookReceiver receiver = new WebhookReceiver()) {
+      Map<String, ?> hook =
+          Map.of("config", Map.of("url", receiver.getUrl()), "events", List.of("*"));
+      String hookPath =
+          fixture.project.apiPath(
+              "/hooks/" + api.post(fixture.project.apiPath("/hooks"), hook).path("id"));
+      fixture.git.commitFile("app.txt", "line " + secret + "\n", "Change");
+      int number = fixture.push(fixture.primary, "HEAD:refs/for/main").getFirst();
+      String blobId = fixture.git.resolveRevision("HEAD:app.txt");
+      fixture.commentOnLine(fixture.primary, number, 1, "Remove this");
+      receiver.awaitBodyContaining("line " + secret);
+      fixture.git.run("reset", "--hard", "main");
+      String commitId = fixture.git.commitFile("file.txt", "text", "Message " + secret);
+      fixture.push(fixture.primary, "HEAD:refs/heads/frankfurt/leak");
+      receiver.awaitBodyContaining("Message " + secret);
+      fixture.push(fixture.primary, ":refs/heads/frankfurt/leak");
+      fixture.cluster.awaitConvergence();
+      assertThat(listFilesWith(secret.getBytes(UTF_8))).isNotEmpty();
+
+      tryPurge(fixture.primary, blobId).requireSuccess();
+      tryPurge(fixture.primary, commitId).requireSuccess();
+
+      StringBuilder payloads = new StringBuilder();
+      api.get(hookPath + "/deliveries")
+          .forEach(delivery ->
+              payloads.append(api.get(hookPath + "/deliveries/" + delivery.path("id"))));
+      assertThat(payloads).contains("Remove this", commitId).doesNotContain(secret);
+      await()
+          .atMost(TestCluster.TIMEOUT)
+          .untilAsserted(() ->
+              assertThat(api.get(purgesPath))
+                  .flatMap(purge -> ReviewFixture.listValues(purge.get("sites"), ""))
+                  .containsOnly("removed"));
+      assertThat(listFilesWith(secret.getBytes(UTF_8))).isEmpty();
+    }
+  }
+
+  private ProcessResult tryFetch(TestSite site, String directoryName, String objectId) {
+    String url = site.node(0).remoteUrl(fixture.ben, fixture.project);
+    return StockGit.init(directory.resolve(directoryName), url).tryRun("fetch", "origin", objectId);
   }
 
   private List<Path> listFilesWith(byte[] content) throws IOException {
