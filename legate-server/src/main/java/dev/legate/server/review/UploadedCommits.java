@@ -25,6 +25,10 @@ final class UploadedCommits {
   private static final String CHANGE_ID_KEY = "Change-Id";
   private static final Pattern CHANGE_ID = Pattern.compile("[\\w-]{1,128}");
   private static final Pattern CHANGE_ID_LINE = Pattern.compile("(?im)^Change-Id:.*\\R?");
+
+  /** Git puts trailers above this line, and keeps what follows if no editor was used. */
+  private static final Pattern SCISSORS_LINE = Pattern.compile("(?m)^. -{24} >8 -{24}$");
+
   private static final Pattern PARAGRAPH_BREAK = Pattern.compile("\\n[ \\t\\r]*\\n");
 
   private UploadedCommits() {}
@@ -109,7 +113,7 @@ final class UploadedCommits {
   private static String findChangeId(RevCommit commit) {
     List<String> footers = commit.getFooterLines(CHANGE_ID_KEY);
     if (footers.isEmpty()) {
-      String message = removeTrailingComments(commit.getFullMessage());
+      String message = removeTrailingComments(SCISSORS_LINE.split(commit.getFullMessage(), 2)[0]);
       footers = FooterLine.getValues(FooterLine.fromMessage(message), CHANGE_ID_KEY);
     }
     List<String> values = footers.stream().map(String::strip).distinct().toList();

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.io.Resources;
 import dev.legate.server.ScratchRepository;
-import dev.legate.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Path;
 import org.eclipse.jgit.lib.ObjectId;
@@ -39,6 +38,8 @@ class UploadedCommitsTest {
         "Fix login\n\nText\n#123\n\n#456",
         "Fix login\n\nConflicts:\n\ta.txt\n\tb.txt",
         "Fix login\n\nChange: 12",
+        "#123 fix",
+        "Fix login\n\n# ------------------------ >8 ------------------------\nText",
         "Fix login\n\nChange-Id: Iquoted\n\nText\n\n#123"
       })
   void readsChangeIdOfTheHookAlsoAfterAnAmendment(String message) throws IOException {
@@ -49,11 +50,11 @@ class UploadedCommitsTest {
   }
 
   @Test
-  @ExpectedFailure(journal = "bugs/change-id-is-not-read.md", message = "Change-Id of the message")
-  void messageOfOnlyCommentLinesGetsChangeId() throws IOException {
-    assertThat(commitAndReadChangeId("--file -", "#123 fix"))
-        .as("Change-Id of the message")
-        .isNotEmpty();
+  void editedMessageOfOnlyCommentLinesStillAbortsTheCommit() throws IOException {
+    assertThat(
+            repository.runScript(
+                "GIT_EDITOR=true " + COMMIT + "--edit --file - 2>&1 || true", "#123 fix"))
+        .contains("empty commit message");
   }
 
   private String commitAndReadChangeId(String options, String message) throws IOException {
