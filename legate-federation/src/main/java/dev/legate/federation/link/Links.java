@@ -111,10 +111,24 @@ public final class Links {
     return Optional.ofNullable(linksByPeer.get(site.topology().getNextHop(destination)));
   }
 
-  public PeerState getState(String destination) {
+  private PeerState getNextHopState(String destination) {
     return findTo(destination)
         .map(PeerLink::getState)
         .orElseGet(() -> new PeerState(destination, false, clock.instant(), Duration.ZERO));
+  }
+
+  /** The path to another replica also includes the primary's link to it. */
+  public PeerState getState(String destination) {
+    PeerState state = getNextHopState(destination);
+    boolean cutBeyondPeer =
+        state.connected()
+            && !state.site().equals(destination)
+            && findTo(destination)
+                .filter(link -> link.reportsDisconnection(destination))
+                .isPresent();
+    return cutBeyondPeer
+        ? new PeerState(destination, false, clock.instant(), Duration.ZERO)
+        : state;
   }
 
   /** Returns the link towards {@code destination}, or refuses with SITE_DISCONNECTED. */
@@ -126,7 +140,7 @@ public final class Links {
   }
 
   public boolean isReachable(String otherSite) {
-    return otherSite.equals(site.name()) || getState(otherSite).connected();
+    return otherSite.equals(site.name()) || getNextHopState(otherSite).connected();
   }
 
   /** Returns the refusal of a write to {@code subject}, which may be empty, during a cut. */
@@ -279,6 +293,12 @@ public final class Links {
         .setReady(cluster.isReady() && scheduler.isRunning())
         .setCreditBytesPerSecond(credits.issueCredit(sender, heartbeat.getBacklogBytesPerSecond()))
         .setWindowBytes(credits.issueWindow(sender, heartbeat.getSendingBulk()))
+        .addAllDisconnectedSites(
+            list().stream()
+                .map(PeerLink::getState)
+                .filter(state -> !state.connected())
+                .map(PeerState::site)
+                .toList())
         .addAllRemovedNodes(cluster.listRemovedNodes())
         .addAllMemberNodes(Lists.transform(cluster.listNodes(), NodeAddress::name))
         .setRetired(site.topology().listRetiredSites().contains(caller.site()))

@@ -296,6 +296,12 @@ public final class PeerLink {
     return Comparators.max(config.heartbeatInterval(), Comparators.min(scaled, limit));
   }
 
+  /** Returns whether all nodes of the peer that answer say that they do not reach {@code site}. */
+  boolean reportsDisconnection(String site) {
+    return streamContacts()
+        .allMatch(last -> last.reply().getDisconnectedSitesList().contains(site));
+  }
+
   private Deadline createDirectReplyDeadline() {
     return Deadline.after(heartbeatInterval.plus(config.linkTimeout()).dividedBy(2));
   }

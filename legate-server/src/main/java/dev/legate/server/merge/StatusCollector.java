@@ -105,8 +105,8 @@ public final class StatusCollector {
         .setOwner(site)
         .setSubject("review #" + number)
         .setMessage(
-            "review #%d may have statuses, threads or votes at %s, which is disconnected; merge later or choose \"merge when ready\". If %s is not in service, an administrator must start it or run \"legate site retire %s\""
-                .formatted(number, site, site, site))
+            "review #%d may have statuses, threads or votes at %s, which is disconnected; merge later or choose \"merge when ready\""
+                .formatted(number, site))
         .build();
   }
 

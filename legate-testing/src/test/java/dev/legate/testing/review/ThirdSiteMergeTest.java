@@ -1,0 +1,38 @@
+package dev.legate.testing.review;
+
+import static dev.legate.testing.review.ReviewFixture.assertRefused;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.legate.testing.cluster.TestCluster;
+import java.nio.file.Path;
+import java.util.Map;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A replica reports the blocker that the primary's link to another replica causes. */
+class ThirdSiteMergeTest {
+  @AutoClose
+  private final TestCluster cluster =
+      TestCluster.builder().sites("frankfurt", "bangalore", "austin").nodesPerSite(1).start();
+
+  @Test
+  void reportAndMergeAgreeWhileAThirdSiteIsDown(@TempDir Path directory) {
+    ReviewFixture fixture = new ReviewFixture(cluster, directory);
+    int number = fixture.openReview(fixture.replica, "work", "a.txt", "a\n");
+    fixture.approveReview(fixture.replica, fixture.ben, number);
+    cluster.awaitConvergence();
+
+    cluster.killSite(cluster.site("austin"));
+
+    fixture.awaitText(number, "blockers", "austin, which is disconnected");
+    assertThat(fixture.getReview(number, "").required("mergeable").asBoolean()).isFalse();
+    assertRefused(fixture.tryMerge(fixture.replica, number, Map.of()), 503, "austin");
+
+    cluster.startSite(cluster.site("austin"));
+    cluster.awaitConvergence();
+
+    fixture.awaitText(number, "mergeable", "true");
+    fixture.tryMerge(fixture.replica, number, Map.of()).requireSuccess();
+  }
+}
