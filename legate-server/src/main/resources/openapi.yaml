@@ -1791,8 +1791,11 @@ components:
         revision: {type: integer}
         ref: {type: string}
         head_sha: {type: string}
-        base_sha: {type: [string, "null"]}
+        base_sha: {type: [string, "null"], description: The first of `base_shas`.}
+        base_shas: {type: array, items: {type: string}, description: The diff starts at the merge of these commits.}
         target: {type: string}
+        kind: {type: string, enum: [rework, trivial_rebase, no_code_change]}
+        contributors: {type: array, items: {type: string}, description: The other users whose pushed code the revision contains.}
     ReviewEvent:
       type: object
       allOf: [{$ref: "#/components/schemas/Stamp"}]

@@ -248,7 +248,8 @@ test("reviews and merges a pull request", async () => {
   assert.equal((await readData(pulls.listReviews(pull))).at(-1).state, "APPROVED");
 
   await assert.rejects(pulls.merge(pull), { status: 405 });
-  await repos.createCommitStatus({ ...project, sha: head.sha, state: "success", context: "ci" });
+  const status = { ...project, sha: head.sha, state: "success", context: "ci" };
+  await writer.rest.repos.createCommitStatus(status);
   const commit = { ...project, ref: head.sha };
   await assertColumn(repos.listCommitStatusesForRef(commit), "context", ["ci"]);
   assert.equal((await readData(repos.getCombinedStatusForRef(commit))).state, "success");

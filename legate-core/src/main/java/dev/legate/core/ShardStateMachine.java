@@ -27,6 +27,7 @@ import dev.legate.core.review.ReviewLoans;
 import dev.legate.core.site.HistoryRescue;
 import dev.legate.core.site.Membership;
 import dev.legate.core.site.Retirement;
+import dev.legate.core.status.MissedStatuses;
 import dev.legate.core.stream.ArrivalStamp;
 import dev.legate.core.stream.Divergence;
 import dev.legate.core.stream.LogRetention;
@@ -198,7 +199,12 @@ public final class ShardStateMachine {
     return accept(records, command.hasObjects());
   }
 
-  /** A snapshot can contain a close request, whose record this site will never receive. */
+  /** A snapshot can contain a close request or a merge, whose record this site will never apply. */
+  private static void answerSnapshot(CommandContext context) {
+    MissedStatuses.flagDeferredMerges(context.tables(), context);
+    Membership.confirmClosed(context);
+  }
+
   private Outcome installSnapshot(WriteBuffer buffer, Command command) {
     ProjectSnapshots.install(buffer, site, command);
     MutableTables tables = new MutableTables(buffer, command.getProjectId());
@@ -211,7 +217,9 @@ public final class ShardStateMachine {
                 .isPresent();
     Command response = newResponse(command, command.getTimeMillis()).build();
     return accept(
-        mayRespond ? runHandler(tables, response, Membership::confirmClosed).records() : List.of(),
+        mayRespond
+            ? runHandler(tables, response, ShardStateMachine::answerSnapshot).records()
+            : List.of(),
         command.hasObjects());
   }
 

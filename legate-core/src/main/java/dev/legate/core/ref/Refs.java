@@ -13,6 +13,7 @@ import dev.legate.core.kv.Key;
 import dev.legate.core.kv.MutableTables;
 import dev.legate.core.kv.Table;
 import dev.legate.core.lease.LeaseRows;
+import dev.legate.core.proto.BranchIdentity;
 import dev.legate.core.proto.Change;
 import dev.legate.core.proto.Lease;
 import dev.legate.core.proto.ProjectState;
@@ -98,7 +99,12 @@ public final class Refs {
         previous.getVersion());
 
     List<String> writers = previous.getRecentWriterSitesList();
-    RefState next =
+    // A site that applied a record of an earlier format before its upgrade stored no identity.
+    Optional<BranchIdentity> identity =
+        RefNames.isBranch(name) && context.record().getFormatVersion() >= 6
+            ? new Branches(context.tables()).findNextIdentity(previous, change)
+            : Optional.empty();
+    RefState.Builder state =
         RefState.newBuilder()
             .setName(name)
             .setObjectId(change.getNewId())
@@ -109,17 +115,16 @@ public final class Refs {
             .addAllRecentWriterSites(
                 writers.subList(
                     Math.max(0, writers.size() + 1 - RECENT_WRITER_COUNT), writers.size()))
-            .addRecentWriterSites(context.record().getWriterSite())
-            .build();
+            .addRecentWriterSites(context.record().getWriterSite());
+    identity.ifPresent(state::setIdentity);
+    RefState next = state.build();
     MutableTables tables = context.tables();
     Key key = Key.of(name);
     if (previous.getVersion() > 0 && !selectTable(previous).equals(selectTable(next))) {
       tables.delete(selectTable(previous), key);
     }
     tables.put(selectTable(next), key, next);
-    tables.put(
-        RefView.HISTORY,
-        key.add(change.getVersion()),
+    RefHistoryEntry.Builder entry =
         RefHistoryEntry.newBuilder()
             .setVersion(change.getVersion())
             .setOldId(change.getOldId())
@@ -131,14 +136,17 @@ public final class Refs {
             .setSequence(context.record().getSequence())
             .setUser(context.record().getActor().getLogin())
             .setUserId(context.record().getActor().getUserId())
-            .setTimeMillis(context.record().getTimeMillis())
-            .build());
-    context.updateCounters(state ->
-        state
-            .setRefGeneration(state.getRefGeneration() + 1)
-            .setPushedAtMillis(computePushTime(context, state))
+            .setTimeMillis(context.record().getTimeMillis());
+    if (identity.isPresent() && change.getNewId().isEmpty()) {
+      Branches.putLocation(tables, name, entry.setIdentity(identity.get()).build());
+    }
+    tables.put(RefView.HISTORY, key.add(change.getVersion()), entry.build());
+    context.updateCounters(counters ->
+        counters
+            .setRefGeneration(counters.getRefGeneration() + 1)
+            .setPushedAtMillis(computePushTime(context, counters))
             .setRefChecksum(
-                toggleInChecksum(toggleInChecksum(state.getRefChecksum(), previous), next)));
+                toggleInChecksum(toggleInChecksum(counters.getRefChecksum(), previous), next)));
   }
 
   /** Points a ref under {@code refs/pull/} or {@code refs/changes/}, as a review change implies. */

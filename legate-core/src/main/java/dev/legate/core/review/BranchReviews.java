@@ -13,6 +13,7 @@ import dev.legate.core.proto.ReviewResult;
 import dev.legate.core.proto.ReviewUpload;
 import dev.legate.core.proto.Revision;
 import dev.legate.core.proto.UploadedCommit;
+import dev.legate.core.ref.Branches;
 import dev.legate.core.ref.Refs;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -109,11 +110,7 @@ public final class BranchReviews {
   /** Returns false if {@code review} targets an earlier branch with its target's name. */
   private static boolean targetsLatestBranch(ReviewView view, Review review) {
     RefState target = view.project().refs().getState(Reviews.getTargetRef(review));
-    return !BranchLifetime.isTargetRecreated(view, review)
-        || BranchLifetime.ofTarget(view, review)
-            .findLastUpdate(target.getName())
-            .filter(update -> update.getVersion() == target.getVersion())
-            .isPresent();
+    return new ReviewBranches(view).getTarget(review).hasIdentity(Branches.getIdentity(target));
   }
 
   /** Open reviews can still target {@code newName}, from the time before it was deleted. */

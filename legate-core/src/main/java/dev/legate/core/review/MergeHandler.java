@@ -32,6 +32,9 @@ final class MergeHandler {
               .formatted(review.getNumber(), merge.getRevision()));
     }
     writer.markMerged(merge.getOldTargetId(), merge.getNewTargetId(), merge.getBaseId());
+    if (merge.getHasPostdatedCommit()) {
+      writer.markPostdatedMerge();
+    }
     writer.commit();
   }
 

@@ -97,6 +97,7 @@ public final class ReviewChanges {
         context.checkFromOwner(Reviews.getScope(view.getReview(number)));
         putRevision(change.getPurgedRevision());
       }
+      case COMPLETED_REVISION -> applyCompletedRevision(change.getCompletedRevision());
       case QUEUE_ENTRY -> applyQueueEntry(change.getQueueEntry());
       case EVENT -> {
         appendEvent(change.getEvent());
@@ -142,6 +143,17 @@ public final class ReviewChanges {
     recordActivity(0, 0);
     if (previous.isPresent()) {
       indexLocalAutoMerge(tables, view, review);
+    }
+  }
+
+  private void applyCompletedRevision(Revision revision) {
+    Review previous = tables.find(ReviewTables.REVIEWS, Key.of(number)).orElseThrow();
+    context.checkFromOwner(Reviews.getScope(previous));
+    tables.put(ReviewTables.REVISIONS, Key.of(number).add(revision.getNumber()), revision);
+    if (revision.getNumber() == previous.getCurrentRevision().getNumber()) {
+      Review review = previous.toBuilder().setCurrentRevision(revision).build();
+      tables.put(ReviewTables.REVIEWS, Key.of(number), review);
+      updateIndex(ReviewIndex.listKeys(previous), ReviewIndex.listKeys(review));
     }
   }
 

@@ -11,6 +11,7 @@ final class ReviewIndex {
   static final Key OPEN_BY_TARGET = Key.of("target");
   static final Key DELETED_BY_TARGET = Key.of("deleted");
   static final Key ON_LOAN = Key.of("loan");
+  static final Key POSTDATED = Key.of("postdated");
 
   private ReviewIndex() {}
 
@@ -69,6 +70,10 @@ final class ReviewIndex {
       prefixes.add(byChangeId(review.getChangeId()));
     } else if (open && review.getSourceBranch().isEmpty()) {
       prefixes.add(openByTopic(review.getAuthor().getId(), review.getTopic()));
+    }
+    if (review.getCurrentRevision().getFacts().getHasPostdatedCommit()
+        || review.getMergedPostdatedCommit()) {
+      prefixes.add(POSTDATED);
     }
     if (review.hasLoan()) {
       prefixes.add(ON_LOAN);

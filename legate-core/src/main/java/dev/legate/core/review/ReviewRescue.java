@@ -63,6 +63,7 @@ final class ReviewRescue {
           AUTO_MERGE,
           QUEUE_ENTRY,
           PURGED_REVISION,
+          COMPLETED_REVISION,
           MERGE_PREVIEW_ID,
           EVENT,
           KIND_NOT_SET -> {}

@@ -2,15 +2,18 @@ package dev.legate.core.review;
 
 import dev.legate.core.ProjectView;
 import dev.legate.core.proto.Review;
+import dev.legate.core.proto.Revision;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /**
- * The commits from which reviews derive their bases and contributors, and which no ref need reach.
- * A prune keeps them and a snapshot carries them, but any of them may have been purged.
+ * The commits that reviews name, or still need for their facts, and which no ref need reach. A
+ * prune keeps them and a snapshot carries them, but any of them may have been purged.
  */
 public final class ReviewRoots {
   private ReviewRoots() {}
@@ -27,12 +30,23 @@ public final class ReviewRoots {
     Set<String> sourceRefs = new HashSet<>();
     for (int number : reviews.listNumbers()) {
       Review review = reviews.getReview(number);
-      reviews
-          .listRevisions(number)
-          .forEach(revision -> idVisitor.accept(revision.getTargetTipId()));
+      List<Revision> revisions = reviews.listRevisions(number);
+      revisions.forEach(revision -> idVisitor.accept(revision.getTargetTipId()));
+      // The facts of the next revision follow from the latest stored ones.
+      revisions.reversed().stream()
+          .filter(Revision::hasFacts)
+          .limit(1)
+          .flatMap(revision -> revision.getFacts().getContributionsList().stream())
+          .flatMap(push -> Stream.of(push.getOldHeadId(), push.getNewHeadId()))
+          .forEach(idVisitor);
       idVisitor.accept(review.getMergedOntoId());
       idVisitor.accept(review.getMergeCommitId());
-      if (!review.getSourceBranch().isEmpty()) {
+      // A closed review can be reopened with the pushes since its last revision.
+      boolean needsHistory =
+          review.getState() == Review.State.CLOSED
+              || review.hasLoan()
+              || !revisions.stream().allMatch(Revision::hasFacts);
+      if (needsHistory && !review.getSourceBranch().isEmpty()) {
         sourceRefs.add(Reviews.getSourceRef(review));
         SourceHistory.streamFormerRefs(reviews, review).forEach(sourceRefs::add);
       }

@@ -4,6 +4,7 @@ import dev.legate.core.ChangeContext;
 import dev.legate.core.CommandContext;
 import dev.legate.core.ProjectView;
 import dev.legate.core.RefusedException;
+import dev.legate.core.kv.Key;
 import dev.legate.core.kv.MutableTables;
 import dev.legate.core.mergequeue.AutoMerges;
 import dev.legate.core.mergequeue.MergeQueueHandler;
@@ -23,6 +24,7 @@ import dev.legate.core.ref.RefNames;
 import dev.legate.core.ref.Refs;
 import dev.legate.core.release.ReleaseAssets;
 import dev.legate.core.release.Releases;
+import dev.legate.core.status.MissedStatuses;
 import dev.legate.core.status.StatusHandler;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -57,6 +59,8 @@ public final class ReviewStateMachine {
       case MERGE -> MergeHandler.commitMerge(context, review.get(), command.getMerge());
       case RECORD_DIRECT_MERGE ->
           MergeHandler.recordDirectMerge(context, review.get(), command.getRecordDirectMerge());
+      case PUBLISH_FACTS ->
+          FactsHandler.publishFacts(context, review.get(), command.getPublishFacts());
       case FOLLOW_TARGET -> TargetSuccessors.followTarget(context, review.get());
       case ENABLE_AUTO_MERGE ->
           AutoMerges.enable(context, review.get(), command.getEnableAutoMerge());
@@ -107,8 +111,13 @@ public final class ReviewStateMachine {
     new ReviewRescue(context, record).rescueChange(change);
   }
 
-  /** Indexes the row of a snapshot with {@code key}, if it can lead to a merge. */
+  /** Indexes the row of a snapshot with {@code key}, if it has a merge or can lead to one. */
   public static void indexSnapshotRow(MutableTables project, String site, byte[] key) {
+    ReviewTables.REVIEWS
+        .findLeadingNumber(key)
+        .ifPresent(number ->
+            MissedStatuses.deferSnapshotMerge(
+                project, site, project.find(ReviewTables.REVIEWS, Key.of(number)).orElseThrow()));
     Stream.of(ReviewTables.AUTO_MERGES, ReviewTables.QUEUE_ENTRIES)
         .flatMapToLong(table -> table.findLeadingNumber(key).stream())
         .forEach(number -> {

@@ -8,6 +8,8 @@ import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.proto.Review;
 import dev.legate.core.proto.ReviewOrBuilder;
 import dev.legate.core.proto.Revision;
+import dev.legate.core.ref.Branch;
+import dev.legate.core.ref.Branches;
 import dev.legate.core.ref.Protection;
 import java.util.List;
 import java.util.Optional;
@@ -24,6 +26,7 @@ final class ReviewTargets {
     revision
         .setTargetBranch(review.getTargetBranch())
         .setTargetVersion(target.getVersion())
+        .setTarget(Branches.getIdentity(target))
         // A push must succeed after the target was deleted, so the last known tip stands in.
         .setTargetTipId(
             target.getObjectId().isEmpty()
@@ -37,20 +40,22 @@ final class ReviewTargets {
     if (!review.hasCurrentRevision()) {
       return;
     }
-    ReviewView view = new ReviewView(context.view());
-    String ref = Reviews.getTargetRef(review);
-    boolean isMissing = context.view().refs().find(ref).isEmpty();
-    if (!isMissing && !BranchLifetime.isTargetReplaced(view, review)) {
+    ReviewBranches branches = new ReviewBranches(new ReviewView(context.view()));
+    Branch target = branches.getTarget(review);
+    if (target.exists() && target.ref().equals(Reviews.getTargetRef(review))) {
       return;
     }
-    BranchLifetime target = BranchLifetime.ofTarget(view, review);
-    if (isMissing || target.findName().isPresent() || target.findLastMerge().isPresent()) {
-      target
-          .findLastUpdate(ref)
-          .ifPresent(deletion ->
-              revision
-                  .setTargetVersion(deletion.getVersion())
-                  .setTargetTipId(review.getCurrentRevision().getTargetTipId()));
+    if (target.exists()
+        || context.view().refs().find(Reviews.getTargetRef(review)).isEmpty()
+        || branches
+            .findMergeOfTip(target)
+            .filter(merged -> branches.isSourceOf(target, merged))
+            .isPresent()) {
+      revision
+          .setTarget(target.identity())
+          .setTargetVersion(review.getCurrentRevision().getTargetVersion())
+          .setTargetTipId(
+              target.exists() ? target.tipId() : review.getCurrentRevision().getTargetTipId());
     }
   }
 

@@ -141,8 +141,9 @@ public final class ReviewView {
     }
   }
 
-  public List<Review> listMergedBySource(String branch) {
-    return listIndexed(ReviewIndex.bySource(branch).add(Review.State.MERGED_VALUE));
+  /** Returns the reviews that have a commit whose date is much later than its upload. */
+  public List<Review> listPostdated() {
+    return listIndexed(ReviewIndex.POSTDATED);
   }
 
   public List<Review> listByChangeId(String changeId) {
@@ -177,6 +178,13 @@ public final class ReviewView {
   public List<Revision> listLatestRevisions(int number, int limit) {
     Key prefix = Key.of(number);
     return tables.listRange(ReviewTables.REVISIONS, prefix, prefix, ScanOrder.DESCENDING, limit);
+  }
+
+  /** Returns the default instance if there is none, as for the first revision. */
+  public Revision getPreviousRevision(Review review, Revision revision) {
+    return tables
+        .find(ReviewTables.REVISIONS, Key.of(review.getNumber()).add(revision.getNumber() - 1))
+        .orElse(Revision.getDefaultInstance());
   }
 
   /** Returns a revision, the current one for 0, or refuses with {@code NOT_FOUND}. */

@@ -18,6 +18,8 @@ import dev.legate.core.proto.ReviewResult.Outcome;
 import dev.legate.core.proto.ReviewUpdate;
 import dev.legate.core.proto.ReviewUser;
 import dev.legate.core.proto.Revision;
+import dev.legate.core.ref.Branch;
+import dev.legate.core.ref.Branches;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -83,6 +85,15 @@ public final class ReviewWriter {
     Reviews.requireNoLoan(review);
     int number = review.getCurrentRevision().getNumber() + 1;
     ReviewTargets.inheritTarget(context, review.build(), revision);
+    if (Reviews.followsBranch(review)) {
+      revision.setSource(
+          Branches.getIdentity(context.view().refs().getState(Reviews.getSourceRef(review))));
+    }
+    revision.clearFacts().clearAppliedCommentIds();
+    if (context.command().getReview().getNumber() == review.getNumber()) {
+      revision.addAllAppliedCommentIds(
+          context.command().getReview().getAdvanceHead().getAppliedCommentIdsList());
+    }
     review
         .setMergeEpoch(review.getMergeEpoch() + 1)
         .setCurrentRevision(
@@ -112,6 +123,10 @@ public final class ReviewWriter {
 
   void setLoan(ReviewLoan.Builder loan) {
     review.setLoan(loan);
+  }
+
+  void markPostdatedMerge() {
+    review.setMergedPostdatedCommit(true);
   }
 
   void renameBranch(String oldName, String newName) {
@@ -190,6 +205,10 @@ public final class ReviewWriter {
     Outcome outcome = classifyOutcome();
     if (outcome != Outcome.UNCHANGED) {
       checkLimits();
+      if (review.getCurrentRevision().getNumber() != previous.getCurrentRevision().getNumber()) {
+        FactsPredictions.findFacts(context, review)
+            .ifPresent(review.getCurrentRevisionBuilder()::setFacts);
+      }
       ReviewUpdate.Builder update =
           ReviewUpdate.newBuilder()
               .setReview(
@@ -257,8 +276,7 @@ public final class ReviewWriter {
 
   private boolean isOtherTarget(String branch) {
     return !branch.equals(review.getTargetBranch())
-        || (Reviews.isOpen(review)
-            && BranchLifetime.isTargetReplaced(new ReviewView(context.view()), review.build()));
+        || (Reviews.isOpen(review) && getBranches().isTargetReplaced(review.build()));
   }
 
   private void retarget(String branch) {
@@ -314,17 +332,38 @@ public final class ReviewWriter {
         .clearDetached()
         .clearClosedByDeletion();
     addEvent(Kind.REOPENED, "");
+    followRenames();
     notifyReviewers(review.getReviewersList(), "reopened the review");
     if (Reviews.followsBranch(review)) {
       advanceToSourceTip();
     }
     // The review returns to its branch's lease, so one site must own both.
     String sourceRef = Reviews.getSourceRef(review);
-    if (previous.getDetached()
+    if ((previous.getDetached() || !sourceRef.equals(Reviews.getSourceRef(previous)))
         && !context.view().leases().getOwner(sourceRef).equals(context.site())) {
       throw RefusedException.forRequiredLeases(
           List.of(sourceRef), "another site owns " + sourceRef);
     }
+  }
+
+  /** A rename moves only the open reviews, so a reopened one must catch up. */
+  private void followRenames() {
+    Branch target = getBranches().getTarget(previous);
+    if (target.exists() && !target.getName().equals(review.getTargetBranch())) {
+      addEvent(Kind.BRANCH_RENAMED, review.getTargetBranch());
+      review.setTargetBranch(target.getName());
+    }
+    if (Reviews.followsBranch(review)) {
+      Branch source = getBranches().getSource(previous, previous.getCurrentRevision());
+      if (source.exists() && !source.getName().equals(review.getSourceBranch())) {
+        addEvent(Kind.BRANCH_RENAMED, review.getSourceBranch());
+        review.setSourceBranch(source.getName());
+      }
+    }
+  }
+
+  private ReviewBranches getBranches() {
+    return new ReviewBranches(new ReviewView(context.view()));
   }
 
   /** Format 3 detached a review when its branch was deleted. A rescued review stays detached. */

@@ -23,12 +23,13 @@ final class RevisionPurges {
     if (isBranchTip || original.getHeadId().equals(placeholder.getHeadId())) {
       return;
     }
-    Revision replacement =
-        original.toBuilder()
-            .setHeadId(placeholder.getHeadId())
-            .clearParentId()
-            .clearParentReview()
-            .build();
+    Revision.Builder builder =
+        original.toBuilder().setHeadId(placeholder.getHeadId()).clearParentId().clearParentReview();
+    if (original.hasFacts()) {
+      // Only the original head retained the base.
+      builder.getFactsBuilder().clearBaseId().clearSupersededIds().clearLostBaseIds();
+    }
+    Revision replacement = builder.build();
     if (current) {
       writer.closeWithRevision(replacement);
       writer.commit();

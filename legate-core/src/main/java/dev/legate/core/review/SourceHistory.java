@@ -6,6 +6,8 @@ import com.google.common.collect.Streams;
 import dev.legate.core.proto.RefHistoryEntry;
 import dev.legate.core.proto.Review;
 import dev.legate.core.proto.ReviewEvent;
+import dev.legate.core.proto.Revision;
+import dev.legate.core.proto.WriteStamp;
 import dev.legate.core.ref.RefNames;
 import dev.legate.core.ref.RefView;
 import java.util.Collections;
@@ -35,11 +37,22 @@ public final class SourceHistory extends AbstractIterator<RefHistoryEntry> {
   }
 
   /**
-   * Streams the pushes from the head back to the branch's creation. A rename is not a push. The
-   * push that restored the branch of a review has the deleted tip as its old ID.
+   * Streams the pushes from the head of {@code revision} back to the branch's creation. A rename is
+   * not a push. The push that restored the branch of a review has the deleted tip as its old ID.
    */
-  public static Stream<RefHistoryEntry> streamPushes(ReviewView reviews, Review review) {
-    return Streams.stream(new SourceHistory(reviews, review));
+  public static Stream<RefHistoryEntry> streamPushes(
+      ReviewView reviews, Review review, Revision revision) {
+    return Streams.stream(new SourceHistory(reviews, review))
+        .dropWhile(push ->
+            !push.getNewId().equals(revision.getHeadId())
+                || !precedesStamp(push, revision.getCreated()));
+  }
+
+  static boolean precedesStamp(RefHistoryEntry update, WriteStamp stamp) {
+    return update.getSite().equals(stamp.getSite())
+        ? update.getSequence() <= stamp.getSequence()
+        // A logical time is at least the time, in microseconds, of each record that its site had.
+        : update.getTimeMillis() <= stamp.getLogicalTime() / 1000;
   }
 
   /** Streams the former names of the source and the target, which format 4 recorded only here. */

@@ -3,14 +3,16 @@ package dev.legate.core.review;
 import dev.legate.core.CommandContext;
 import dev.legate.core.RefusedException;
 import dev.legate.core.proto.Actor;
+import dev.legate.core.proto.BranchIdentity;
 import dev.legate.core.proto.RefHistoryEntry;
 import dev.legate.core.proto.RefState;
 import dev.legate.core.proto.Review;
 import dev.legate.core.proto.ReviewEdit;
 import dev.legate.core.proto.ReviewUser;
+import dev.legate.core.ref.Branch;
+import dev.legate.core.ref.Branches;
 import dev.legate.core.ref.RefNames;
 import dev.legate.core.ref.RefView;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicReference;
@@ -22,9 +24,6 @@ import java.util.concurrent.atomic.AtomicReference;
 public record TargetSuccessors(ReviewView view) {
   /** Branches can be merged into each other, so the steps can form a cycle. */
   private static final int MAX_STEP_COUNT = 32;
-
-  private static final Comparator<Review> MERGE_ORDER =
-      Comparator.comparing(Review::getClosed, StampOrder.ASCENDING);
 
   /**
    * A review's next target.
@@ -59,12 +58,14 @@ public record TargetSuccessors(ReviewView view) {
         : List.of();
   }
 
-  /** Ignores a recreation in format 4, which only the history of {@code branch} shows. */
+  /** Saves reading the reviews of a branch that is neither a later one of its name nor merged. */
   private boolean mayHaveSuccessor(String branch) {
     RefState state = getRefs().getState(RefNames.BRANCH_PREFIX + branch);
     return !exists(branch)
         || state.getRecreationVersion() > 0
-        || !listMergesOfTip(branch).isEmpty();
+        || findMergeOfTip(
+                new Branches(view.project().tables()).getBranch(Branches.getIdentity(state)))
+            .isPresent();
   }
 
   /** Returns empty if the target is current, or if {@code review} cannot target its successor. */
@@ -72,25 +73,24 @@ public record TargetSuccessors(ReviewView view) {
     if (!Reviews.isOpen(review)) {
       return Optional.empty();
     }
-    BranchLifetime target = BranchLifetime.ofTarget(view, review);
-    Optional<String> name = target.findName();
+    Branch target = getBranches().getTarget(review);
     Optional<Successor> successor;
-    if (name.isEmpty()) {
-      successor = target.findLastMerge().flatMap(this::findDestination);
-    } else if (name.get().equals(review.getTargetBranch())) {
+    if (!target.exists()) {
+      successor = findLastMerge(target).flatMap(this::findDestination);
+    } else if (target.getName().equals(review.getTargetBranch())) {
       successor =
-          listMergesOfTip(name.get()).stream()
-              .filter(target::isSourceOf)
-              .max(MERGE_ORDER)
-              .filter(parent -> isTopicBranch(parent) && isStacked(review, parent))
+          findParentMerge(review, target)
+              .filter(parent -> getBranches().isSourceOf(target, parent))
               .flatMap(this::findDestination)
-              .filter(next -> !next.branch().equals(name.get()));
+              .filter(next -> !next.branch().equals(target.getName()));
     } else {
+      RefHistoryEntry rename = target.lastDeletion();
       successor =
-          target
-              .findLastUpdate(Reviews.getTargetRef(review))
-              .map(rename -> toActor(rename.getUserId(), rename.getUser()))
-              .map(actor -> new Successor(name.get(), /* renamed= */ true, actor));
+          Optional.of(
+              new Successor(
+                  target.getName(),
+                  /* renamed= */ true,
+                  toActor(rename.getUserId(), rename.getUser())));
     }
     return successor.filter(next -> isValidTarget(review, next.branch()));
   }
@@ -101,7 +101,7 @@ public record TargetSuccessors(ReviewView view) {
    */
   Optional<MergeBlocker> findBlocker(Review review) {
     String target = review.getTargetBranch();
-    if (BranchLifetime.isTargetReplaced(view, review)) {
+    if (getBranches().isTargetReplaced(review)) {
       String remedy =
           findSuccessor(review)
               .filter(_ -> mayHaveSuccessor(target))
@@ -136,40 +136,44 @@ public record TargetSuccessors(ReviewView view) {
 
   /** Returns the merge of a restored target that could also be that of an unrelated branch. */
   private Optional<Review> findAmbiguousMerge(Review review) {
-    if (!BranchLifetime.isTargetRecreated(view, review)) {
-      return Optional.empty();
-    }
-    return listMergesOfTip(review.getTargetBranch()).stream()
-        .max(MERGE_ORDER)
-        .filter(parent -> isTopicBranch(parent) && isStacked(review, parent))
-        .filter(parent -> !BranchLifetime.ofTarget(view, review).isSourceOf(parent));
+    Branch target = getBranches().getTarget(review);
+    return findParentMerge(review, target)
+        .filter(parent -> !getBranches().isSourceOf(target, parent));
+  }
+
+  /** Returns the merge that has made the existing {@code target} of {@code review} obsolete. */
+  private Optional<Review> findParentMerge(Review review, Branch target) {
+    return findMergeOfTip(target)
+        .filter(parent -> isTopicBranch(parent) && isStacked(review, parent));
+  }
+
+  private Optional<Review> findLastMerge(Branch deleted) {
+    return getBranches()
+        .findMergeOfTip(deleted)
+        .filter(merged -> getBranches().isSourceOf(deleted, merged));
   }
 
   /** Follows merges from {@code first} until a branch that exists. */
   private Optional<Successor> findDestination(Review first) {
     Optional<Review> merged = Optional.of(first);
     for (int count = 0; merged.isPresent() && count < MAX_STEP_COUNT; count++) {
-      BranchLifetime target = BranchLifetime.ofMergeTarget(view, merged.get());
-      Optional<String> name = target.findName();
-      if (name.isPresent()) {
+      Branch target = getBranches().getTarget(merged.get());
+      if (target.exists()) {
         ReviewUser user = merged.get().getClosedBy();
         return Optional.of(
             new Successor(
-                name.get(), /* renamed= */ false, toActor(user.getId(), user.getLogin())));
+                target.getName(), /* renamed= */ false, toActor(user.getId(), user.getLogin())));
       }
-      merged = target.findLastMerge();
+      merged = findLastMerge(target);
     }
     return Optional.empty();
   }
 
-  /** Returns the reviews that merged the tip of the existing {@code branch}, if it is obsolete. */
-  private List<Review> listMergesOfTip(String branch) {
-    return isProtected(branch) || !view.listOpenBySource(branch).isEmpty()
-        ? List.of()
-        : BranchLifetime.streamMergedByHead(
-                view, getRefs().getObjectId(RefNames.BRANCH_PREFIX + branch))
-            .filter(merged -> merged.getSourceBranch().equals(branch))
-            .toList();
+  /** Returns the review that merged the tip of the existing {@code branch}, if it is unused. */
+  private Optional<Review> findMergeOfTip(Branch branch) {
+    return isProtected(branch.getName()) || !view.listOpenBySource(branch.getName()).isEmpty()
+        ? Optional.empty()
+        : getBranches().findMergeOfTip(branch);
   }
 
   /**
@@ -191,9 +195,11 @@ public record TargetSuccessors(ReviewView view) {
     if (creation == null || creation.getMerge()) {
       return false;
     }
-    long createdMillis = creation.getTimeMillis();
-    List<RefHistoryEntry> targetHistory = getRefs().listHistory(Reviews.getTargetRef(merged), 1, 1);
-    return targetHistory.stream().allMatch(first -> first.getTimeMillis() <= createdMillis)
+    long createdMillis =
+        creation.getRenamedFrom().isEmpty()
+            ? creation.getTimeMillis()
+            : getCreationMillis(getBranches().getSource(merged, merged.getCurrentRevision()));
+    return getCreationMillis(getBranches().getTarget(merged)) <= createdMillis
         && view
             .listIndexed(ReviewIndex.bySource(merged.getSourceBranch()).add(merged.getStateValue()))
             .stream()
@@ -202,11 +208,20 @@ public record TargetSuccessors(ReviewView view) {
                     && other.getClosed().getTimeMillis() > createdMillis);
   }
 
+  private long getCreationMillis(Branch branch) {
+    BranchIdentity identity = branch.identity();
+    return getRefs().listHistory(identity.getRef(), Math.max(1, identity.getVersion()), 1).stream()
+        .mapToLong(RefHistoryEntry::getTimeMillis)
+        .findFirst()
+        .orElse(0);
+  }
+
   /** Returns whether {@code review} had its target before {@code parent} merged. */
   private boolean isStacked(Review review, Review parent) {
-    String target = review.getCurrentRevision().getTargetBranch();
+
     return view.listLatestRevisions(review.getNumber(), MAX_STEP_COUNT).stream()
-        .takeWhile(revision -> revision.getTargetBranch().equals(target))
+        .takeWhile(
+            revision -> getBranches().hasSameTarget(review, revision, review.getCurrentRevision()))
         .anyMatch(revision ->
             StampOrder.ASCENDING.compare(revision.getCreated(), parent.getClosed()) < 0);
   }
@@ -226,6 +241,10 @@ public record TargetSuccessors(ReviewView view) {
 
   private boolean isProtected(String branch) {
     return view.project().isProtected(RefNames.BRANCH_PREFIX + branch);
+  }
+
+  private ReviewBranches getBranches() {
+    return new ReviewBranches(view);
   }
 
   private RefView getRefs() {

@@ -1,6 +1,5 @@
 package dev.legate.core.status;
 
-import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Iterables;
 import dev.legate.core.ChangeContext;
 import dev.legate.core.CommandContext;
@@ -11,12 +10,16 @@ import dev.legate.core.proto.Change;
 import dev.legate.core.proto.CommitStatus;
 import dev.legate.core.proto.Review;
 import dev.legate.core.proto.ReviewEvent;
+import dev.legate.core.proto.VersionVector;
 import dev.legate.core.proto.WriteStamp;
 import dev.legate.core.review.MergeRules;
 import dev.legate.core.review.ReviewEvents;
 import dev.legate.core.review.ReviewView;
 import dev.legate.core.review.Reviews;
+import dev.legate.core.stream.LogView;
+import dev.legate.core.stream.VersionVectors;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Predicate;
 
 /**
@@ -25,7 +28,7 @@ import java.util.function.Predicate;
  */
 public final class MissedStatuses {
 
-  /** Site-local: (number) of each merge that a recovery applied, and that is not yet checked. */
+  /** Site-local: (number) of each merge from a recovery or a snapshot that is not yet checked. */
   private static final Table<Long> UNCHECKED_MERGES = Table.ofLongs(0xb2);
 
   private MissedStatuses() {}
@@ -65,10 +68,28 @@ public final class MissedStatuses {
     }
   }
 
-  /** Flags, at the end of a recovery, the merges that {@link #deferMerges} has remembered. */
+  /**
+   * Remembers the merge of {@code review}, a row of a snapshot, if this site had not applied it.
+   */
+  public static void deferSnapshotMerge(MutableTables tables, String site, Review review) {
+    // The version vector advances only with the snapshot's last chunk.
+    VersionVector applied = new LogView(tables).state().getApplied();
+    WriteStamp merge = review.getClosed();
+    if (review.getState() == Review.State.MERGED
+        && VersionVectors.getSequence(applied, site) > 0
+        && VersionVectors.getSequence(applied, merge.getSite()) < merge.getSequence()) {
+      tables.put(UNCHECKED_MERGES, Key.of(review.getNumber()), (long) review.getNumber());
+    }
+  }
+
+  /** Flags the remembered merges, at the end of a recovery or of a snapshot. */
   public static void flagDeferredMerges(MutableTables tables, CommandContext context) {
     for (long number : tables.list(UNCHECKED_MERGES, Key.EMPTY)) {
-      flagMerge(context, new ReviewView(context.view()).getReview((int) number));
+      // An abandoned snapshot can leave a number whose review the next one lacks.
+      new ReviewView(context.view())
+          .findReview((int) number)
+          .filter(review -> review.getState() == Review.State.MERGED)
+          .ifPresent(review -> flagMerge(context, review));
       tables.delete(UNCHECKED_MERGES, Key.of(number));
     }
   }
@@ -87,20 +108,24 @@ public final class MissedStatuses {
 
   private static void flagStatuses(
       CommandContext context, Review review, Predicate<CommitStatus> isMissed) {
-    ImmutableSet<String> pusherLogins =
-        ImmutableSet.of(
-            review.getAuthor().getLogin(), review.getCurrentRevision().getUploader().getLogin());
+    Set<String> contributorLogins =
+        Set.copyOf(review.getCurrentRevision().getFacts().getContributorLoginsList());
     List<String> commitIds =
         MergeRules.getEffectiveRule(context.view(), review).getMergeQueue()
             ? List.of(Reviews.getHeadId(review), review.getMergeCommitId())
             : List.of(Reviews.getHeadId(review));
     ReviewView view = new ReviewView(context.view());
     commitIds.stream()
-        .flatMap(
-            commitId -> RequiredStatuses.listCounted(view, review, commitId, pusherLogins).stream())
+        .flatMap(commitId ->
+            RequiredStatuses.listCounted(view, review, commitId, contributorLogins).stream())
         .filter(isMissed.and(RequiredStatuses::isFailing))
         .map(CommitStatus::getContext)
         .distinct()
+        .filter(name ->
+            view.streamEvents(review.getNumber())
+                .noneMatch(event ->
+                    event.getKind() == ReviewEvent.Kind.STATUS_MISSED
+                        && event.getDetail().equals(name)))
         .forEach(name -> ReviewEvents.emit(context, review, ReviewEvent.Kind.STATUS_MISSED, name));
   }
 }

@@ -45,7 +45,7 @@ public final class RequiredStatuses {
   /** Returns a required status of {@code commitId} that has failed, as opposed to a pending one. */
   public static Optional<MergeBlocker> findFailure(
       ReviewView view, Review review, String commitId, VoteTally tally) {
-    return evaluateRequirements(view, review, commitId, tally.getPusherLoginsList()).stream()
+    return evaluateRequirements(view, review, commitId, tally.getContributorLoginsList()).stream()
         .filter(requirement -> requirement.counted != null && isFailing(requirement.counted))
         .findFirst()
         .flatMap(Requirement::findBlocker);
@@ -58,7 +58,7 @@ public final class RequiredStatuses {
 
   public static List<MergeBlocker> listBlockers(
       ReviewView view, Review review, String commitId, VoteTally tally) {
-    return evaluateRequirements(view, review, commitId, tally.getPusherLoginsList()).stream()
+    return evaluateRequirements(view, review, commitId, tally.getContributorLoginsList()).stream()
         .flatMap(requirement -> requirement.findBlocker().stream())
         .distinct()
         .toList();
@@ -69,10 +69,10 @@ public final class RequiredStatuses {
    * required, and otherwise the latest. A missing one is pending, and has the ID 0.
    */
   public static List<CommitStatus> listByContext(
-      ReviewView view, Review review, Set<String> pusherLogins) {
+      ReviewView view, Review review, Set<String> contributorLogins) {
     String headId = Reviews.getHeadId(review);
     Map<String, CommitStatus> byContext = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
-    for (Requirement requirement : evaluateRequirements(view, review, headId, pusherLogins)) {
+    for (Requirement requirement : evaluateRequirements(view, review, headId, contributorLogins)) {
       CommitStatus missing =
           CommitStatus.newBuilder()
               .setCommitId(headId)
@@ -93,21 +93,21 @@ public final class RequiredStatuses {
 
   /** Returns the statuses that decide the requirements. */
   static List<CommitStatus> listCounted(
-      ReviewView view, Review review, String commitId, Set<String> pusherLogins) {
-    return evaluateRequirements(view, review, commitId, pusherLogins).stream()
+      ReviewView view, Review review, String commitId, Set<String> contributorLogins) {
+    return evaluateRequirements(view, review, commitId, contributorLogins).stream()
         .flatMap(requirement -> Stream.ofNullable(requirement.counted))
         .distinct()
         .toList();
   }
 
   private static List<Requirement> evaluateRequirements(
-      ReviewView view, Review review, String commitId, Collection<String> otherPusherLogins) {
-    Set<String> pusherLogins = new HashSet<>(otherPusherLogins);
-    pusherLogins.add(review.getAuthor().getLogin());
+      ReviewView view, Review review, String commitId, Collection<String> otherLogins) {
+    Set<String> contributorLogins = new HashSet<>(otherLogins);
+    contributorLogins.add(review.getAuthor().getLogin());
     List<Requirement> requirements = new ArrayList<>();
     for (ProtectionRule rule : view.project().listProtectionRules(Reviews.getTargetRef(review))) {
       for (String context : rule.getRequiredStatusesList()) {
-        requirements.add(new Requirement(context, listReporters(rule, context), pusherLogins));
+        requirements.add(new Requirement(context, listReporters(rule, context), contributorLogins));
       }
     }
     if (requirements.isEmpty()) {
@@ -134,14 +134,15 @@ public final class RequiredStatuses {
   private static final class Requirement {
     private final String context;
     private final List<String> reporters;
-    private final Set<String> pusherLogins;
+    private final Set<String> contributorLogins;
     private final Set<String> visitedLogins = new HashSet<>();
     private @Nullable CommitStatus counted;
+    private String ignoredLogin = "";
 
-    Requirement(String context, List<String> reporters, Set<String> pusherLogins) {
+    Requirement(String context, List<String> reporters, Set<String> contributorLogins) {
       this.context = context;
       this.reporters = reporters;
-      this.pusherLogins = pusherLogins;
+      this.contributorLogins = contributorLogins;
     }
 
     /** Takes the next older status, and returns whether it decides the requirement. */
@@ -153,11 +154,15 @@ public final class RequiredStatuses {
           || !visitedLogins.add(login)) {
         return false;
       }
+      // A contributor's success only withdraws that contributor's own earlier statuses.
+      if (!named
+          && contributorLogins.contains(login)
+          && status.getState() == CommitStatus.State.SUCCESS) {
+        ignoredLogin = login;
+        return false;
+      }
       counted = status;
-      // A pusher's success replaces only that pusher's own earlier statuses.
-      return named
-          || !pusherLogins.contains(login)
-          || status.getState() != CommitStatus.State.SUCCESS;
+      return true;
     }
 
     Optional<MergeBlocker> findBlocker() {
@@ -170,11 +175,16 @@ public final class RequiredStatuses {
               : "reports " + counted.getState().name().toLowerCase(Locale.ROOT);
       String source =
           counted == null ? String.join(" or ", reporters) : counted.getCreator().getLogin();
+      String note =
+          counted != null || ignoredLogin.isEmpty()
+              ? ""
+              : " (the success from %s counts only if the rule names that account, because it contributed to the review)"
+                  .formatted(ignoredLogin);
       return Optional.of(
           new MergeBlocker(
               MergeBlocker.Kind.STATUS,
-              "the required status %s %s%s"
-                  .formatted(context, state, source.isEmpty() ? "" : " from " + source)));
+              "the required status %s %s%s%s"
+                  .formatted(context, state, source.isEmpty() ? "" : " from " + source, note)));
     }
   }
 }

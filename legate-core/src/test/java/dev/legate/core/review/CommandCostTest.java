@@ -215,6 +215,12 @@ class CommandCostTest extends TwoSiteFixture {
       WriteStamp stamp = reviews.listAutoMerges(reviews.getReview(number)).getFirst().getStamp();
       measureOnReview(
           command -> command.getPurgeRevisionBuilder().setNumber(1).setHeadId("b".repeat(40)));
+      measureOnReview(command ->
+          command
+              .getPublishFactsBuilder()
+              .addRevisionsBuilder()
+              .setNumber(1)
+              .setHeadId("b".repeat(40)));
       measureOnReview(command -> command.setEnqueue(stamp));
       MergeQueueEntry entry =
           new MergeQueueView(new ReviewView(frankfurt.view())).listEntries().getFirst();

@@ -15,6 +15,7 @@ import dev.legate.core.proto.ProtectionRule;
 import dev.legate.core.proto.ReviewCommand;
 import dev.legate.core.proto.ReviewEvent;
 import dev.legate.core.proto.WriteStamp;
+import dev.legate.core.stream.ProjectSnapshots;
 import java.util.List;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
@@ -89,6 +90,23 @@ class MissedStatusesTest extends TwoSiteFixture {
     bangalore.accept(Command.newBuilder().setAdoptIncarnation(true));
 
     assertThat(listFlags(bangalore, number)).containsExactly("ci");
+  }
+
+  @Test
+  void flagsMergeThatArrivesInASnapshot() {
+    int number = mergeWithoutFailure();
+    bangalore.deliverTo(frankfurt);
+
+    bangalore.accept(
+        Command.newBuilder()
+            .setInstallSnapshot(
+                ProjectSnapshots.readChunk(
+                        frankfurt.view(), frankfurt.view().log().getApplied(), null, 1 << 20)
+                    .toBuilder()
+                    .setMayRespond(true)));
+    bangalore.deliverTo(frankfurt);
+
+    assertThat(listFlags(frankfurt, number)).containsExactly("ci");
   }
 
   @Test

@@ -26,7 +26,10 @@ class RequiredStatusesTest extends TwoSiteFixture {
     "'', bot=SUCCESS ben=FAILURE, reports failure from ben",
     "'', bot=FAILURE bot=SUCCESS, ''",
     "'', bot=FAILURE chen=SUCCESS, ''",
-    "'', asha=FAILURE asha=SUCCESS, ''",
+    "'', bot=SUCCESS asha=FAILURE asha=SUCCESS, ''",
+    "'', asha=FAILURE asha=SUCCESS, is missing (the success from asha)",
+    "'', ben=SUCCESS, is missing (the success from ben)",
+    "ben, ben=SUCCESS, ''",
     "bot, chen=SUCCESS, is missing from bot",
     "bot, bot=FAILURE chen=SUCCESS, reports failure from bot",
     "bot, bot=SUCCESS chen=FAILURE, ''",
@@ -50,10 +53,13 @@ class RequiredStatusesTest extends TwoSiteFixture {
         frankfurt
             .apply(
                 buildMerge(
-                    frankfurt, number, merge -> merge.getTallyBuilder().addPusherLogins("ben")))
+                    frankfurt,
+                    number,
+                    merge -> merge.getTallyBuilder().addContributorLogins("ben")))
             .getRefusal()
             .getMessage();
 
-    assertThat(message.replaceFirst(".*the required status ci ", "")).isEqualTo(expectedBlocker);
+    assertThat(message.replaceAll(".*the required status ci | counts only if[^)]*", ""))
+        .isEqualTo(expectedBlocker);
   }
 }

@@ -10,8 +10,8 @@ import dev.legate.server.diff.BoundedDiff;
 import dev.legate.server.diff.DiffService;
 import dev.legate.server.git.RefFormat;
 import dev.legate.server.merge.threeway.BlameDiff;
+import dev.legate.server.review.CommitGraph;
 import dev.legate.server.review.NewCommits;
-import dev.legate.server.review.RevisionRanges;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.AbstractList;
@@ -238,7 +238,7 @@ public final class BrowseService {
       walk.setRetainBody(false);
       RevCommit baseCommit = walk.parseCommit(base);
       RevCommit headCommit = walk.parseCommit(head);
-      List<ObjectId> mergeBases = RevisionRanges.listMergeBases(walk, head, base);
+      List<ObjectId> mergeBases = CommitGraph.listMergeBases(walk, head, base);
       int behindCount = NewCommits.listCommits(walk, baseCommit, List.of(headCommit)).size();
       List<RevCommit> ahead = NewCommits.listCommits(walk, headCommit, List.of(baseCommit));
       List<CommitInfo> commits = new ArrayList<>();

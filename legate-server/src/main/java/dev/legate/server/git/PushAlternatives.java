@@ -6,7 +6,7 @@ import dev.legate.core.proto.RefState;
 import dev.legate.core.proto.RefUpdate;
 import dev.legate.core.proto.Refusal;
 import dev.legate.core.ref.RefNames;
-import dev.legate.server.review.RevisionRanges;
+import dev.legate.server.review.CommitGraph;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -99,7 +99,7 @@ record PushAlternatives(
 
   boolean isFastForward(RefState ref, RefUpdate update) {
     try (ObjectReader reader = readers.get()) {
-      return RevisionRanges.isAncestor(
+      return CommitGraph.isAncestor(
           reader, ObjectId.fromString(ref.getObjectId()), ObjectId.fromString(update.getNewId()));
     } catch (IOException e) {
       throw new UncheckedIOException(e);

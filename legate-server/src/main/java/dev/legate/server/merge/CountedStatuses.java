@@ -2,11 +2,13 @@ package dev.legate.server.merge;
 
 import dev.legate.core.proto.CommitStatus;
 import dev.legate.core.proto.Review;
+import dev.legate.core.proto.RevisionFacts;
 import dev.legate.core.review.MergeRules;
 import dev.legate.core.review.Reviews;
 import dev.legate.core.status.RequiredStatuses;
 import dev.legate.server.review.ReviewSnapshot;
 import java.util.List;
+import java.util.Set;
 
 /** Lists the statuses of a review's commit as the merge rules count them. */
 public final class CountedStatuses {
@@ -20,7 +22,13 @@ public final class CountedStatuses {
             && MergeRules.getEffectiveRule(snapshot.project(), review).getRequiredStatusesCount()
                 > 0
         ? RequiredStatuses.listByContext(
-            snapshot.reviews(), review, Contributions.listPusherLogins(snapshot, review))
+            snapshot.reviews(),
+            review,
+            Set.copyOf(
+                snapshot
+                    .<RevisionFacts>runTransientStep(
+                        _ -> snapshot.getFacts(review, review.getCurrentRevision()))
+                    .getContributorLoginsList()))
         : snapshot.reviews().listLatestStatuses(commitId);
   }
 }

@@ -7,9 +7,12 @@ import dev.legate.core.proto.Revision;
 import dev.legate.core.proto.WriteStamp;
 import dev.legate.core.ref.RefNames;
 import dev.legate.core.review.Reviews;
-import dev.legate.server.review.NewCommits;
+import dev.legate.server.review.CommitGraph;
 import dev.legate.server.review.ReviewSnapshot;
+import dev.legate.server.review.RevisionAnalyzer;
+import dev.legate.server.review.RevisionChange;
 import dev.legate.server.review.RevisionRanges;
+import dev.legate.storage.WritableQuarantine;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -18,6 +21,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import org.eclipse.jgit.lib.ObjectId;
+import org.eclipse.jgit.lib.ObjectReader;
 import org.eclipse.jgit.lib.PersonIdent;
 import org.eclipse.jgit.revwalk.RevCommit;
 import org.eclipse.jgit.revwalk.RevWalk;
@@ -48,6 +52,8 @@ final class DirectMerges {
             .getRecordDirectMergeBuilder()
             .setRevision(review.getCurrentRevision().getNumber())
             .setBaseId(snapshot.runTransientStep(_ -> findBaseId(snapshot, review, update)))
+            .setHasPostdatedCommit(
+                snapshot.runTransientStep(_ -> hasPostdatedCommit(snapshot, update)))
             .setOldTargetId(update.getOldId())
             .setNewTargetId(update.getNewId());
         commands.put(review, command);
@@ -64,17 +70,14 @@ final class DirectMerges {
       return reviews;
     }
     try (RevWalk walk = new RevWalk(snapshot.reader())) {
-      walk.setRetainBody(false);
-      RevCommit oldTip = walk.parseCommit(ObjectId.fromString(update.getOldId()));
-      RevCommit newTip = walk.parseCommit(ObjectId.fromString(update.getNewId()));
-      for (RevCommit commit : NewCommits.listCommits(walk, newTip, List.of(oldTip))) {
+      for (RevCommit commit : listNewCommits(walk, update)) {
         for (Review review : snapshot.reviews().listByHead(commit.name())) {
           if ((Reviews.isOpen(review) || wasDeletedWithUpdate(review, update))
               && review.getTargetBranch().equals(branch)
               && Reviews.getHeadId(review).equals(commit.name())
               && (wasUploadedWithUpdate(snapshot, review, update)
                   || !wasUploadedEmpty(snapshot, review, commit))
-              && RevisionRanges.isAncestor(snapshot.reader(), commit, tipId)) {
+              && CommitGraph.isAncestor(snapshot.reader(), commit, tipId)) {
             reviews.add(review);
           }
         }
@@ -85,12 +88,26 @@ final class DirectMerges {
 
   private static String findBaseId(ReviewSnapshot snapshot, Review review, RefHistoryEntry update)
       throws IOException {
-    List<ObjectId> bases =
-        RevisionRanges.listMergeBases(
-            snapshot.reader(),
-            ObjectId.fromString(Reviews.getHeadId(review)),
-            ObjectId.fromString(update.getOldId()));
-    return bases.isEmpty() ? "" : bases.getFirst().name();
+    ObjectId head = ObjectId.fromString(Reviews.getHeadId(review));
+    ObjectId oldTip = ObjectId.fromString(update.getOldId());
+    return new RevisionChange(CommitGraph.listMergeBases(snapshot.reader(), head, oldTip), head)
+        .formatBaseId();
+  }
+
+  private static boolean hasPostdatedCommit(ReviewSnapshot snapshot, RefHistoryEntry update)
+      throws IOException {
+    try (RevWalk walk = new RevWalk(snapshot.reader())) {
+      return RevisionAnalyzer.hasPostdatedCommit(
+          listNewCommits(walk, update), update.getTimeMillis());
+    }
+  }
+
+  private static List<RevCommit> listNewCommits(RevWalk walk, RefHistoryEntry update)
+      throws IOException {
+    return CommitGraph.listHeaders(
+        walk,
+        ObjectId.fromString(update.getNewId()),
+        List.of(ObjectId.fromString(update.getOldId())));
   }
 
   /** A deletion can precede this search, and also the other refs of the same push. */
@@ -102,7 +119,8 @@ final class DirectMerges {
 
   /**
    * Such a revision records the target's new tip, although the target lacked it before. It counts
-   * if it brings the previous head or a copy of it, as a rebase does and a reset does not.
+   * if it brings the previous head, a rewritten commit of it or its change, as a rebase, a
+   * rewording and a squash do and a reset does not.
    */
   private static boolean wasUploadedWithUpdate(
       ReviewSnapshot snapshot, Review review, RefHistoryEntry update) throws IOException {
@@ -112,12 +130,15 @@ final class DirectMerges {
         || created.getSequence() != update.getSequence()) {
       return false;
     }
-    String previousId =
-        snapshot.reviews().getRevision(review, Math.max(1, current.getNumber() - 1)).getHeadId();
+    Revision earlier = snapshot.reviews().getRevision(review, Math.max(1, current.getNumber() - 1));
+    String previousId = earlier.getHeadId();
     if (!hasCommit(snapshot, previousId)) {
       return false;
     }
-    try (RevWalk walk = new RevWalk(snapshot.reader())) {
+    try (WritableQuarantine scratch = snapshot.objects().newQuarantine();
+        ObjectReader reader = scratch.newReader();
+        RevWalk walk = new RevWalk(reader)) {
+      TreeMerger merger = new TreeMerger(reader, scratch.inserter());
       RevCommit previous = walk.parseCommit(ObjectId.fromString(previousId));
       PersonIdent author = previous.getAuthorIdent();
       String message = previous.getFullMessage();
@@ -125,13 +146,25 @@ final class DirectMerges {
       walk.markUninteresting(walk.parseCommit(ObjectId.fromString(update.getOldId())));
       for (RevCommit commit = walk.next(); commit != null; commit = walk.next()) {
         if (Objects.equals(commit.getAuthorIdent(), author)
-            && commit.getFullMessage().equals(message)) {
+            && (commit.getFullMessage().equals(message)
+                || merger.isReplay(
+                    RevisionChange.ofCommit(previous), RevisionChange.ofCommit(commit)))) {
           return true;
         }
         commit.disposeBody();
       }
-      return false;
+      Optional<RevisionChange> change =
+          RevisionRanges.findEarlierChange(snapshot, review, earlier, "");
+      return change.isPresent()
+          && containsChange(merger, current.getHeadId(), change.get())
+          && !containsChange(merger, update.getOldId(), change.get());
     }
+  }
+
+  private static boolean containsChange(TreeMerger merger, String commitId, RevisionChange change)
+      throws IOException {
+    ObjectId commit = ObjectId.fromString(commitId);
+    return merger.isReplay(change, new RevisionChange(List.of(commit), commit));
   }
 
   /** Resetting a source branch to a commit of its target merges nothing. */
@@ -139,10 +172,10 @@ final class DirectMerges {
       throws IOException {
     String tipId = review.getCurrentRevision().getTargetTipId();
     return hasCommit(snapshot, tipId)
-        && RevisionRanges.isAncestor(snapshot.reader(), headId, ObjectId.fromString(tipId));
+        && CommitGraph.isAncestor(snapshot.reader(), headId, ObjectId.fromString(tipId));
   }
 
   private static boolean hasCommit(ReviewSnapshot snapshot, String id) throws IOException {
-    return !id.isEmpty() && snapshot.reader().has(ObjectId.fromString(id));
+    return CommitGraph.isPresent(snapshot.reader(), id);
   }
 }

@@ -7,24 +7,29 @@ import dev.legate.core.proto.MergeMethod;
 import dev.legate.core.proto.MergeOptions;
 import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.proto.Review;
+import dev.legate.core.review.MergeBlocker;
 import dev.legate.core.review.ReviewStack;
 import dev.legate.core.review.Reviews;
+import dev.legate.server.review.CommitGraph;
+import dev.legate.server.review.FactsPredictor;
 import dev.legate.server.review.ReviewSnapshot;
 import dev.legate.server.review.ReviewUsers;
-import dev.legate.server.review.RevisionRanges;
 import dev.legate.storage.WritableQuarantine;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
 import org.eclipse.jgit.lib.ObjectId;
+import org.eclipse.jgit.lib.ObjectReader;
 import org.eclipse.jgit.lib.PersonIdent;
 
 /** Adds a revision that includes the current tip of a review's target. */
 final class HeadUpdater {
   private final ReviewUsers users;
+  private final MergeChecker checker;
 
-  HeadUpdater(ReviewUsers users) {
+  HeadUpdater(ReviewUsers users, MergeChecker checker) {
+    this.checker = checker;
     this.users = users;
   }
 
@@ -42,6 +47,11 @@ final class HeadUpdater {
     Review review = snapshot.reviews().getReview(command.getReview().getNumber());
     Reviews.requireExpectedRevision(review, options);
     ObjectId targetId = requireNewTargetTip(snapshot, review);
+    // A rebase would rewrite the dropped commits, after which nothing identifies them.
+    Optional<MergeBlocker> lostBase = checker.findLostBaseBlocker(snapshot, review);
+    if (lostBase.isPresent()) {
+      throw new RefusedException(Code.INVALID, lostBase.get().message());
+    }
     PersonIdent committer = users.createIdentity(command.getActor().getUserId());
     try (WritableQuarantine quarantine = snapshot.objects().newQuarantine();
         MergeBuilder builder =
@@ -57,6 +67,9 @@ final class HeadUpdater {
           .setOldHeadId(Reviews.getHeadId(review))
           .setNewHeadId(headId.name())
           .setNewParentId(Reviews.isSingleCommit(review) ? targetId.name() : "");
+      try (ObjectReader reader = quarantine.newReader()) {
+        FactsPredictor.addFacts(snapshot.project(), reader, command);
+      }
       return executor.apply(command.setObjects(quarantine.payload(List.of(headId))));
     } catch (MergeConflictException e) {
       throw new RefusedException(Code.INVALID, e.toBlocker().message());
@@ -72,7 +85,7 @@ final class HeadUpdater {
     }
     Optional<ObjectId> tip = snapshot.findBranchTip(review.getTargetBranch());
     if (tip.isEmpty()
-        || RevisionRanges.isAncestor(
+        || CommitGraph.isAncestor(
             snapshot.reader(), tip.get(), ObjectId.fromString(Reviews.getHeadId(review)))) {
       throw new RefusedException(
           Code.INVALID,

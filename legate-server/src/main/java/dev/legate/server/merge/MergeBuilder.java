@@ -4,17 +4,15 @@ import dev.legate.core.RefusedException;
 import dev.legate.core.proto.MergeOptions;
 import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.proto.Review;
-import dev.legate.core.proto.Revision;
 import dev.legate.core.review.ReviewLimits;
 import dev.legate.core.review.Reviews;
 import dev.legate.server.browse.CommitInfo;
-import dev.legate.server.diff.CommitRange;
 import dev.legate.server.diff.DiffService;
-import dev.legate.server.review.ChangedPaths;
-import dev.legate.server.review.CopiedParents;
+import dev.legate.server.review.CommitGraph;
 import dev.legate.server.review.RawCommit;
 import dev.legate.server.review.ReviewSnapshot;
-import dev.legate.server.review.RevisionRanges;
+import dev.legate.server.review.RevisionChange;
+import dev.legate.server.review.TargetAncestry;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -39,10 +37,7 @@ final class MergeBuilder implements AutoCloseable {
   private final RevCommit target;
   private final RevCommit head;
 
-  /** Has a {@code parent_id} if the review covers only the commits after that one. */
-  private final Revision revision;
-
-  private final CopiedParents.Ancestry ancestry;
+  private final TargetAncestry ancestry;
 
   MergeBuilder(ReviewSnapshot snapshot, ObjectInserter inserter, Review review, ObjectId targetId)
       throws IOException {
@@ -54,12 +49,7 @@ final class MergeBuilder implements AutoCloseable {
     this.target = walk.parseCommit(targetId);
     this.head = walk.parseCommit(ObjectId.fromString(Reviews.getHeadId(review)));
     // In a merge queue or a stack, targetId is not the tip of the target branch.
-    this.revision =
-        snapshot.excludeCopiedParents(
-            reader,
-            review,
-            review.getCurrentRevision().toBuilder().setTargetTipId(targetId.name()).build());
-    this.ancestry = snapshot.getAncestry(reader, review, revision);
+    this.ancestry = snapshot.computeAncestry(reader, review, review.getCurrentRevision(), targetId);
   }
 
   /** Returns the tree that the target has after the merge, by any method. */
@@ -67,24 +57,22 @@ final class MergeBuilder implements AutoCloseable {
     if (hasUnreviewedParent()) {
       return merger.applyChange(head.getParent(0), head, target);
     }
-    return ancestry.mergeBases().isEmpty()
+    return ancestry.rewrittenIds().isEmpty()
         ? merger.mergeCommits(target, head)
-        : merger.mergeWithBases(target, head, ancestry.mergeBases());
+        : merger.mergeWithBases(target, head, ancestry.change().bases());
   }
 
   /**
-   * Throws unless {@code treeId} is the target plus the diff from {@code base} that reviewers see.
-   * A head that has merged other commits of the target can revert them without a trace in that
-   * diff.
+   * Throws unless {@code treeId} is the target plus {@code shown}, the diff that reviewers see. A
+   * single merge commit can revert commits of the target without a trace in that diff.
    */
-  void requireReviewedContent(ObjectId treeId, ObjectId base)
+  void requireReviewedContent(ObjectId treeId, RevisionChange shown)
       throws IOException, MergeConflictException {
-    boolean hasOtherBase =
-        (Reviews.isSingleCommit(review) && head.getParentCount() > 1)
-            || RevisionRanges.listMergeBases(reader, head, target).size() > 1
-            || ancestry.mergeBases().size() > 1
-            || hasOtherCopiedParent(base);
-    if (hasOtherBase && !showsMergedChange(base) && !isReplayResult(treeId, base)) {
+    boolean usedShownBase =
+        shown.equals(ancestry.change())
+            && shown.bases().size() <= 1
+            && (!Reviews.isSingleCommit(review) || head.getParentCount() <= 1);
+    if (!usedShownBase && !isReplayResult(treeId, shown)) {
       throw new MergeConflictException(
           "merging would not give the reviewed content; rebase onto the target", List.of());
     }
@@ -146,43 +134,16 @@ final class MergeBuilder implements AutoCloseable {
         && !isInTarget(head.getParent(0));
   }
 
-  /** Returns whether the branch starts with commits of which the target has copies. */
-  private boolean hasCopiedParent() throws IOException {
-    return !Reviews.isSingleCommit(review)
-        && !revision.getParentId().isEmpty()
-        && !isInTarget(ObjectId.fromString(revision.getParentId()));
-  }
-
-  /** Returns whether the merge and the diff from {@code base} exclude different copied commits. */
-  private boolean hasOtherCopiedParent(ObjectId base) throws IOException {
-    return hasCopiedParent()
-        ? !revision.getParentId().equals(base.name())
-        : !Reviews.isSingleCommit(review) && !isInTarget(base);
-  }
-
-  /**
-   * Returns whether the diff from the copied parent {@code base} has each file's merged change. Its
-   * other files came from the target, and the merge leaves them unchanged.
-   */
-  private boolean showsMergedChange(ObjectId base) throws IOException, MergeConflictException {
-    if (ancestry.diffBase().filter(base::equals).isEmpty()) {
-      return false;
-    }
-    ObjectId virtualBase = merger.buildVirtualBase(target, ancestry.mergeBases());
-    return !ChangedPaths.hasCommonPath(
-        reader, new CommitRange(base, virtualBase), new CommitRange(virtualBase, head));
-  }
-
-  private boolean isReplayResult(ObjectId treeId, ObjectId base) throws IOException {
+  private boolean isReplayResult(ObjectId treeId, RevisionChange change) throws IOException {
     try {
-      return merger.applyChange(base, head, target).equals(treeId);
+      return merger.replayChange(change, target).equals(treeId);
     } catch (MergeConflictException e) {
       return false;
     }
   }
 
   private boolean isInTarget(ObjectId commitId) throws IOException {
-    return RevisionRanges.isAncestor(reader, commitId, target);
+    return CommitGraph.isAncestor(reader, commitId, target);
   }
 
   private ObjectId insertMerge(
@@ -244,7 +205,7 @@ final class MergeBuilder implements AutoCloseable {
   private List<RevCommit> listCommits() throws IOException {
     return Reviews.isSingleCommit(review)
         ? List.of(head)
-        : RevisionRanges.listCommits(reader, revision, ancestry.supersededIds());
+        : CommitGraph.listCommits(reader, head, ancestry.listExcludedIds());
   }
 
   /** Copies {@code commit} with another tree and another first parent. */

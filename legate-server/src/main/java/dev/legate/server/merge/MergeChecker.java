@@ -2,6 +2,7 @@ package dev.legate.server.merge;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import com.google.common.collect.Lists;
 import dev.legate.core.proto.Project;
 import dev.legate.core.proto.ProtectionRule;
 import dev.legate.core.proto.Refusal;
@@ -9,6 +10,7 @@ import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.proto.Review;
 import dev.legate.core.proto.ReviewUser;
 import dev.legate.core.proto.Revision;
+import dev.legate.core.proto.RevisionFacts;
 import dev.legate.core.proto.Verdict;
 import dev.legate.core.proto.VoteTally;
 import dev.legate.core.review.MergeBlocker;
@@ -20,10 +22,12 @@ import dev.legate.federation.Federation;
 import dev.legate.server.diff.CommitRange;
 import dev.legate.server.diff.DiffService;
 import dev.legate.server.merge.MergeCheck.CountedVote;
-import dev.legate.server.review.CopiedParents;
+import dev.legate.server.review.CommitGraph;
 import dev.legate.server.review.ReviewSnapshot;
 import dev.legate.server.review.ReviewUsers;
+import dev.legate.server.review.RevisionChange;
 import dev.legate.server.review.RevisionRanges;
+import dev.legate.server.review.TargetAncestry;
 import dev.legate.storage.WritableQuarantine;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -41,8 +45,8 @@ public final class MergeChecker {
 
   private record TrialKey(
       ObjectId targetId,
-      CommitRange range,
-      CopiedParents.Ancestry ancestry,
+      RevisionChange shown,
+      TargetAncestry ancestry,
       boolean singleCommit,
       boolean codeOwners) {}
 
@@ -133,10 +137,12 @@ public final class MergeChecker {
         VoteTally.newBuilder()
             .addAllApprovers(approvers)
             .addAllObjectors(listVoters(votes, Verdict.REQUEST_CHANGES))
-            .addAllPusherLogins(
+            .addAllContributorLogins(
                 rule.getRequiredStatusesCount() == 0
-                    ? Set.of()
-                    : Contributions.listPusherLogins(snapshot, review))
+                    ? List.of()
+                    : snapshot
+                        .getFacts(review, review.getCurrentRevision())
+                        .getContributorLoginsList())
             .setCodeOwnersChecked(rule.getRequireCodeOwners())
             .addAllCodeOwnerProblems(listOwnerProblems(project, trial.owners(), approvers))
             .build();
@@ -190,7 +196,7 @@ public final class MergeChecker {
 
   /** Returns the base of the review's current change, or the empty string if it has none. */
   String getBaseId(ReviewSnapshot snapshot, Review review) throws IOException {
-    return ranges.getRange(snapshot, review, review.getCurrentRevision()).formatBaseId();
+    return ranges.getBaseId(snapshot, review, review.getCurrentRevision());
   }
 
   /** Returns the refusal for a merge that needs an unreachable site. */
@@ -251,7 +257,7 @@ public final class MergeChecker {
         Stream.concat(Stream.of(parent), snapshot.reviews().listDuplicates(parent).stream())
             .anyMatch(other -> other.getState() == Review.State.MERGED);
     if (merged
-        || RevisionRanges.isAncestor(
+        || CommitGraph.isAncestor(
             snapshot.reader(), ObjectId.fromString(revision.getParentId()), targetId)) {
       return Optional.empty();
     }
@@ -263,26 +269,26 @@ public final class MergeChecker {
   }
 
   /** A merge must not bring back commits that a force push removed from the target. */
-  private Optional<MergeBlocker> findLostBaseBlocker(ReviewSnapshot snapshot, Review review)
+  Optional<MergeBlocker> findLostBaseBlocker(ReviewSnapshot snapshot, Review review)
       throws IOException {
-    String uploadTipId = review.getCurrentRevision().getTargetTipId();
-    if (!Reviews.isSingleCommit(review)
-        && !snapshot.reader().has(ObjectId.fromString(uploadTipId))) {
+    Revision revision = review.getCurrentRevision();
+    RevisionFacts facts = snapshot.getFacts(review, revision);
+    if (facts.getBaseUnavailable()) {
       return Optional.of(
           new MergeBlocker(
               Kind.STALE,
-              "the base of this revision is unknown, because commit %.7s of %s was removed; rebase onto the target, or push any new revision"
-                  .formatted(uploadTipId, review.getTargetBranch())));
+              "the base of this revision is unknown, because commit %.7s of %s was removed; rebase onto the target with --force-rebase"
+                  .formatted(revision.getTargetTipId(), review.getTargetBranch())));
     }
-    CommitRange uploaded = ranges.getEarlierRange(snapshot, review.getCurrentRevision(), "");
-    if (!ranges.hasLostBase(snapshot, review, uploaded)) {
-      return Optional.empty();
-    }
-    return Optional.of(
-        new MergeBlocker(
-            Kind.STALE,
-            "%s no longer contains %.7s, on which this revision is based; rebase onto the target"
-                .formatted(review.getTargetBranch(), uploaded.formatBaseId())));
+    List<String> formerIds = new ArrayList<>(facts.getLostBaseIdsList());
+    formerIds.addAll(RevisionChange.splitBaseId(facts.getBaseId()));
+    return ranges
+        .findLostCommit(snapshot, review, Lists.transform(formerIds, ObjectId::fromString))
+        .map(lostId ->
+            new MergeBlocker(
+                Kind.STALE,
+                "%s no longer contains %.7s, on which this revision is based; rebase onto the target without that commit"
+                    .formatted(review.getTargetBranch(), lostId.name())));
   }
 
   private Trial getTrial(
@@ -306,13 +312,14 @@ public final class MergeChecker {
       ObjectId targetId,
       ProtectionRule rule)
       throws IOException {
-    CommitRange range = ranges.getRange(snapshot, review, review.getCurrentRevision());
-    Revision revision =
-        review.getCurrentRevision().toBuilder().setTargetTipId(targetId.name()).build();
+    Revision revision = review.getCurrentRevision();
+    boolean isTip = snapshot.findBranchTip(review.getTargetBranch()).equals(Optional.of(targetId));
     return new TrialKey(
         targetId,
-        range,
-        snapshot.getAncestry(reader, review, revision),
+        ranges.findChange(snapshot, review, revision).orElseThrow(),
+        isTip
+            ? ranges.getAncestry(snapshot, review, revision, targetId)
+            : snapshot.computeAncestry(reader, review, revision, targetId),
         Reviews.isSingleCommit(review),
         rule.getRequireCodeOwners());
   }
@@ -329,9 +336,8 @@ public final class MergeChecker {
           new MergeBuilder(snapshot, scratch.inserter(), review, key.targetId())) {
         treeId = builder.buildTree();
         behind = !builder.isHeadTree(treeId);
-        ObjectId base = key.range().base();
-        if (base != null) {
-          builder.requireReviewedContent(treeId, base);
+        if (!key.shown().bases().isEmpty()) {
+          builder.requireReviewedContent(treeId, key.shown());
         }
         // A merge follows the target's renames, to paths that the review's diff does not show.
         if (key.codeOwners()) {
@@ -343,7 +349,10 @@ public final class MergeChecker {
       if (!key.codeOwners()) {
         return new Trial(conflict, OwnerRequirements.NONE, behind);
       }
-      changedPaths.addAll(diffs.listChangedPaths(snapshot.reader(), key.range()));
+      Optional<CommitRange> range = ranges.findRange(snapshot, review, review.getCurrentRevision());
+      if (range.isPresent()) {
+        changedPaths.addAll(diffs.listChangedPaths(snapshot.reader(), range.get()));
+      }
       return new Trial(
           conflict, OwnerRequirements.find(reader, key.targetId(), treeId, changedPaths), behind);
     }

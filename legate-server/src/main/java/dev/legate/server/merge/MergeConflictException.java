@@ -6,7 +6,7 @@ import dev.legate.core.review.MergeBlocker;
 import java.util.List;
 
 /** Two changes cannot be combined. The message is shown to users. */
-final class MergeConflictException extends Exception {
+public final class MergeConflictException extends Exception {
   private static final long serialVersionUID = 1L;
   private static final int MAX_LISTED_PATH_COUNT = 10;
 

@@ -74,7 +74,7 @@ public final class MergeService {
     this.checker = checker;
     this.executor = executor;
     this.voteMigration = voteMigration;
-    this.headUpdater = new HeadUpdater(users);
+    this.headUpdater = new HeadUpdater(users, checker);
     this.meters = meters;
   }
 
@@ -376,7 +376,9 @@ public final class MergeService {
 
   /** Lets the user merge the next review of a stack at once, without {@link TargetWorker}. */
   private void retargetStackedReviews(ReviewSnapshot snapshot, Review merged) {
-    TargetWorker.listRetargetCommands(snapshot.reviews(), merged.getSourceBranch())
+    snapshot
+        .runTransientStep(
+            _ -> TargetWorker.listRetargetCommands(snapshot, merged.getSourceBranch()))
         .forEach((stacked, command) -> {
           try {
             requireAccepted(

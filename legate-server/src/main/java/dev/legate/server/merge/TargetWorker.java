@@ -15,6 +15,7 @@ import dev.legate.core.review.Reviews;
 import dev.legate.core.review.TargetSuccessors;
 import dev.legate.core.stream.LoggedRecord;
 import dev.legate.federation.Federation;
+import dev.legate.server.review.FactsPredictor;
 import dev.legate.server.review.ReviewSnapshot;
 import dev.legate.server.review.ReviewStore;
 import dev.legate.storage.admission.Admission;
@@ -85,14 +86,15 @@ public final class TargetWorker implements AutoCloseable {
   }
 
   /** Returns the commands that move the reviews of {@code branch} to its successor. */
-  static Map<Review, Command.Builder> listRetargetCommands(ReviewView reviews, String branch) {
-    TargetSuccessors successors = new TargetSuccessors(reviews);
+  static Map<Review, Command.Builder> listRetargetCommands(ReviewSnapshot snapshot, String branch)
+      throws IOException {
+    TargetSuccessors successors = new TargetSuccessors(snapshot.reviews());
     Map<Review, Command.Builder> commands = new LinkedHashMap<>();
     for (Review review : successors.listOutdatedReviews(branch)) {
       Command.Builder command =
           Command.newBuilder().setActor(successors.findSuccessor(review).orElseThrow().actor());
       command.getReviewBuilder().setNumber(review.getNumber()).setFollowTarget(true);
-      commands.put(review, command);
+      commands.put(review, FactsPredictor.addFacts(snapshot.project(), snapshot.reader(), command));
     }
     return commands;
   }
@@ -193,8 +195,7 @@ public final class TargetWorker implements AutoCloseable {
     if (snapshot.project().isClosed()) {
       return List.of();
     }
-    Map<Review, Command.Builder> commands =
-        listRetargetCommands(snapshot.reviews(), target.branch());
+    Map<Review, Command.Builder> commands = listRetargetCommands(snapshot, target.branch());
     commands.putAll(DirectMerges.listCommands(snapshot, target.branch(), firstVersion));
     commands.forEach((review, command) -> {
       if (!review.hasLoan() && snapshot.reviews().getOwner(review).equals(federation.site())) {

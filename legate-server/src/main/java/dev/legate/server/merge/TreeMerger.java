@@ -1,15 +1,19 @@
 package dev.legate.server.merge;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.legate.server.diff.CommitRange;
 import dev.legate.server.merge.threeway.DiffVariant;
 import dev.legate.server.merge.threeway.MergeLimitException;
 import dev.legate.server.merge.threeway.ThreeWayMerge;
-import dev.legate.server.review.RevisionRanges;
+import dev.legate.server.review.CommitGraph;
+import dev.legate.server.review.RevisionChange;
 import java.io.IOException;
 import java.time.Instant;
 import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Optional;
+import org.eclipse.jgit.errors.MissingObjectException;
 import org.eclipse.jgit.lib.CommitBuilder;
 import org.eclipse.jgit.lib.ObjectId;
 import org.eclipse.jgit.lib.ObjectInserter;
@@ -19,13 +23,21 @@ import org.eclipse.jgit.lib.TreeFormatter;
 import org.eclipse.jgit.revwalk.RevWalk;
 
 /** Merges the trees of commits in memory. {@code reader} must see what {@code inserter} writes. */
-record TreeMerger(ObjectReader reader, ObjectInserter inserter) {
+public record TreeMerger(ObjectReader reader, ObjectInserter inserter) {
   private static final int MAX_BASE_MERGE_COUNT = 200;
   private static final PersonIdent VIRTUAL_BASE_AUTHOR =
       new PersonIdent("Legate", "", Instant.EPOCH, ZoneOffset.UTC);
 
   private interface VariantMerge {
     ObjectId mergeTrees(DiffVariant variant) throws IOException, MergeConflictException;
+  }
+
+  /**
+   * Returns a merger that only hashes its results, for objects that are not stored yet. A merge
+   * that reads such a result throws {@link MissingObjectException}.
+   */
+  public static TreeMerger withoutStorage(ObjectReader reader) {
+    return new TreeMerger(reader, new HashingInserter(reader));
   }
 
   /** Returns the tree that merging the commit {@code head} into {@code target} gives. */
@@ -63,11 +75,16 @@ record TreeMerger(ObjectReader reader, ObjectInserter inserter) {
     }
   }
 
-  /** Returns the virtual base with which {@link #mergeWithBases} merges into {@code target}. */
-  ObjectId buildVirtualBase(ObjectId target, List<ObjectId> bases)
-      throws IOException, MergeConflictException {
-    return mergeBases(
-        bases, new Operation(target, new DiffVariant(/* refinesShiftedEdits= */ true)));
+  /** Returns {@code change} with one base, which is a new virtual commit if it has several. */
+  public CommitRange resolveBase(RevisionChange change) throws IOException, MergeConflictException {
+    List<ObjectId> bases = change.bases();
+    if (bases.size() <= 1) {
+      return new CommitRange(bases.isEmpty() ? null : bases.getFirst(), change.head());
+    }
+    // The attributes come from a base, so that the result does not depend on the target.
+    Operation operation =
+        new Operation(bases.getFirst(), new DiffVariant(/* refinesShiftedEdits= */ true));
+    return new CommitRange(mergeBases(bases, operation), change.head());
   }
 
   /** Merges {@code head} into {@code target} as if {@code bases} were their merge bases. */
@@ -82,7 +99,7 @@ record TreeMerger(ObjectReader reader, ObjectInserter inserter) {
   }
 
   /** Returns the tree of {@code onto} with the change from {@code base} to {@code head} applied. */
-  ObjectId applyChange(ObjectId base, ObjectId head, ObjectId onto)
+  public ObjectId applyChange(ObjectId base, ObjectId head, ObjectId onto)
       throws IOException, MergeConflictException {
     if (readTreeId(base).equals(readTreeId(onto))) {
       return readTreeId(head);
@@ -94,13 +111,25 @@ record TreeMerger(ObjectReader reader, ObjectInserter inserter) {
   }
 
   /** Returns whether {@code original} on the base of {@code copy} gives the files of its head. */
-  boolean isReplay(CommitRange original, CommitRange copy)
+  public boolean isReplay(RevisionChange original, RevisionChange copy) throws IOException {
+    if (original.bases().isEmpty() || copy.bases().isEmpty()) {
+      return false;
+    }
+    if (original.bases().equals(copy.bases())) {
+      return readTreeId(original.head()).equals(readTreeId(copy.head()));
+    }
+    try {
+      return replayChange(original, requireNonNull(resolveBase(copy).base()))
+          .equals(readTreeId(copy.head()));
+    } catch (MergeConflictException _) {
+      return false;
+    }
+  }
+
+  /** Returns the tree of {@code onto} with {@code change} applied, which must have a base. */
+  ObjectId replayChange(RevisionChange change, ObjectId onto)
       throws IOException, MergeConflictException {
-    ObjectId originalBase = original.base();
-    ObjectId copyBase = copy.base();
-    return originalBase != null
-        && copyBase != null
-        && applyChange(originalBase, original.head(), copyBase).equals(readTreeId(copy.head()));
+    return applyChange(requireNonNull(resolveBase(change).base()), change.head(), onto);
   }
 
   /** Users run old and new versions of Git, so a result must be that of both. */
@@ -164,7 +193,7 @@ record TreeMerger(ObjectReader reader, ObjectInserter inserter) {
     Optional<ObjectId> findBase(RevWalk history, ObjectId first, ObjectId second, int depth)
         throws IOException, MergeConflictException {
       history.reset();
-      return combineAll(history, RevisionRanges.listMergeBases(history, first, second), depth);
+      return combineAll(history, CommitGraph.listMergeBases(history, first, second), depth);
     }
 
     Optional<ObjectId> combineAll(RevWalk history, List<ObjectId> bases, int depth)

@@ -4,26 +4,28 @@ import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.legate.core.proto.Project;
 import dev.legate.core.proto.Review;
+import dev.legate.core.proto.ReviewUser;
 import dev.legate.core.proto.Revision;
 import dev.legate.core.proto.Verdict;
 import dev.legate.core.proto.Vote;
-import dev.legate.core.review.BranchLifetime;
 import dev.legate.core.review.MergeRules;
-import dev.legate.core.review.ReviewView;
+import dev.legate.core.review.ReviewBranches;
 import dev.legate.core.review.Reviews;
 import dev.legate.server.auth.Permission;
-import dev.legate.server.diff.CommitRange;
 import dev.legate.server.merge.MergeCheck.CountedVote;
 import dev.legate.server.merge.MergeCheck.Validity;
 import dev.legate.server.review.ChangedPaths;
+import dev.legate.server.review.CommitGraph;
 import dev.legate.server.review.ReviewSnapshot;
 import dev.legate.server.review.ReviewUsers;
+import dev.legate.server.review.RevisionChange;
 import dev.legate.server.review.RevisionRanges;
+import dev.legate.server.review.TargetAncestry;
 import dev.legate.storage.WritableQuarantine;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import org.eclipse.jgit.lib.ObjectId;
 import org.eclipse.jgit.lib.ObjectReader;
 
@@ -31,25 +33,20 @@ import org.eclipse.jgit.lib.ObjectReader;
 final class VoteCounter {
   private static final int CACHE_SIZE = 20_000;
 
-  private record RangePair(CommitRange approved, CommitRange current) {}
+  private record ChangePair(RevisionChange approved, RevisionChange current) {}
 
-  /** The review's copied parents affect a result, and change only with its revisions. */
-  private record CacheKey(long projectId, int number, int revisionCount, RangePair pair) {}
-
-  private interface TreeCheck {
-    boolean test(TreeMerger merger) throws IOException, MergeConflictException;
-  }
+  /** The review's parents affect a result, and change only with its revisions. */
+  private record CacheKey(long projectId, int number, int revisionCount, ChangePair pair) {}
 
   private final ReviewUsers users;
   private final RevisionRanges ranges;
-  private final Contributions contributions;
+
   private final Cache<CacheKey, Boolean> sameChanges =
       Caffeine.newBuilder().maximumSize(CACHE_SIZE).build();
 
   VoteCounter(ReviewUsers users, RevisionRanges ranges) {
     this.users = users;
     this.ranges = ranges;
-    this.contributions = new Contributions(ranges);
   }
 
   List<CountedVote> countVotes(ReviewSnapshot snapshot, Project project, Review review)
@@ -70,7 +67,7 @@ final class VoteCounter {
       return Validity.CURRENT;
     }
     if (!MergeRules.getEffectiveRule(snapshot.project(), review).getAllowContributorApprovals()
-        && contributions.isContributor(snapshot, review, vote.getUser())) {
+        && isContributor(snapshot, review, vote.getUser())) {
       return Validity.CONTRIBUTOR;
     }
     Revision current = review.getCurrentRevision();
@@ -79,40 +76,60 @@ final class VoteCounter {
     if (approved == null || !hasSameDestination(snapshot, review, approved, current)) {
       return Validity.OUTDATED;
     }
-    RangePair pair =
-        new RangePair(
-            ranges.getEarlierRange(snapshot, approved, vote.getBaseId()),
-            ranges.getRange(snapshot, review, current));
-    boolean sameRevision = vote.getRevision() == current.getNumber();
-    if (sameRevision && ranges.hasLostBase(snapshot, review, pair.approved())) {
-      return Validity.OUTDATED;
+    Optional<ChangePair> pair =
+        toPair(
+            RevisionRanges.findEarlierChange(snapshot, review, approved, vote.getBaseId()),
+            ranges.findChange(snapshot, review, current));
+    if (approved.getNumber() != current.getNumber()) {
+      return pair.isPresent() && isSameChange(snapshot, review, pair.get())
+          ? Validity.CARRIED_OVER
+          : Validity.OUTDATED;
     }
-    // The diff of one revision changes when the target gains some of its commits.
-    if (sameRevision
-        && (pair.approved().equals(pair.current()) || review.getState() == Review.State.CLOSED)) {
-      return Validity.CURRENT;
+    if (pair.isEmpty()) {
+      return Reviews.isOpen(review) ? Validity.OUTDATED : Validity.CURRENT;
     }
-    if (!isSameChange(snapshot, review, approved, pair)) {
-      return Validity.OUTDATED;
-    }
-    return sameRevision ? Validity.CURRENT : Validity.CARRIED_OVER;
+    // The diff of an open review changes when its target gains or drops some of its commits.
+    boolean holds =
+        pair.get().approved().equals(pair.get().current())
+            || review.getState() == Review.State.CLOSED
+            || (ranges.findLostCommit(snapshot, review, pair.get().approved().bases()).isEmpty()
+                && isSameChange(snapshot, review, pair.get()));
+    return holds ? Validity.CURRENT : Validity.OUTDATED;
+  }
+
+  private static boolean isContributor(ReviewSnapshot snapshot, Review review, ReviewUser user)
+      throws IOException {
+    // Code on such a branch has had its own review, and a whole team has merged into it.
+    boolean hasReviewedSource =
+        Reviews.followsBranch(review)
+            && snapshot.project().listProtectionRules(Reviews.getSourceRef(review)).stream()
+                .anyMatch(rule ->
+                    rule.getRequiredApprovals() > 0 && !rule.getAllowContributorApprovals());
+    return !hasReviewedSource
+        && snapshot
+            .getFacts(review, review.getCurrentRevision())
+            .getContributorLoginsList()
+            .contains(user.getLogin());
+  }
+
+  private static Optional<ChangePair> toPair(
+      Optional<RevisionChange> approved, Optional<RevisionChange> current) {
+    return approved.flatMap(first -> current.map(second -> new ChangePair(first, second)));
   }
 
   /** Returns whether an approval of {@code approved} holds for {@code later}, whoever gave it. */
   boolean carriesOver(ReviewSnapshot snapshot, Review review, Revision approved, Revision later)
       throws IOException {
+    Optional<ChangePair> pair =
+        toPair(
+            ranges.findChange(snapshot, review, approved),
+            ranges.findChange(snapshot, review, later));
     return hasSameDestination(snapshot, review, approved, later)
-        && isSameChange(
-            snapshot,
-            review,
-            approved,
-            new RangePair(
-                ranges.getRange(snapshot, review, approved),
-                ranges.getRange(snapshot, review, later)));
+        && pair.isPresent()
+        && isSameChange(snapshot, review, pair.get());
   }
 
-  private boolean isSameChange(
-      ReviewSnapshot snapshot, Review review, Revision approved, RangePair pair)
+  private boolean isSameChange(ReviewSnapshot snapshot, Review review, ChangePair pair)
       throws IOException {
     CacheKey key =
         new CacheKey(
@@ -123,7 +140,8 @@ final class VoteCounter {
     Boolean same = sameChanges.getIfPresent(key);
     if (same == null) {
       same =
-          isTrivialRebase(snapshot, pair) || isRebaseOfRemainder(snapshot, review, approved, pair);
+          isReplay(snapshot, pair.approved(), pair.current())
+              || isRebaseOfRemainder(snapshot, review, pair);
       sameChanges.put(key, same);
     }
     return same;
@@ -132,12 +150,12 @@ final class VoteCounter {
   /** An approval holds for its target, and for the branch into which that target was merged. */
   private boolean hasSameDestination(
       ReviewSnapshot snapshot, Review review, Revision approved, Revision current) {
-    ReviewView reviews = snapshot.reviews();
     return approved.getNumber() == current.getNumber()
-        || BranchLifetime.ofTarget(reviews, review, approved)
-            .reachesBranch(
-                BranchLifetime.ofTarget(reviews, review, current),
-                approved.getTargetTipId(),
+        || new ReviewBranches(snapshot.reviews())
+            .reachesTarget(
+                review,
+                approved,
+                current,
                 (merged, commitId) ->
                     containsCommit(snapshot, merged, commitId)
                         || snapshot.runTransientStep(
@@ -150,12 +168,17 @@ final class VoteCounter {
     for (Revision revision : snapshot.reviews().listRevisions(merged.getNumber())) {
       if (revision.getHeadId().equals(headId)
           && snapshot.reader().has(ObjectId.fromString(headId))) {
-        RangePair pair =
-            new RangePair(
-                ranges.getRange(snapshot, merged, revision),
-                ranges.getRange(snapshot, merged, merged.getCurrentRevision()));
-        return ChangedPaths.hasCommonPath(snapshot.reader(), pair.approved(), pair.current())
-            || isTrivialRebase(snapshot, pair);
+        Revision last = merged.getCurrentRevision();
+        Optional<ChangePair> pair =
+            toPair(
+                ranges.findChange(snapshot, merged, revision),
+                ranges.findChange(snapshot, merged, last));
+        return pair.isPresent()
+            && (ChangedPaths.hasCommonPath(
+                    snapshot.reader(),
+                    ranges.getAnchorRange(snapshot, merged, revision),
+                    ranges.getAnchorRange(snapshot, merged, last))
+                || isReplay(snapshot, pair.get().approved(), pair.get().current()));
       }
     }
     return false;
@@ -168,16 +191,19 @@ final class VoteCounter {
     return snapshot.runTransientStep(_ ->
         snapshot.reader().has(id)
             && snapshot.reader().has(headId)
-            && RevisionRanges.isAncestor(snapshot.reader(), id, headId));
+            && CommitGraph.isAncestor(snapshot.reader(), id, headId));
   }
 
   /**
    * Replays the approved change on the current base and compares trees. Equal patch IDs would not
    * do: they also match when a hunk has moved to another part of the file with the same context.
    */
-  private static boolean isTrivialRebase(ReviewSnapshot snapshot, RangePair pair)
-      throws IOException {
-    return runTreeCheck(snapshot, merger -> merger.isReplay(pair.approved(), pair.current()));
+  private static boolean isReplay(
+      ReviewSnapshot snapshot, RevisionChange approved, RevisionChange current) throws IOException {
+    try (WritableQuarantine scratch = snapshot.objects().newQuarantine();
+        ObjectReader reader = scratch.newReader()) {
+      return new TreeMerger(reader, scratch.inserter()).isReplay(approved, current);
+    }
   }
 
   /**
@@ -185,40 +211,17 @@ final class VoteCounter {
    * replays. Replays it on its head's merge base instead, and the remainder on the current base.
    */
   private static boolean isRebaseOfRemainder(
-      ReviewSnapshot snapshot, Review review, Revision approved, RangePair pair)
-      throws IOException {
-    ObjectId currentBase = pair.current().base();
-    if (currentBase == null) {
-      return false;
-    }
-    ObjectId headId = pair.approved().head();
-    Revision onCurrentBase = approved.toBuilder().setTargetTipId(currentBase.name()).build();
-    List<ObjectId> copiedBases =
-        snapshot.getAncestry(snapshot.reader(), review, onCurrentBase).mergeBases();
-    List<ObjectId> bases =
-        copiedBases.isEmpty()
-            ? RevisionRanges.listMergeBases(snapshot.reader(), headId, currentBase)
-            : copiedBases;
-    if (bases.isEmpty() || bases.equals(Collections.singletonList(pair.approved().base()))) {
-      return false;
-    }
-    return runTreeCheck(
-        snapshot,
-        merger -> {
-          CommitRange remainder =
-              new CommitRange(merger.buildVirtualBase(currentBase, bases), headId);
-          return merger.isReplay(pair.approved(), remainder)
-              && merger.isReplay(remainder, pair.current());
-        });
-  }
-
-  /** Returns the result of {@code check}, or false after a conflict. It stores no objects. */
-  private static boolean runTreeCheck(ReviewSnapshot snapshot, TreeCheck check) throws IOException {
-    try (WritableQuarantine scratch = snapshot.objects().newQuarantine();
-        ObjectReader reader = scratch.newReader()) {
-      return check.test(new TreeMerger(reader, scratch.inserter()));
-    } catch (MergeConflictException e) {
-      return false;
-    }
+      ReviewSnapshot snapshot, Review review, ChangePair pair) throws IOException {
+    RevisionChange remainder =
+        TargetAncestry.compute(
+                snapshot.reviews(),
+                snapshot.reader(),
+                snapshot.getFacts(review, review.getCurrentRevision()).getParentReviewsList(),
+                pair.approved().head(),
+                pair.current().bases())
+            .change();
+    return !remainder.equals(pair.approved())
+        && isReplay(snapshot, pair.approved(), remainder)
+        && isReplay(snapshot, remainder, pair.current());
   }
 }

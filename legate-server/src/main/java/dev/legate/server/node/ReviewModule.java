@@ -30,6 +30,7 @@ import dev.legate.server.pulls.VoteRoutes;
 import dev.legate.server.purge.PurgeList;
 import dev.legate.server.purge.PurgeRoutes;
 import dev.legate.server.purge.PurgeWorker;
+import dev.legate.server.review.FactsPublisher;
 import dev.legate.server.review.QueuedVoteMigration;
 import dev.legate.server.review.ReviewServices;
 import dev.legate.server.review.ReviewStore;
@@ -50,6 +51,7 @@ public final class ReviewModule implements AutoCloseable {
   private final AutoMergeWorker autoMergeWorker;
   private final TargetWorker targetWorker;
   private final QueuedVoteMigration voteMigration;
+  private final FactsPublisher factsPublisher;
   private final PurgeWorker purgeWorker;
   private final PurgeRoutes purgeRoutes;
   private final SearchIndexer indexer;
@@ -104,6 +106,7 @@ public final class ReviewModule implements AutoCloseable {
             scheduler,
             meters);
     targetWorker = new TargetWorker(cluster, federation, store, admission, scheduler, meters);
+    factsPublisher = new FactsPublisher(cluster, federation, store, admission, scheduler, meters);
     PurgeList purges = new PurgeList(catalog.catalog());
     purgeWorker = new PurgeWorker(cluster, federation, purges, admission, scheduler, meters);
     purgeRoutes = new PurgeRoutes(cluster, federation, catalog.catalog(), purges);
@@ -172,6 +175,7 @@ public final class ReviewModule implements AutoCloseable {
     autoMergeWorker.start();
     targetWorker.start();
     voteMigration.start();
+    factsPublisher.start();
     purgeWorker.start();
     indexer.start();
   }
@@ -181,6 +185,7 @@ public final class ReviewModule implements AutoCloseable {
     autoMergeWorker.close();
     targetWorker.close();
     voteMigration.close();
+    factsPublisher.close();
     purgeWorker.close();
     indexer.close();
   }

@@ -72,13 +72,15 @@ final class CommentJson {
             context
                 .services()
                 .ranges()
-                .getEarlierRange(context.snapshot(), original, anchor.getBaseId()),
+                .getAnchorRange(context.snapshot(), review, original, anchor.getBaseId()),
             anchor.getPath());
     OptionalInt originalPosition = originalPatch.findPosition(anchor.getSide(), anchor.getLine());
     OptionalInt position =
         location.outdated()
             ? originalPosition
-            : getPatch(context.getRange(review, latest), location.path())
+            : getPatch(
+                    context.services().ranges().getAnchorRange(context.snapshot(), review, latest),
+                    location.path())
                 .findPosition(anchor.getSide(), location.line());
     ObjectNode object =
         renderPullFields(comment, links.getApiUrl() + "/pulls/comments/" + comment.getId())

@@ -73,8 +73,7 @@ final class PullJson {
 
   /** Renders a single pull request. Unlike GitHub's, its {@code mergeable} is never pending. */
   ObjectNode renderDetail(Review review) throws IOException {
-    Revision revision = review.getCurrentRevision();
-    TreeDiff diff = context.diffRevision(review, revision);
+
     boolean merged = review.getState() == Review.State.MERGED;
     ObjectNode pull =
         renderSummary(review)
@@ -82,14 +81,8 @@ final class PullJson {
             .put("maintainer_can_modify", false)
             .put(
                 "review_comments",
-                context.reviews().getActivity(review.getNumber()).getInlineCommentCount())
-            .put("commits", RevisionRanges.listCommits(context.snapshot(), review).size())
-            .put("additions", diff.additions())
-            .put("deletions", diff.deletions())
-            .put("changed_files", diff.fileCount());
-    if (diff.hasUncountedLines()) {
-      pull.put("truncated", true);
-    }
+                context.reviews().getActivity(review.getNumber()).getInlineCommentCount());
+    putSize(pull, review);
     pull.set("merged_by", merged ? links.renderUser(review.getClosedBy()) : null);
     if (!Reviews.isOpen(review)) {
       return pull.putNull("mergeable").put("mergeable_state", "unknown");
@@ -97,6 +90,23 @@ final class PullJson {
     MergeCheck check = context.checkMerge(review);
     return pull.put("mergeable", GitHubStates.isMergeable(check))
         .put("mergeable_state", GitHubStates.getMergeState(check));
+  }
+
+  /** The counts are null if the change is unavailable. */
+  private void putSize(ObjectNode pull, Review review) throws IOException {
+    Revision revision = review.getCurrentRevision();
+    if (context.services().ranges().findRange(context.snapshot(), review, revision).isEmpty()) {
+      List.of("commits", "additions", "deletions", "changed_files").forEach(pull::putNull);
+      return;
+    }
+    TreeDiff diff = context.diffRevision(review, revision);
+    pull.put("commits", RevisionRanges.listCommits(context.snapshot(), review).size())
+        .put("additions", diff.additions())
+        .put("deletions", diff.deletions())
+        .put("changed_files", diff.fileCount());
+    if (diff.hasUncountedLines()) {
+      pull.put("truncated", true);
+    }
   }
 
   ArrayNode renderRequestedReviewers(Review review) {

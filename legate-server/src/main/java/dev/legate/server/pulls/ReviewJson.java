@@ -17,6 +17,7 @@ import dev.legate.core.proto.ReviewDraft;
 import dev.legate.core.proto.ReviewEvent;
 import dev.legate.core.proto.ReviewUser;
 import dev.legate.core.proto.Revision;
+import dev.legate.core.proto.RevisionFacts;
 import dev.legate.core.proto.Verdict;
 import dev.legate.core.proto.WriteStamp;
 import dev.legate.core.review.CommentThread;
@@ -24,10 +25,10 @@ import dev.legate.core.review.ReviewView;
 import dev.legate.core.review.Reviews;
 import dev.legate.server.http.Json;
 import dev.legate.server.merge.MergeCheck;
+import dev.legate.server.review.RevisionChange;
 import dev.legate.server.review.ThreadLocation;
 import java.io.IOException;
 import java.util.List;
-import org.eclipse.jgit.lib.ObjectId;
 
 /** Renders what GitHub's API has no name for: revisions, stacks, threads, drafts and ownership. */
 final class ReviewJson {
@@ -97,13 +98,22 @@ final class ReviewJson {
   }
 
   ObjectNode renderRevision(int number, Revision revision) throws IOException {
-    ObjectId base = context.getRange(context.reviews().getReview(number), revision).base();
-    return renderStamp(revision.getUploader(), revision.getCreated())
-        .put("revision", revision.getNumber())
-        .put("ref", Reviews.formatRevisionRef(number, revision.getNumber()))
-        .put("head_sha", revision.getHeadId())
-        .put("base_sha", base == null ? null : base.name())
-        .put("target", revision.getTargetBranch());
+    Review review = reviews.getReview(number);
+    RevisionFacts facts = context.snapshot().getFacts(review, revision);
+    List<String> baseIds =
+        RevisionChange.splitBaseId(
+            context.services().ranges().getBaseId(context.snapshot(), review, revision));
+    ObjectNode json =
+        renderStamp(revision.getUploader(), revision.getCreated())
+            .put("revision", revision.getNumber())
+            .put("ref", Reviews.formatRevisionRef(number, revision.getNumber()))
+            .put("head_sha", revision.getHeadId())
+            .put("base_sha", baseIds.isEmpty() ? null : baseIds.getFirst())
+            .put("target", revision.getTargetBranch())
+            .put("kind", formatEnum(facts.getKind()));
+    baseIds.forEach(json.putArray("base_shas")::add);
+    facts.getContributorLoginsList().forEach(json.putArray("contributors")::add);
+    return json;
   }
 
   ObjectNode renderEvent(ReviewEvent event) {

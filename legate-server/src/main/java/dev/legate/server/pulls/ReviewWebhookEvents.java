@@ -77,6 +77,7 @@ public final class ReviewWebhookEvents implements WebhookEvent.Source {
           AUTO_MERGE,
           QUEUE_ENTRY,
           PURGED_REVISION,
+          COMPLETED_REVISION,
           MERGE_PREVIEW_ID,
           RELEASE,
           ASSET,

@@ -2,7 +2,7 @@ package dev.legate.server.pulls;
 
 import dev.legate.core.proto.Review;
 import dev.legate.core.proto.Revision;
-import dev.legate.core.review.BranchLifetime;
+import dev.legate.core.review.ReviewBranches;
 import dev.legate.server.http.HttpError;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
@@ -44,7 +44,7 @@ record VotedRevisions(RenderContext context, Review review) {
     for (Revision earlier : context.reviews().listRevisions(review.getNumber())) {
       if (earlier.getNumber() < latest.getNumber()
           && earlier.getHeadId().equals(latest.getHeadId())
-          && !traceTarget(earlier).isSameBranch(traceTarget(latest))
+          && !new ReviewBranches(context.reviews()).hasSameTarget(review, earlier, latest)
           && !context.mergeChecker().carriesOver(context.snapshot(), review, earlier, latest)) {
         return earlier.getNumber();
       }
@@ -66,9 +66,5 @@ record VotedRevisions(RenderContext context, Review review) {
                 number,
                 context.reviews().getRevision(review, ambiguousNumber).getTargetBranch(),
                 latest.getTargetBranch()));
-  }
-
-  private BranchLifetime traceTarget(Revision revision) {
-    return BranchLifetime.ofTarget(context.reviews(), review, revision);
   }
 }

@@ -50,7 +50,7 @@ public final class CommentAnchors {
     // A draft keeps the base on which it was written.
     String baseId =
         anchor.getBaseId().isEmpty() ? getBaseId(snapshot, review, revision) : anchor.getBaseId();
-    CommitRange range = ranges.getEarlierRange(snapshot, revision, baseId);
+    CommitRange range = ranges.getAnchorRange(snapshot, review, revision, baseId);
     Optional<Integer> lineCount = countLines(reader, range, anchor.getPath(), anchor.getSide());
     if (lineCount.isEmpty() && anchor.getLine() == 0) {
       lineCount = countLines(reader, range, anchor.getPath(), Side.OLD);
@@ -77,7 +77,7 @@ public final class CommentAnchors {
 
   /** Returns the base to which a new comment or vote on {@code revision} refers. */
   String getBaseId(ReviewSnapshot snapshot, Review review, Revision revision) throws IOException {
-    return ranges.getRange(snapshot, review, revision).formatBaseId();
+    return ranges.getBaseId(snapshot, review, revision);
   }
 
   /** Returns the base that {@code revision} had while its target was at {@code targetTipId}. */
@@ -90,11 +90,11 @@ public final class CommentAnchors {
       throw new RefusedException(Code.CONFLICT, "the target has changed; reload the page");
     }
     Review review = snapshot.reviews().getReview(number);
-    Revision shown =
-        snapshot.reviews().getRevision(review, revision).toBuilder()
-            .setTargetTipId(targetTipId)
-            .build();
-    return ranges.getRange(reader, snapshot.excludeCopiedParents(review, shown)).formatBaseId();
+    Revision shown = snapshot.reviews().getRevision(review, revision);
+    return ranges
+        .getAncestry(snapshot, review, shown, ObjectId.fromString(targetTipId))
+        .change()
+        .formatBaseId();
   }
 
   /** Returns the position of {@code anchor} in {@code revision}, following edits and renames. */
@@ -102,11 +102,12 @@ public final class CommentAnchors {
       ReviewSnapshot snapshot, Review review, CommentAnchor anchor, Revision revision)
       throws IOException {
     CommitRange source =
-        ranges.getEarlierRange(
+        ranges.getAnchorRange(
             snapshot,
+            review,
             snapshot.reviews().getRevision(review, anchor.getRevision()),
             anchor.getBaseId());
-    CommitRange target = ranges.getRange(snapshot, review, revision);
+    CommitRange target = ranges.getAnchorRange(snapshot, review, revision);
     if (source.equals(target)) {
       return toLocation(anchor, false);
     }

@@ -1,5 +1,6 @@
 package dev.legate.server.review;
 
+import com.google.common.collect.Comparators;
 import com.google.common.collect.Lists;
 import dev.legate.cluster.concurrent.Deadline;
 import dev.legate.core.RefusedException;
@@ -8,12 +9,13 @@ import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.proto.Review;
 import dev.legate.core.review.ReviewView;
 import dev.legate.core.review.Reviews;
+import dev.legate.server.browse.CommitInfo;
 import dev.legate.storage.pack.ReaderMemory;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -27,6 +29,9 @@ import org.eclipse.jgit.revwalk.RevWalk;
 /** Finds the reviews that contain a commit, and the one whose merge created it. */
 public final class CommitReviews {
   private static final Duration TIMEOUT = Duration.ofSeconds(20);
+
+  /** Exceeds the skew up to which {@link RevisionAnalyzer} does not mark a commit as postdated. */
+  private static final Duration MAX_CLOCK_SKEW = Duration.ofDays(7);
 
   private final ReviewSnapshot snapshot;
   private final RevWalk walk;
@@ -70,19 +75,26 @@ public final class CommitReviews {
     return List.copyOf(numbers);
   }
 
-  /** Returns the reviews that have changed since the commit was made. */
-  private List<Integer> listCandidateNumbers() throws IOException {
+  /** Returns the reviews that changed after the commit's date, and those with a later commit. */
+  private Set<Integer> listCandidateNumbers() {
     ReviewView reviews = snapshot.reviews();
-    CommitTimes times =
-        new CommitTimes(snapshot.reader(), commit, id -> !reviews.listByHead(id).isEmpty());
-    List<Integer> numbers = new ArrayList<>();
+    // An archived project may have reviews of an earlier format, whose facts it cannot store.
+    Instant minTime =
+        snapshot.project().isClosed()
+            ? Instant.EPOCH
+            : Comparators.min(CommitInfo.from(commit).committer().time(), Instant.now())
+                .minus(MAX_CLOCK_SKEW);
+    Set<Integer> numbers =
+        new LinkedHashSet<>(Lists.transform(reviews.listPostdated(), Review::getNumber));
     reviews.scanByUpdateTime(
         ScanOrder.DESCENDING,
         review -> {
-          times.recordMerge(review);
           long updateMillis = reviews.getActivity(review.getNumber()).getUpdatedAtMillis();
-          return !Instant.ofEpochMilli(updateMillis).isBefore(times.getLowerBound())
-              && numbers.add(review.getNumber());
+          boolean recent = !Instant.ofEpochMilli(updateMillis).isBefore(minTime);
+          if (recent) {
+            numbers.add(review.getNumber());
+          }
+          return recent;
         });
     return numbers;
   }
@@ -96,7 +108,7 @@ public final class CommitReviews {
     return firstTip.isPresent()
         ? firstTip.get().equals(review.getMergeCommitId())
         : !Reviews.isSingleCommit(review)
-            && RevisionRanges.listCommits(snapshot, review).contains(commit);
+            && RevisionRanges.findCommits(snapshot, review).orElse(List.of()).contains(commit);
   }
 
   /**

@@ -3,6 +3,7 @@ package dev.legate.server.review;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.legate.core.RefusedException;
 import dev.legate.core.proto.Attention;
+import dev.legate.core.proto.Command;
 import dev.legate.core.proto.CommandResult;
 import dev.legate.core.proto.CreateReview;
 import dev.legate.core.proto.Refusal.Code;
@@ -63,7 +64,12 @@ public final class ReviewService {
                   CreateReview.newBuilder()
                       .setSourceBranch(sourceBranch)
                       .setProperties(defaults.mergeFrom(properties));
-              return store.execute(access, ReviewCommand.newBuilder().setCreate(create), requestId);
+              Command.Builder command =
+                  access
+                      .newCommand(requestId)
+                      .setReview(ReviewCommand.newBuilder().setCreate(create));
+              return store.execute(
+                  access, FactsPredictor.addFacts(snapshot.project(), snapshot.reader(), command));
             });
     return store.readResult(
         access.projectId(),
@@ -77,7 +83,17 @@ public final class ReviewService {
     if (edit.getDismissedSummaryId() != 0) {
       access.require(Permission.ADMIN);
     }
-    store.execute(access, ReviewCommand.newBuilder().setNumber(number).setEdit(edit), requestId);
+
+    Command.Builder command =
+        access
+            .newCommand(requestId)
+            .setReview(ReviewCommand.newBuilder().setNumber(number).setEdit(edit));
+    if (edit.hasTargetBranch() || (edit.hasClosed() && !edit.getClosed())) {
+      store.read(
+          access.projectId(),
+          snapshot -> FactsPredictor.addFacts(snapshot.project(), snapshot.reader(), command));
+    }
+    store.execute(access, command);
     if (edit.getDismissedSummaryId() != 0) {
       delivery.awaitTargetOwner(access.projectId(), number, "the dismissal");
     }
@@ -100,7 +116,7 @@ public final class ReviewService {
   private static UploadedCommit readNewTip(
       ReviewSnapshot snapshot, String sourceBranch, String targetBranch) throws IOException {
     ObjectId sourceTip = requireBranch(snapshot, "source", sourceBranch);
-    if (RevisionRanges.isAncestor(
+    if (CommitGraph.isAncestor(
         snapshot.reader(), sourceTip, requireBranch(snapshot, "target", targetBranch))) {
       throw new RefusedException(
           Code.INVALID, "%s has no commits that %s lacks".formatted(sourceBranch, targetBranch));

@@ -4,13 +4,23 @@ import dev.legate.cluster.ProjectHandle;
 import dev.legate.core.ProjectView;
 import dev.legate.core.proto.Review;
 import dev.legate.core.proto.Revision;
+import dev.legate.core.proto.RevisionFacts;
 import dev.legate.core.ref.RefNames;
 import dev.legate.core.review.ReviewView;
+import dev.legate.server.diff.CommitRange;
+import dev.legate.server.merge.MergeConflictException;
+import dev.legate.server.merge.TreeMerger;
 import dev.legate.storage.ProjectObjects;
+import dev.legate.storage.WritableQuarantine;
 import dev.legate.storage.admission.WorkingSet;
 import dev.legate.storage.pack.ReaderMemory;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import org.eclipse.jgit.lib.ObjectId;
 import org.eclipse.jgit.lib.ObjectReader;
@@ -20,14 +30,18 @@ import org.jspecify.annotations.Nullable;
 public final class ReviewSnapshot implements AutoCloseable {
   private final ReviewView reviews;
   private final ProjectObjects objects;
-  private final CopiedParents copiedParents;
+  private final Map<List<Integer>, RevisionFacts> computedFacts = new HashMap<>();
+  private final Map<RevisionChange, CommitRange> resolvedRanges = new HashMap<>();
+
+  /** Has the virtual merge bases, and is never stored. */
+  private @Nullable WritableQuarantine scratch;
+
   private @Nullable ObjectReader reader;
 
   /** Borrows {@code handle}, which the caller closes after this snapshot. */
   public ReviewSnapshot(ProjectHandle handle) {
     this.reviews = new ReviewView(handle.view());
     this.objects = handle.objects();
-    this.copiedParents = new CopiedParents(reviews);
   }
 
   public ReviewView reviews() {
@@ -44,7 +58,7 @@ public final class ReviewSnapshot implements AutoCloseable {
 
   public ObjectReader reader() {
     if (reader == null) {
-      reader = objects.newReader();
+      reader = getScratch().newReader();
     }
     return reader;
   }
@@ -57,30 +71,49 @@ public final class ReviewSnapshot implements AutoCloseable {
         .map(ref -> ObjectId.fromString(ref.getObjectId()));
   }
 
-  /**
-   * Returns {@code revision} of {@code review}. If its target tip has copies of its first commits,
-   * {@code parent_id} is set to the last of these; see {@link CopiedParents}.
-   */
-  public Revision excludeCopiedParents(Review review, Revision revision) throws IOException {
-    return excludeCopiedParents(reader(), review, revision);
+  /** Returns the stored facts of {@code revision}, or those that its owner is about to store. */
+  public RevisionFacts getFacts(Review review, Revision revision) throws IOException {
+    // Each revision's facts follow from those of the previous one.
+    Deque<Revision> pending = new ArrayDeque<>();
+    Revision previous = withKnownFacts(review, revision);
+    while (!previous.hasFacts() && previous.getNumber() > 0) {
+      pending.push(previous);
+      previous = withKnownFacts(review, reviews.getPreviousRevision(review, previous));
+    }
+    for (Revision next : pending) {
+      RevisionFacts facts =
+          new RevisionAnalyzer(reviews, getMerger()).computeFacts(review, previous, next);
+      computedFacts.put(List.of(review.getNumber(), next.getNumber()), facts);
+      previous = next.toBuilder().setFacts(facts).build();
+    }
+    return previous.getFacts();
   }
 
-  /** Reads with {@code objectReader}, for a target tip that may be in a quarantine. */
-  public Revision excludeCopiedParents(ObjectReader objectReader, Review review, Revision revision)
+  /** Reads with {@code objectReader}, because {@code targetId} may be in a quarantine. */
+  public TargetAncestry computeAncestry(
+      ObjectReader objectReader, Review review, Revision revision, ObjectId targetId)
       throws IOException {
-    return getAncestry(objectReader, review, revision)
-        .diffBase()
-        .map(base -> revision.toBuilder().setParentId(base.name()).build())
-        .orElse(revision);
+    if (!revision.getParentId().isEmpty()) {
+      return TargetAncestry.ofSingleCommit(revision);
+    }
+    return TargetAncestry.compute(
+        reviews,
+        objectReader,
+        getFacts(review, revision).getParentReviewsList(),
+        ObjectId.fromString(revision.getHeadId()),
+        List.of(targetId));
   }
 
-  public CopiedParents.Ancestry getAncestry(
-      ObjectReader objectReader, Review review, Revision revision) throws IOException {
-    return copiedParents.getAncestry(
-        objectReader,
-        review,
-        ObjectId.fromString(revision.getHeadId()),
-        ObjectId.fromString(revision.getTargetTipId()));
+  /** Returns commits that {@link #reader} can compare, or empty past the limits of a merge. */
+  Optional<CommitRange> resolveBase(RevisionChange change) throws IOException {
+    try {
+      if (!resolvedRanges.containsKey(change)) {
+        resolvedRanges.put(change, getMerger().resolveBase(change));
+      }
+      return Optional.ofNullable(resolvedRanges.get(change));
+    } catch (MergeConflictException _) {
+      return Optional.empty();
+    }
   }
 
   /** Runs {@code step}, and then releases the memory estimate for what it has read. */
@@ -105,5 +138,24 @@ public final class ReviewSnapshot implements AutoCloseable {
     if (reader != null) {
       reader.close();
     }
+    if (scratch != null) {
+      scratch.close();
+    }
+  }
+
+  private Revision withKnownFacts(Review review, Revision revision) {
+    RevisionFacts facts = computedFacts.get(List.of(review.getNumber(), revision.getNumber()));
+    return facts == null ? revision : revision.toBuilder().setFacts(facts).build();
+  }
+
+  private TreeMerger getMerger() {
+    return new TreeMerger(reader(), getScratch().inserter());
+  }
+
+  private WritableQuarantine getScratch() {
+    if (scratch == null) {
+      scratch = objects.newQuarantine();
+    }
+    return scratch;
   }
 }

@@ -3,8 +3,10 @@ package dev.legate.server.review;
 import com.google.common.base.Ascii;
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Splitter;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.legate.core.ProjectView;
 import dev.legate.core.RefusedException;
+import dev.legate.core.proto.Command;
 import dev.legate.core.proto.RefState;
 import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.proto.ReviewEdit;
@@ -42,8 +44,8 @@ public final class ReviewUploads {
   }
 
   /**
-   * Returns what a ref update that is not a deletion asks of reviews. A plain push returns empty
-   * without reading an object; the state machine still adds a revision to the branch's reviews.
+   * Returns what a ref update that is not a deletion asks of reviews. A plain push to a branch
+   * without reviews returns empty, and reads no object.
    *
    * @param reader reads the pushed objects and the project's store
    * @throws RefusedException if an option, the target or a commit is invalid
@@ -62,7 +64,7 @@ public final class ReviewUploads {
           prepareStack(view, reader, refName, newId, options, pushOptions);
       new RevisionGuard(new ReviewView(view), reader, diffs, access.toActor().getUserId())
           .checkUpload(upload);
-      return Optional.of(upload.build());
+      return Optional.of(addFacts(access, view, reader, refName, newId, upload).build());
     }
     if (!RefNames.isBranch(refName)) {
       return Optional.empty();
@@ -73,6 +75,10 @@ public final class ReviewUploads {
       upload
           .setTargetBranch(access.project().getDefaultBranch())
           .addCommits(UploadedCommits.readTip(reader, newId));
+    }
+    if (upload.getCreate()
+        || !new ReviewView(view).listOpenBySource(RefNames.shortenBranch(refName)).isEmpty()) {
+      addFacts(access, view, reader, refName, newId, upload);
     }
     return Optional.of(upload.build())
         .filter(built -> !built.equals(ReviewUpload.getDefaultInstance()));
@@ -112,6 +118,28 @@ public final class ReviewUploads {
         results.stream()
             .anyMatch(result -> result.getOutcome() == ReviewResult.Outcome.MERGE_PENDING);
     return (mergePending ? Stream.concat(lines, MERGE_PENDING_NOTE.stream()) : lines).toList();
+  }
+
+  /** Predicts the revisions as if the push had only this ref, and passed its checks. */
+  @CanIgnoreReturnValue
+  private static ReviewUpload.Builder addFacts(
+      ProjectAccess access,
+      ProjectView view,
+      ObjectReader reader,
+      String refName,
+      ObjectId newId,
+      ReviewUpload.Builder upload)
+      throws IOException {
+    Command.Builder command = Command.newBuilder().setActor(access.toActor());
+    command
+        .getPushBuilder()
+        .addUpdatesBuilder()
+        .setName(refName)
+        .setOldId(view.refs().getObjectId(refName))
+        .setNewId(newId.name())
+        .setFastForward(true)
+        .setReviewUpload(upload);
+    return upload.addAllPredictedFacts(FactsPredictor.predictFacts(view, reader, command.build()));
   }
 
   private ReviewUpload.Builder prepareStack(

@@ -10,9 +10,7 @@ import dev.legate.core.review.ReviewView;
 import dev.legate.core.review.Reviews;
 import dev.legate.server.diff.CommitRange;
 import dev.legate.server.diff.DiffService;
-import dev.legate.server.diff.OmittedEdits;
-import dev.legate.server.diff.TreeDiff;
-import dev.legate.server.merge.Replays;
+import dev.legate.server.merge.TreeMerger;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -29,8 +27,8 @@ import org.eclipse.jgit.revwalk.RevWalk;
  * new ID, so only its content shows that it is outdated.
  */
 record RevisionGuard(ReviewView reviews, ObjectReader reader, DiffService diffs, long pusherId) {
-  /** An uploaded commit in whose place its review merges, or has merged, {@code headId}. */
-  private record OutdatedCommit(String id, String headId, boolean open) {}
+  /** An uploaded commit in whose place review {@code number} merges, or has merged, a later one. */
+  private record OutdatedCommit(String id, int number) {}
 
   /** Checks the commits of {@code upload}, and adds the heads with which it compared them. */
   void checkUpload(ReviewUpload.Builder upload) throws IOException {
@@ -52,9 +50,9 @@ record RevisionGuard(ReviewView reviews, ObjectReader reader, DiffService diffs,
         if (commit.getId().equals(headId)) {
           uploadedNumbers.add(review.getNumber());
         } else if (commit.getOutdated() || reviews.listByHead(commit.getId()).contains(review)) {
-          outdatedCommits.add(new OutdatedCommit(commit.getId(), headId, Reviews.isOpen(review)));
+          outdatedCommits.add(new OutdatedCommit(commit.getId(), review.getNumber()));
         } else if (Reviews.isOpen(review)) {
-          requireWholeChange(review, commit.getId(), outdatedAncestors);
+          requireCurrentAncestors(review, commit.getId(), outdatedAncestors);
           uploadedNumbers.add(review.getNumber());
         }
       }
@@ -62,75 +60,34 @@ record RevisionGuard(ReviewView reviews, ObjectReader reader, DiffService diffs,
   }
 
   /**
-   * An outdated ancestor does not merge. Refuses {@code commitId} if it has a part of the current
-   * revision only through such an ancestor, because no review would keep that part.
+   * An outdated ancestor does not merge, and its review's later revision may have moved a part of
+   * it to {@code review}. Replacing that review's revision by {@code commitId} would drop the part.
    */
-  private void requireWholeChange(
+  private void requireCurrentAncestors(
       Review review, String commitId, List<OutdatedCommit> outdatedAncestors) throws IOException {
-    String headId = Reviews.getHeadId(review);
-    // A replay follows renames, and the comparison of edits also covers an amended commit.
-    if ((outdatedAncestors.stream().anyMatch(OutdatedCommit::open)
-            && isReplay(headId, commitId)
-            && !isReplay(commitId, headId))
-        || omitsMovedEdit(review.getCurrentRevision(), commitId, outdatedAncestors)) {
-      throw new RefusedException(
-          Code.CONFLICT,
-          "commit %.10s would drop a part of revision %d of review #%d, because a commit below it is outdated; continue from %s"
-              .formatted(
-                  commitId,
-                  review.getCurrentRevision().getNumber(),
-                  review.getNumber(),
-                  Reviews.formatHeadRef(review.getNumber())));
-    }
-  }
-
-  /** Returns whether {@code commitId} lacks an edit that has moved from an ancestor to the head. */
-  private boolean omitsMovedEdit(
-      Revision current, String commitId, List<OutdatedCommit> outdatedAncestors)
-      throws IOException {
-    if (outdatedAncestors.isEmpty()) {
-      return false;
-    }
-    OmittedEdits omitted = compareEdits(current.getHeadId(), commitId);
     for (OutdatedCommit ancestor : outdatedAncestors) {
-      if (omitted.hasCommonEdit(compareEdits(ancestor.id(), ancestor.headId()))
-          && !isBasedOn(current, ancestor.id())) {
-        return true;
+      if (!isBasedOn(review.getCurrentRevision(), ancestor.id())) {
+        throw new RefusedException(
+            Code.CONFLICT,
+            "commit %.10s would drop revision %d of review #%d for a stack in which %.10s is an outdated commit of #%d; continue from %s"
+                .formatted(
+                    commitId,
+                    review.getCurrentRevision().getNumber(),
+                    review.getNumber(),
+                    ancestor.id(),
+                    ancestor.number(),
+                    Reviews.formatHeadRef(review.getNumber())));
       }
     }
-    return false;
   }
 
   /** A revision above {@code commitId}, or directly above its rebase, has none of its edits. */
   private boolean isBasedOn(Revision revision, String commitId) throws IOException {
     String parentId = revision.getParentId();
     return !parentId.isEmpty()
-        && (RevisionRanges.isAncestor(
+        && (CommitGraph.isAncestor(
                 reader, ObjectId.fromString(commitId), ObjectId.fromString(parentId))
             || isSameChange(parentId, commitId));
-  }
-
-  private OmittedEdits compareEdits(String originalId, String replacementId) throws IOException {
-    return new OmittedEdits(reader, diffCommit(originalId), diffCommit(replacementId));
-  }
-
-  private TreeDiff diffCommit(String commitId) throws IOException {
-    try (RevWalk walk = new RevWalk(reader)) {
-      return diffs.diffCommits(reader, toRange(walk.parseCommit(ObjectId.fromString(commitId))));
-    } catch (MissingObjectException _) {
-      return new TreeDiff(List.of(), 0);
-    }
-  }
-
-  private boolean isReplay(String oldId, String newId) throws IOException {
-    try (RevWalk walk = new RevWalk(reader)) {
-      return Replays.isReplay(
-          reader,
-          toRange(walk.parseCommit(ObjectId.fromString(oldId))),
-          toRange(walk.parseCommit(ObjectId.fromString(newId))));
-    } catch (MissingObjectException _) {
-      return false;
-    }
   }
 
   /**
@@ -238,11 +195,16 @@ record RevisionGuard(ReviewView reviews, ObjectReader reader, DiffService diffs,
       return oldCommit.getFullMessage().equals(newCommit.getFullMessage())
           && (diffs.diffRevisions(reader, toRange(oldCommit), toRange(newCommit)).fileCount() == 0
               // The comparison also shows edits that the target has gained.
-              || Replays.isReplay(reader, toRange(oldCommit), toRange(newCommit)));
+              || isReplay(oldCommit, newCommit));
     } catch (MissingObjectException _) {
       // A retired site can have had the only copy of a revision.
       return false;
     }
+  }
+
+  private boolean isReplay(RevCommit original, RevCommit copy) throws IOException {
+    return TreeMerger.withoutStorage(reader)
+        .isReplay(RevisionChange.ofCommit(original), RevisionChange.ofCommit(copy));
   }
 
   private static CommitRange toRange(RevCommit commit) {

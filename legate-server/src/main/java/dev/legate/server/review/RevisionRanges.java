@@ -2,190 +2,196 @@ package dev.legate.server.review;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
-import com.google.common.collect.Iterables;
-import com.google.common.collect.Lists;
+import dev.legate.core.RefusedException;
+import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.proto.Review;
 import dev.legate.core.proto.Revision;
+import dev.legate.core.proto.RevisionFacts;
 import dev.legate.core.review.Reviews;
 import dev.legate.server.diff.CommitRange;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import org.eclipse.jgit.lib.ObjectId;
 import org.eclipse.jgit.lib.ObjectReader;
 import org.eclipse.jgit.revwalk.RevCommit;
-import org.eclipse.jgit.revwalk.RevWalk;
-import org.eclipse.jgit.revwalk.filter.RevFilter;
 
-/** Derives the base of each revision on first use, which keeps history walks off the push path. */
+/**
+ * Returns the change that users see as a revision. That of an open review's current revision is
+ * what a merge would bring now. Any other has a stored base, and so never changes.
+ */
 public final class RevisionRanges {
   private static final int CACHE_SIZE = 20_000;
 
-  private record CacheKey(String headId, String targetTipId) {}
+  private record CacheKey(ObjectId headId, ObjectId targetId) {}
 
-  private final Cache<CacheKey, CommitRange> cache =
+  /** Has only the ancestries of reviews without parents, which depend on nothing but the key. */
+  private final Cache<CacheKey, TargetAncestry> ancestries =
       Caffeine.newBuilder().maximumSize(CACHE_SIZE).build();
 
-  /**
-   * Returns the change that users see as {@code revision}. That of an open review's current
-   * revision follows the target, so it is what a merge would bring.
-   */
+  /** Returns the commits to compare, or refuses if the base is unavailable. */
   public CommitRange getRange(ReviewSnapshot snapshot, Review review, Revision revision)
       throws IOException {
-    return getRange(snapshot.reader(), followTarget(snapshot, review, revision));
+    return findRange(snapshot, review, revision)
+        .orElseThrow(() -> refuseUnavailable(review, revision));
+  }
+
+  public Optional<CommitRange> findRange(ReviewSnapshot snapshot, Review review, Revision revision)
+      throws IOException {
+    Optional<RevisionChange> change = findChange(snapshot, review, revision);
+    return change.isEmpty() ? Optional.empty() : snapshot.resolveBase(change.get());
+  }
+
+  /** Returns the base for a new vote or comment to store, or the empty string. */
+  public String getBaseId(ReviewSnapshot snapshot, Review review, Revision revision)
+      throws IOException {
+    return findChange(snapshot, review, revision).map(RevisionChange::formatBaseId).orElse("");
+  }
+
+  /** Returns empty if the base is unavailable. */
+  public Optional<RevisionChange> findChange(
+      ReviewSnapshot snapshot, Review review, Revision revision) throws IOException {
+    Optional<ObjectId> tipId = findFollowedTip(snapshot, review, revision);
+    return tipId.isPresent()
+        ? Optional.of(getAncestry(snapshot, review, revision, tipId.get()).change())
+        : findStoredChange(snapshot, review, revision);
   }
 
   /** Returns what a comment or vote with {@code baseId} refers to; if it is empty, the upload. */
-  public CommitRange getEarlierRange(ReviewSnapshot snapshot, Revision revision, String baseId)
-      throws IOException {
+  public static Optional<RevisionChange> findEarlierChange(
+      ReviewSnapshot snapshot, Review review, Revision revision, String baseId) throws IOException {
+    RevisionChange change = RevisionChange.parse(baseId, revision.getHeadId());
     // The base of a purged revision can be pruned.
-    return baseId.isEmpty() || !snapshot.reader().has(ObjectId.fromString(baseId))
-        ? getRange(snapshot.reader(), selectTargetTip(snapshot, revision, List.of()))
-        : new CommitRange(ObjectId.fromString(baseId), ObjectId.fromString(revision.getHeadId()));
+    if (!baseId.isEmpty()
+        && CommitGraph.listPresent(snapshot.reader(), RevisionChange.splitBaseId(baseId))
+            .equals(change.bases())) {
+      return Optional.of(change);
+    }
+    RevisionFacts facts = snapshot.getFacts(review, revision);
+    return facts.getBaseUnavailable()
+        ? Optional.empty()
+        : Optional.of(RevisionChange.parse(facts.getBaseId(), revision.getHeadId()));
   }
 
-  /** Returns the change that {@code revision} proposes to the target tip that it names. */
-  public CommitRange getRange(ObjectReader reader, Revision revision) throws IOException {
+  /**
+   * Returns the commits in which a comment or a mark with {@code baseId} counts its lines. Without
+   * a base both are the head, so the result positions comments but must not be shown as a diff.
+   */
+  public CommitRange getAnchorRange(
+      ReviewSnapshot snapshot, Review review, Revision revision, String baseId) throws IOException {
+    Optional<RevisionChange> change = findEarlierChange(snapshot, review, revision, baseId);
     ObjectId head = ObjectId.fromString(revision.getHeadId());
-    if (!revision.getParentId().isEmpty()) {
-      return new CommitRange(ObjectId.fromString(revision.getParentId()), head);
-    }
-    CacheKey key = new CacheKey(revision.getHeadId(), revision.getTargetTipId());
-    CommitRange range = cache.getIfPresent(key);
-    if (range == null) {
-      List<ObjectId> bases = listMergeBases(reader, head, ObjectId.fromString(key.targetTipId()));
-      range = new CommitRange(bases.isEmpty() ? null : bases.getFirst(), head);
-      cache.put(key, range);
-    }
-    return range;
+    Optional<CommitRange> range =
+        change.isEmpty() ? Optional.empty() : snapshot.resolveBase(change.get());
+    return range.orElse(new CommitRange(head, head));
   }
 
-  /** Returns the commits of the review's current change, parents before children. */
+  /** Returns the range in which a new comment on {@code revision} would count its lines. */
+  public CommitRange getAnchorRange(ReviewSnapshot snapshot, Review review, Revision revision)
+      throws IOException {
+    return getAnchorRange(snapshot, review, revision, getBaseId(snapshot, review, revision));
+  }
+
+  /** Returns what {@code revision} proposes to a target whose tip is {@code targetId}. */
+  public TargetAncestry getAncestry(
+      ReviewSnapshot snapshot, Review review, Revision revision, ObjectId targetId)
+      throws IOException {
+    if (!revision.getParentId().isEmpty()
+        || snapshot.getFacts(review, revision).getParentReviewsCount() > 0) {
+      return snapshot.computeAncestry(snapshot.reader(), review, revision, targetId);
+    }
+    CacheKey key = new CacheKey(ObjectId.fromString(revision.getHeadId()), targetId);
+    TargetAncestry ancestry = ancestries.getIfPresent(key);
+    if (ancestry == null) {
+      ancestry = snapshot.computeAncestry(snapshot.reader(), review, revision, targetId);
+      ancestries.put(key, ancestry);
+    }
+    return ancestry;
+  }
+
+  /**
+   * Returns the first of {@code commitIds} that a merge of the open {@code review} would bring
+   * back, because the target has dropped it. They are ancestors of the head.
+   */
+  public Optional<ObjectId> findLostCommit(
+      ReviewSnapshot snapshot, Review review, List<ObjectId> commitIds) throws IOException {
+    Revision revision = review.getCurrentRevision();
+    Optional<ObjectId> tipId = findFollowedTip(snapshot, review, revision);
+    // A review of one commit never brings its parent.
+    if (tipId.isPresent() && !Reviews.isSingleCommit(review)) {
+      TargetAncestry ancestry = getAncestry(snapshot, review, revision, tipId.get());
+      for (ObjectId commitId : commitIds) {
+        if (!ancestry.isInTarget(snapshot.reader(), commitId)) {
+          return Optional.of(commitId);
+        }
+      }
+    }
+    return Optional.empty();
+  }
+
+  /** Returns the commits of the review's current change, parents before children, or refuses. */
   public static List<RevCommit> listCommits(ReviewSnapshot snapshot, Review review)
       throws IOException {
-    Revision revision = followTarget(snapshot, review, review.getCurrentRevision());
-    return listCommits(
-        snapshot.reader(),
-        revision,
-        snapshot.getAncestry(snapshot.reader(), review, revision).supersededIds());
+    return findCommits(snapshot, review)
+        .orElseThrow(() -> refuseUnavailable(review, review.getCurrentRevision()));
   }
 
-  /**
-   * Returns the commits of {@code revision}, parents before children. Each access parses one again,
-   * because all messages together may not fit in memory.
-   *
-   * @param excludedIds further commits whose ancestors are omitted
-   */
-  public static List<RevCommit> listCommits(
-      ObjectReader reader, Revision revision, List<ObjectId> excludedIds) throws IOException {
-    return Lists.transform(
-        listCommitIds(reader, revision, excludedIds), id -> parseCommit(reader, id));
-  }
-
-  private static List<ObjectId> listCommitIds(
-      ObjectReader reader, Revision revision, List<ObjectId> excludedIds) throws IOException {
-    try (RevWalk walk = new RevWalk(reader)) {
-      walk.setRetainBody(false);
-      RevCommit head = walk.parseCommit(ObjectId.fromString(revision.getHeadId()));
-      List<RevCommit> excluded = new ArrayList<>();
-      for (ObjectId id : excludedIds) {
-        excluded.add(walk.parseCommit(id));
+  static Optional<List<RevCommit>> findCommits(ReviewSnapshot snapshot, Review review)
+      throws IOException {
+    Revision revision = review.getCurrentRevision();
+    ObjectReader reader = snapshot.reader();
+    Optional<ObjectId> tipId = findFollowedTip(snapshot, review, revision);
+    List<ObjectId> excludedIds = new ArrayList<>();
+    if (tipId.isPresent()) {
+      excludedIds.addAll(
+          snapshot.computeAncestry(reader, review, revision, tipId.get()).listExcludedIds());
+      excludedIds.add(tipId.get());
+    } else {
+      Optional<RevisionChange> change = findStoredChange(snapshot, review, revision);
+      if (change.isEmpty()) {
+        return Optional.empty();
       }
-      excluded.add(walk.parseCommit(ObjectId.fromString(revision.getTargetTipId())));
-      if (!revision.getParentId().isEmpty()) {
-        excluded.add(walk.parseCommit(ObjectId.fromString(revision.getParentId())));
-      }
-      return List.copyOf(NewCommits.listCommits(walk, head, excluded).reversed());
-    }
-  }
-
-  private static RevCommit parseCommit(ObjectReader reader, ObjectId id) {
-    try (RevWalk walk = new RevWalk(reader)) {
-      return walk.parseCommit(id);
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
-  }
-
-  /**
-   * Returns whether a merge would bring back the base of {@code earlier}, which the target lost.
-   */
-  public boolean hasLostBase(ReviewSnapshot snapshot, Review review, CommitRange earlier)
-      throws IOException {
-    ObjectId base = earlier.base();
-    Optional<ObjectId> tip = snapshot.findBranchTip(review.getTargetBranch());
-    // A review of one commit never brings its parent.
-    return Reviews.isOpen(review)
-        && !Reviews.isSingleCommit(review)
-        && base != null
-        && tip.isPresent()
-        && !earlier.equals(getRange(snapshot, review, review.getCurrentRevision()))
-        && !isAncestor(snapshot.reader(), base, tip.get());
-  }
-
-  /** Returns whether {@code ancestor} is {@code descendant} or reachable from it. */
-  public static boolean isAncestor(ObjectReader reader, ObjectId ancestor, ObjectId descendant)
-      throws IOException {
-    try (RevWalk walk = new RevWalk(reader)) {
-      walk.setRetainBody(false);
-      return walk.isMergedInto(walk.parseCommit(ancestor), walk.parseCommit(descendant));
-    }
-  }
-
-  /**
-   * Returns the best common ancestors: none for unrelated commits, several after criss-cross
-   * merges.
-   */
-  public static List<ObjectId> listMergeBases(ObjectReader reader, ObjectId head, ObjectId target)
-      throws IOException {
-    try (RevWalk walk = new RevWalk(reader)) {
-      walk.setRetainBody(false);
-      return listMergeBases(walk, head, target);
-    }
-  }
-
-  /** Uses a new {@code walk}, which the caller can reset and reuse with its parsed commits. */
-  public static List<ObjectId> listMergeBases(RevWalk walk, ObjectId head, ObjectId target)
-      throws IOException {
-    walk.setRevFilter(RevFilter.MERGE_BASE);
-    walk.markStart(List.of(walk.parseCommit(head), walk.parseCommit(target)));
-    // With equal or skewed commit times, JGit can return an ancestor of a merge base as another.
-    return IndependentCommits.removeAncestors(walk, Lists.newArrayList(walk));
-  }
-
-  /** Returns {@code revision} with the target tip and the parent that delimit its change now. */
-  private static Revision followTarget(ReviewSnapshot snapshot, Review review, Revision revision)
-      throws IOException {
-    String tipId =
-        Reviews.isOpen(review)
-            ? snapshot.project().refs().getObjectId(Reviews.getTargetRef(review))
-            : review.getMergedOntoId();
-    boolean current = revision.getNumber() == review.getCurrentRevision().getNumber();
-    Revision followed =
-        selectTargetTip(
-            snapshot, revision, current ? List.of(tipId, review.getMergedBaseId()) : List.of());
-    Revision own = snapshot.excludeCopiedParents(review, followed);
-    // A push, or a merge of an earlier version, brought the parent's commits too.
-    return current
-            && review.getState() == Review.State.MERGED
-            && !own.getParentId().equals(review.getMergedBaseId())
-        ? followed
-        : own;
-  }
-
-  /** A tip that a force push or a deletion dropped from the target is pruned after a while. */
-  private static Revision selectTargetTip(
-      ReviewSnapshot snapshot, Revision revision, List<String> preferredIds) throws IOException {
-    String currentId =
-        snapshot.findBranchTip(revision.getTargetBranch()).map(ObjectId::name).orElse("");
-    for (String tipId :
-        Iterables.concat(preferredIds, List.of(revision.getTargetTipId(), currentId))) {
-      if (!tipId.isEmpty() && snapshot.reader().has(ObjectId.fromString(tipId))) {
-        return revision.toBuilder().setTargetTipId(tipId).build();
+      excludedIds.addAll(change.get().bases());
+      excludedIds.addAll(
+          CommitGraph.listPresent(
+              reader, snapshot.getFacts(review, revision).getSupersededIdsList()));
+      // The other parents of a single merge commit can be in the target too.
+      if (Reviews.isSingleCommit(review)) {
+        excludedIds.addAll(
+            CommitGraph.listPresent(
+                reader, List.of(revision.getTargetTipId(), review.getMergedOntoId())));
       }
     }
-    return revision.toBuilder().setTargetTipId(revision.getHeadId()).build();
+    return Optional.of(
+        CommitGraph.listCommits(reader, ObjectId.fromString(revision.getHeadId()), excludedIds));
+  }
+
+  private static Optional<RevisionChange> findStoredChange(
+      ReviewSnapshot snapshot, Review review, Revision revision) throws IOException {
+    boolean merged = isCurrent(review, revision) && revision.getParentId().isEmpty();
+    return findEarlierChange(snapshot, review, revision, merged ? review.getMergedBaseId() : "");
+  }
+
+  private static Optional<ObjectId> findFollowedTip(
+      ReviewSnapshot snapshot, Review review, Revision revision) {
+    return Reviews.isOpen(review) && isCurrent(review, revision)
+        ? snapshot.findBranchTip(review.getTargetBranch())
+        : Optional.empty();
+  }
+
+  private static boolean isCurrent(Review review, Revision revision) {
+    return revision.getNumber() == review.getCurrentRevision().getNumber();
+  }
+
+  private static RefusedException refuseUnavailable(Review review, Revision revision) {
+    return new RefusedException(
+        Code.INVALID,
+        "the changes of revision %d of review #%d are unavailable, because its base in %s was removed or has too many merge bases; fetch %s for its commits"
+            .formatted(
+                revision.getNumber(),
+                review.getNumber(),
+                revision.getTargetBranch(),
+                Reviews.formatRevisionRef(review.getNumber(), revision.getNumber())));
   }
 }

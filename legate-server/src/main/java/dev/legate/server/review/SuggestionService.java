@@ -3,12 +3,14 @@ package dev.legate.server.review;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.legate.core.RefusedException;
 import dev.legate.core.proto.AdvanceHead;
+import dev.legate.core.proto.Command;
 import dev.legate.core.proto.CommandResult;
 import dev.legate.core.proto.Comment;
 import dev.legate.core.proto.CommentAnchor;
 import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.proto.Review;
 import dev.legate.core.proto.ReviewCommand;
+import dev.legate.core.proto.Revision;
 import dev.legate.core.review.ReviewLimits;
 import dev.legate.core.review.Reviews;
 import dev.legate.server.auth.Permission;
@@ -93,6 +95,7 @@ public final class SuggestionService {
                 AdvanceHead.newBuilder()
                     .setOldHeadId(Reviews.getHeadId(review))
                     .setNewHeadId(commitId.name())
+                    .addAllAppliedCommentIds(comments.stream().map(Comment::getId).toList())
                     .addAllResolvedThreadIds(comments.stream().map(Comment::getThreadId).toList());
             for (Comment comment : comments) {
               advance.putSeenCommentCounts(
@@ -101,13 +104,15 @@ public final class SuggestionService {
                       comment.getId(),
                       snapshot.reviews().countThreadComments(number, comment.getId())));
             }
-            return store.execute(
-                access,
+            Command.Builder command =
                 access
                     .newCommand(requestId)
-                    .setObjects(quarantine.payload(List.of(commitId)))
                     .setReview(
-                        ReviewCommand.newBuilder().setNumber(number).setAdvanceHead(advance)));
+                        ReviewCommand.newBuilder().setNumber(number).setAdvanceHead(advance));
+            try (ObjectReader reader = quarantine.newReader()) {
+              FactsPredictor.addFacts(snapshot.project(), reader, command);
+            }
+            return store.execute(access, command.setObjects(quarantine.payload(List.of(commitId))));
           }
         });
     return store.readResult(access.projectId(), snapshot -> snapshot.reviews().getReview(number));
@@ -243,6 +248,15 @@ public final class SuggestionService {
     if (current.id().equals(original.id())) {
       return;
     }
+    for (Revision revision : snapshot.reviews().listRevisions(review.getNumber())) {
+      if (revision.getAppliedCommentIdsList().contains(comment.getId())) {
+        throw new RefusedException(
+            Code.CONFLICT,
+            "the suggestion in comment %d is already applied, in revision %d"
+                .formatted(comment.getId(), revision.getNumber()));
+      }
+    }
+    // The suggestion may have been applied by hand, or by an earlier release.
     if (replacement.isPresentIn(readContent(reader, current))
         && !new LineReplacement(anchor.getStartLine(), anchor.getLine(), replacement.lines())
             .isPresentIn(readContent(reader, original))) {

@@ -1,9 +1,11 @@
 package dev.legate.server.review;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.legate.cluster.ProjectHandle;
 import dev.legate.cluster.ShardHandle;
+import dev.legate.core.RefusedException;
 import dev.legate.core.kv.WriteBuffer;
 import dev.legate.core.proto.Command;
 import dev.legate.core.proto.Review;
@@ -17,7 +19,6 @@ import dev.legate.storage.WritableQuarantine;
 import dev.legate.storage.admission.Admission;
 import dev.legate.storage.admission.AdmissionConfig;
 import dev.legate.storage.scheduler.Scheduler;
-import dev.legate.testsupport.ExpectedFailure;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -66,11 +67,10 @@ class PurgedTargetTest {
   }
 
   @Test
-  @ExpectedFailure(journal = "bugs/pruning-changes-reviews.md", message = "change without a base")
-  void reviewThatMergedInFormat4KeepsItsChange() throws IOException {
-    assertThat(getRange(/* mergedBaseId= */ ""))
-        .as("change without a base")
-        .isEqualTo(new CommitRange(baseId, headId));
+  void reviewWithoutAnyBaseIsUnavailableInsteadOfEmpty() {
+    assertThatThrownBy(() -> getRange(/* mergedBaseId= */ ""))
+        .isInstanceOf(RefusedException.class)
+        .hasMessageContaining("unavailable");
   }
 
   private CommitRange getRange(String mergedBaseId) throws IOException {

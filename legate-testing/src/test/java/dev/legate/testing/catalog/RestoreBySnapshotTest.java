@@ -139,7 +139,11 @@ class RestoreBySnapshotTest {
     site.api(user)
         .put(
             project.apiPath("/branches/main/protection"),
-            Map.of("required_status_checks", Map.of("contexts", List.of("ci"))));
+            Map.of(
+                "required_status_checks",
+                Map.of(
+                    "checks",
+                    List.of(Map.of("context", "ci", "reporters", List.of(user.login()))))));
     main.fork("bangalore/topic").push(site, "review.create", "review.auto_merge");
     return project.apiPath(
         "/statuses/" + site.api(user).get(project.apiPath("/pulls")).at("/0/head/sha").asText());

@@ -155,6 +155,7 @@ class MergeAuthorizationTest {
   @Test
   void branchWithTwoMergeBasesMergesOnlyWhatItsDiffShows() {
     int number = fixture.openReview(replica, "login", "a.txt", "a\n");
+    fixture.approveReview(replica, fixture.ben, number);
     for (String branch : List.of("left", "right")) {
       git.run("switch", "--create", branch, "main");
       git.commitFile(branch, branch + "\n", "Add " + branch);
@@ -165,18 +166,19 @@ class MergeAuthorizationTest {
     git.run("switch", "bangalore/login");
     git.run("merge", "--no-edit", "--strategy=ours", "left", "right");
     fixture.push(replica, "HEAD");
-    fixture.approveReview(replica, fixture.ben, number);
 
-    // The diff shows the deletion of one file, but a merge would delete both.
-    assertRefused(fixture.tryMerge(replica, number, Map.of()), 405, UNREVIEWED);
+    // A diff from either merge base would show the deletion of only one file.
+    assertThat(
+            ReviewFixture.listValues(
+                replica.api(fixture.ben).get(fixture.formatPullPath(number, "/files")),
+                "/filename"))
+        .containsExactly("a.txt", "left", "right");
+    assertRefused(fixture.tryMerge(replica, number, Map.of()), 405, "0 of 1");
 
-    git.run("reset", "--hard", "HEAD^");
-    git.run("merge", "--no-edit", "left", "right");
-    fixture.push(replica, "HEAD");
     fixture.approveReview(replica, fixture.ben, number);
     fixture.tryMerge(replica, number, Map.of()).requireSuccess();
-    assertThat(fixture.fetchAndRun("ls-tree", "--name-only", "origin/main"))
-        .isEqualTo("a.txt\napp.txt\nleft\nright\n");
+    assertThat(fixture.fetchAndRun("diff", "--name-status", "origin/main^", "origin/main").lines())
+        .containsExactly("A\ta.txt", "D\tleft", "D\tright");
   }
 
   @Test

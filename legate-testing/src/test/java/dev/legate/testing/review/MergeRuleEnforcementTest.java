@@ -12,7 +12,6 @@ import dev.legate.testing.client.WebSession;
 import dev.legate.testing.cluster.TestCluster;
 import dev.legate.testing.cluster.TestSite;
 import dev.legate.testing.cluster.TestUser;
-import dev.legate.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -84,7 +83,6 @@ class MergeRuleEnforcementTest {
   }
 
   @Test
-  @ExpectedFailure(journal = "bugs/approval-of-former-contributor.md", message = "\"contributor\"")
   void squashedPushDoesNotMakeAContributorToALaterReviewOfTheBranch() {
     int first = fixture.openReview(replica, "work", "a.txt", "a\n");
     git.commitFile("ben.txt", "text\n", "Add ben.txt");
@@ -100,7 +98,6 @@ class MergeRuleEnforcementTest {
   }
 
   @Test
-  @ExpectedFailure(journal = "bugs/approval-of-former-contributor.md", message = "\"contributor\"")
   void cleanRebaseOntoAnAmendedParentDoesNotMakeAContributor() {
     int parent = fixture.openReview(replica, "parent", "a.txt", "a\n");
     int child = openChildReview();

@@ -96,6 +96,31 @@ class ReviewPruneTest {
   }
 
   @Test
+  void earlierRevisionsKeepTheirFilesAfterTheirTargetIsPurged() {
+    int number = openReviewBehindTarget();
+    // The node cannot predict the facts of a push that also moves the target.
+    git.commitFile("second.txt", "text\n", "Continue");
+    git.run("switch", "target");
+    git.commitFile("last.txt", "text\n", "Advance the target again");
+    fixture.push(replica, "target:bangalore/target", "bangalore/work");
+    fixture.push(replica, ":bangalore/work");
+    fixture.push(replica, ":bangalore/target");
+
+    purgeTargetTip();
+
+    assertThat(
+            listValues(
+                primaryApi.get(fixture.formatReviewPath(number, "/revisions/1/files")),
+                "/filename"))
+        .containsExactly("work.txt");
+    assertThat(
+            listValues(
+                primaryApi.get(fixture.formatReviewPath(number, "/revisions/2/files")),
+                "/filename"))
+        .containsExactly("second.txt", "work.txt");
+  }
+
+  @Test
   void droppedPushStillMakesNoContributor() {
     git.run("switch", "--create", "bangalore/first");
     git.commitFile("dropped.txt", "dropped\n", "Add a file");

@@ -10,7 +10,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.legate.cli.client.RestClient;
 import dev.legate.testing.client.StockGit;
 import dev.legate.testing.cluster.TestSite;
-import dev.legate.testsupport.ExpectedFailure;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
@@ -145,7 +144,7 @@ class SquashedParentTest {
   }
 
   @Test
-  void childThatMergedMainKeepsItsDiffAndApproval() {
+  void childThatMergedMainKeepsItsApprovalAndShowsOnlyItsOwnChange() {
     fixture.advanceMain("main.txt", "text\n");
     mergeIntoChild("main");
     fixture.approveReview(replica, fixture.ben, child);
@@ -153,7 +152,7 @@ class SquashedParentTest {
 
     mergeParent("squash");
 
-    assertThat(listFiles(child)).containsExactly("app.txt", "main.txt");
+    assertThat(listFiles(child)).containsExactly("app.txt");
     mergeReview(child, "squash");
     assertThat(fixture.fetchAndRun("show", "origin/main:app.txt", "origin/main:main.txt"))
         .isEqualTo(CHILD_TEXT + "text\n");
@@ -221,7 +220,6 @@ class SquashedParentTest {
   }
 
   @Test
-  @ExpectedFailure(journal = "bugs/squashed-parent-with-two-bases.md", message = "parent\\.txt")
   void childOmitsItsParentAfterEditingAFileThatItMerged() {
     fixture.advanceMain("main.txt", "text\n");
     mergeIntoChild("main");
@@ -234,7 +232,6 @@ class SquashedParentTest {
   }
 
   @Test
-  @ExpectedFailure(journal = "bugs/squashed-parent-with-two-bases.md", message = "parent\\.txt")
   void childThatMergedMainOmitsAParentWithAMergeCommit() {
     // The newer merge base is the diff's, and commit times have a resolution of one second.
     git.run("switch", "main");
@@ -262,19 +259,21 @@ class SquashedParentTest {
   }
 
   @Test
-  void refusesTheChildsRevertThatItsDiffOmits() {
+  void showsAndMergesTheChildsRevertOfTheTargetsEdit() {
     squashRenamingParent();
     git.run("switch", "bangalore/child");
     git.commitFile("new.txt", INITIAL_TEXT, "Revert the target's edit");
     fixture.push(replica, "HEAD");
-    fixture.approveReview(replica, fixture.ben, child);
 
-    assertThat(listFiles(child)).containsExactly("app.txt");
-    assertRefused(fixture.tryMerge(replica, child, Map.of()), 405, "reviewed content");
-
-    api.put(fixture.formatPullPath(child, "/update-branch"), Map.of());
     assertThat(listFiles(child)).containsExactly("app.txt", "new.txt");
     assertThat(listValidities(child)).containsExactly("outdated");
+
+    fixture.approveReview(replica, fixture.ben, child);
+    mergeReview(child, "squash");
+
+    assertThat(fixture.fetchAndRun("diff", "--name-only", "origin/main^", "origin/main").lines())
+        .containsExactly("app.txt", "new.txt");
+    assertThat(listFiles(child)).containsExactly("app.txt", "new.txt");
   }
 
   @Test
@@ -294,7 +293,12 @@ class SquashedParentTest {
 
     assertRefused(fixture.tryMerge(fixture.primary, copy, Map.of()), 405, "0 of 1");
 
-    assertRefused(fixture.tryMerge(fixture.primary, child, Map.of()), 405, "reviewed content");
+    assertThat(listFiles(child)).containsExactly("app.txt", "main.txt");
+    fixture.tryMerge(fixture.primary, child, Map.of()).requireSuccess();
+    fixture.cluster.awaitConvergence();
+    assertThat(fixture.fetchAndRun("diff", "--name-only", "origin/main^", "origin/main").lines())
+        .containsExactly("app.txt", "main.txt");
+    assertThat(fixture.fetchAndRun("show", "origin/main:app.txt")).isEqualTo(INITIAL_TEXT);
   }
 
   @Test

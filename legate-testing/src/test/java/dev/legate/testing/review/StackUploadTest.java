@@ -193,8 +193,9 @@ class StackUploadTest {
         .containsExactly("a.txt", "c.txt");
   }
 
-  @Test
-  void refusesAmendedTipThatWouldDropAMovedChange() {
+  @ParameterizedTest
+  @ValueSource(strings = {"moved.txt", "renamed.txt"})
+  void refusesAmendedTipThatWouldDropAMovedChange(String newPath) {
     git.run("switch", "--create", "work");
     git.commitFile("a.txt", "a\n", "First\n\nChange-Id: Ia");
     amendFile("moved.txt", "moved\n");
@@ -203,7 +204,7 @@ class StackUploadTest {
     git.run("switch", "--create", "moved", "main");
     git.commitFile("a.txt", "a\n", "First\n\nChange-Id: Ia");
     git.commitFile("b.txt", "b\n", "Second\n\nChange-Id: Ib");
-    amendFile("moved.txt", "moved\n");
+    amendFile(newPath, "moved\n");
     pushAsBen();
 
     git.run("switch", "work");
@@ -268,7 +269,7 @@ class StackUploadTest {
   }
 
   @Test
-  void acceptsAmendedTipAboveAColleaguesEditOfTheSameFile() {
+  void refusesAmendedTipAboveAnOutdatedCommitThatItsReviewHasLeft() {
     String firstText = replaceLine(ReviewFixture.INITIAL_TEXT, 5, "bug\n}");
     String fixedText = replaceLine(ReviewFixture.INITIAL_TEXT, 5, "fixed");
     int parent = uploadStack("work", firstText, replaceLine(firstText, 20, "second\n}"));
@@ -277,19 +278,24 @@ class StackUploadTest {
     git.run("switch", "work");
     amendFile("app.txt", replaceLine(firstText, 20, "amended"));
 
+    assertThat(fixture.tryPush(replica, "HEAD:refs/for/main").stderr())
+        .contains("outdated commit of #" + parent);
+
+    git.run("switch", "fix");
+    amendFile("app.txt", replaceLine(fixedText, 20, "amended"));
     assertThat(fixture.push(replica, "HEAD:refs/for/main")).hasSize(2);
     assertThat(fixture.getReview(parent, "").path("revision").asInt()).isEqualTo(2);
   }
 
   @Test
-  void acceptsRebaseOfAStackWhoseFirstCommitAColleagueEdited() {
+  void refusesRebaseOfAStackThatAColleagueHasUpdated() {
     int number = uploadTwoRevisionsAsBen();
     git.run("cherry-pick", "work");
     pushAsBen();
-
     git.run("rebase", "main", "work");
 
-    assertThat(fixture.push(replica, "HEAD:refs/for/main")).hasSize(2);
+    assertThat(fixture.tryPush(replica, "HEAD:refs/for/main").stderr())
+        .contains("outdated commit of #" + number);
     assertThat(fixture.getReview(number, "").path("revision").asInt()).isEqualTo(2);
   }
 

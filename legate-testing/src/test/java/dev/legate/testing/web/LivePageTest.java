@@ -96,7 +96,10 @@ class LivePageTest extends ReviewBrowserBase {
 
   private void reportSuccess(String commitId) {
     review
-        .api()
+        .project()
+        .cluster()
+        .replica()
+        .api(review.project().reviewer())
         .post(
             review.getApiPath("/statuses/" + commitId),
             Map.of("state", "success", "context", "ci"));

@@ -130,7 +130,9 @@ public final class ThreadLoader {
       Optional<FileDiff> file =
           diffs
               .diffCommits(
-                  reader, ranges.getEarlierRange(context.snapshot(), revision, anchor.getBaseId()))
+                  reader,
+                  ranges.getAnchorRange(
+                      context.snapshot(), context.review(), revision, anchor.getBaseId()))
               .findFile(anchor.getPath());
       if (anchor.getLine() == 0
           || file.isEmpty()

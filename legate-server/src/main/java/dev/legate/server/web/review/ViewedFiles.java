@@ -110,7 +110,13 @@ public final class ViewedFiles {
         LocalMutation.newBuilder().setKey(formatKeyPrefix(context) + path);
     LocalWrite.Builder write = LocalWrite.newBuilder();
     if (viewed) {
-      String baseId = diffs.getRange(context, revision).formatBaseId();
+      String baseId =
+          diffs
+              .ranges()
+              .getBaseId(
+                  context.snapshot(),
+                  context.review(),
+                  context.reviews().getRevision(context.review(), revision));
       mutation.setValue(ByteString.copyFromUtf8(revision + ":" + baseId));
     } else {
       listMarks(context, revision).get(path).stream()
@@ -131,7 +137,9 @@ public final class ViewedFiles {
       Revision revision =
           context.reviews().getRevision(context.review(), Integer.parseInt(parts.getFirst()));
       return Optional.of(
-          diffs.ranges().getEarlierRange(context.snapshot(), revision, parts.getLast()));
+          diffs
+              .ranges()
+              .getAnchorRange(context.snapshot(), context.review(), revision, parts.getLast()));
     }
     for (Revision revision : context.reviews().listRevisions(context.number())) {
       try (TreeWalk entry =

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.SetMultimap;
 import com.google.common.collect.Sets;
-import dev.legate.core.proto.Revision;
 import dev.legate.server.ScratchRepository;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -28,7 +27,7 @@ import org.eclipse.jgit.storage.file.FileRepositoryBuilder;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-class RevisionRangesTest {
+class CommitGraphTest {
   @Test
   void mergeBasesExcludeAnAncestorWithALaterCommitTime(@TempDir Path directory) throws IOException {
     try (Repository repository =
@@ -44,7 +43,7 @@ class RevisionRangesTest {
         ObjectId head = insertCommit(inserter, 200, base, root);
         ObjectId target = insertCommit(inserter, 201, base, root);
 
-        assertThat(RevisionRanges.listMergeBases(reader, head, target)).containsExactly(base);
+        assertThat(CommitGraph.listMergeBases(reader, head, target)).containsExactly(base);
       }
     }
   }
@@ -94,12 +93,10 @@ class RevisionRangesTest {
         commits.add(head);
 
         for (List<ObjectId> pair : List.of(List.of(head, target), List.of(target, head))) {
-          Revision revision =
-              Revision.newBuilder()
-                  .setHeadId(pair.getFirst().name())
-                  .setTargetTipId(pair.getLast().name())
-                  .build();
-          assertThat(RevisionRanges.listCommits(repository.reader(), revision, List.of()))
+
+          assertThat(
+                  CommitGraph.listCommits(
+                      repository.reader(), pair.getFirst(), List.of(pair.getLast())))
               .map(ObjectId::name)
               .containsExactlyInAnyOrderElementsOf(
                   Sets.difference(reachable.get(pair.getFirst()), reachable.get(pair.getLast())));
