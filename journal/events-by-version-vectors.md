@@ -47,6 +47,11 @@ do. The new owner can fetch them and read them in the audit log anyway, while a 
 [an earlier fix](bugs/organization-hook-after-cut.md), which also dropped the later pushes unless a push at the primary happened to come first. The
 primary's own records are ordered exactly, by their catalog version.
 
+## Writes during a deletion
+
+The authors of writes that cross a project's deletion get a notice. A write that reached the primary between the deletion and the closing got none if its
+site's clock was behind. The catalog version at its arrival now decides, and clocks only add notices, as for flags.
+
 ## What still reads a clock
 
 | Decision | Why |

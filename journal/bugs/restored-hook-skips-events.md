@@ -18,4 +18,4 @@
   Probably its cursor started after the log was trimmed, and took the trimmed records as processed (read).
 - **Fixed:** A hook without [periods](../events-by-version-vectors.md) gets all that the site receives after its backup
   (`LegacySettingsTest.restoredHookWithoutStartPointsGetsPushFromBacklog`). A cursor with periods starts at their version vector, so it no longer
-  takes trimmed records as processed; that part has no test.
+  takes trimmed records as processed. The test above passed one run with that retention; the suite does not use it.

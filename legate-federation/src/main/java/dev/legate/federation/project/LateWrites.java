@@ -1,5 +1,7 @@
 package dev.legate.federation.project;
 
+import dev.legate.core.stream.LoggedRecord;
+import dev.legate.core.proto.Project;
 import com.google.common.collect.HashBasedTable;
 import com.google.common.collect.Table;
 import dev.legate.core.lease.Scopes;
@@ -27,18 +29,19 @@ final class LateWrites {
   private LateWrites() {}
 
   /** Returns a notice for the latest such writes of each user, from the primary's {@code log}. */
-  static List<RescueNotice> listNotices(LogView log, String primary, long deletionMillis) {
+  static List<RescueNotice> listNotices(LogView log, String primary, Project deleted) {
     LateWrites writes = new LateWrites();
     log.scanBackward(
-        Long.MAX_VALUE, logged -> writes.visitRecord(logged.record(), primary, deletionMillis));
+        Long.MAX_VALUE, logged -> writes.visitRecord(logged, primary, deleted));
     return List.copyOf(writes.noticesByUserAndRef.values());
   }
 
   /** Returns whether earlier records can be late too. */
-  private boolean visitRecord(ProjectRecord record, String primary, long deletionMillis) {
+  private boolean visitRecord(LoggedRecord logged, String primary, Project deleted) {
+    ProjectRecord record = logged.record();
     boolean fromPrimary = record.getOrigin().equals(primary);
     // The closing follows the catalog's change, by as long as the project's shard is unavailable.
-    if (closingFound && record.getTimeMillis() < deletionMillis) {
+    if (closingFound && precedesDeletion(logged, deleted)) {
       return !fromPrimary;
     }
     record.getChangesList().forEach(change -> addChange(record, change));
@@ -46,6 +49,14 @@ final class LateWrites {
         fromPrimary
             && record.getChangesList().stream().anyMatch(change -> change.getSite().getClosed());
     return true;
+  }
+
+  /** Clocks only add notices: for a write that the primary checked just before the deletion. */
+  private static boolean precedesDeletion(LoggedRecord logged, Project deleted) {
+    long knownVersion =
+        Math.max(logged.record().getCatalogVersion(), logged.arrival().catalogVersion());
+    return logged.record().getTimeMillis() < deleted.getUpdatedAtMillis()
+        && (deleted.getSpecVersion() == 0 || knownVersion < deleted.getSpecVersion());
   }
 
   private void addChange(ProjectRecord record, Change change) {

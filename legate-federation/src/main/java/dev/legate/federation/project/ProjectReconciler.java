@@ -185,7 +185,7 @@ public final class ProjectReconciler {
       notices =
           target == Lifecycle.DELETED
               ? LateWrites.listNotices(
-                  handle.view().log(), site.name(), project.getUpdatedAtMillis())
+                  handle.view().log(), site.name(), project)
               : List.of();
     }
     notices.forEach(

@@ -1,5 +1,6 @@
 package dev.legate.federation.project;
 
+import dev.legate.core.proto.Project;
 import static dev.legate.core.RefusedException.requireAccepted;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -26,6 +27,7 @@ class LateWritesTest {
     executeCommand(
         1000, Command.newBuilder().setJoinSites(JoinSites.newBuilder().addSites(PRIMARY)));
     executeCommand(2000, createPush("refs/heads/before"));
+    executeCommand(2500, createPush("refs/heads/slow-clock").setCatalogVersion(9));
     executeCommand(4000, createPush("refs/heads/after"));
     executeCommand(
         5000, Command.newBuilder().setApplySpec(ProjectSpec.newBuilder().setClosed(true)));
@@ -34,9 +36,9 @@ class LateWritesTest {
             LateWrites.listNotices(
                 new ProjectView(store, PRIMARY, PROJECT_ID).log(),
                 PRIMARY,
-                /* deletionMillis= */ 3000))
+                Project.newBuilder().setUpdatedAtMillis(3000).setSpecVersion(9).build()))
         .map(RescueNotice::getRef)
-        .containsExactly("refs/heads/after");
+        .containsExactlyInAnyOrder("refs/heads/slow-clock", "refs/heads/after");
   }
 
   private static Command.Builder createPush(String ref) {

@@ -59,7 +59,7 @@ record LogConsumers(
         entry("federation.placement", this::checkLeasePlacement),
         entry("federation.admin", this::awaitReplication),
         entry("server.git", this::checkRefListing),
-        entry("server.catalog", this::checkDeletionNotices),
+        entry("federation.project", this::checkDeletionNotices),
         entry("server.audit", this::checkFlaggedWrite),
         entry("server.merge", this::checkMergeWhenReady),
         entry("server.email", this::checkEmail),
