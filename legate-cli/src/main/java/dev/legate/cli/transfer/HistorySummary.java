@@ -71,6 +71,7 @@ record HistorySummary(String refsDigest, List<LfsPointer> lfsPointers, int lastM
             "--objects",
             "--no-object-names",
             "--missing=print",
+            "--filter-provided-objects",
             "--filter=object:type=blob",
             "--filter=blob:limit=" + MAX_LFS_POINTER_BYTES);
     Optional<String> missingId = ids.lines().filter(line -> line.startsWith("?")).findFirst();
@@ -98,7 +99,13 @@ record HistorySummary(String refsDigest, List<LfsPointer> lfsPointers, int lastM
   }
 
   private static int findLastMentionedNumber(GitProcess git) {
-    return git.run("rev-list", "--all", "--objects", "--no-object-names", "--filter=tree:0")
+    return git.run(
+            "rev-list",
+            "--all",
+            "--objects",
+            "--no-object-names",
+            "--filter=tree:0",
+            "--filter-provided-objects")
         .lines()
         .gather(Gatherers.windowFixed(OBJECTS_PER_READ))
         .mapToInt(batch -> findLastMentionedNumber(readObjects(git, batch)))

@@ -45,6 +45,7 @@ record ProjectImporter(RestClient api, GitProcess git, HostNumbers numbers, Opti
 
   Result importProject(Source source, Consumer<String> progress) throws IOException {
     requireNoGrafts(source);
+    requireNoHiddenRefs(source);
     String targetUrl = git.formatRemoteUrl(source.project());
     RemoteRefs advertised = RemoteRefs.listSource(git, source.location());
     ImportPlan plan = ImportPlan.create(advertised, options);
@@ -132,6 +133,18 @@ record ProjectImporter(RestClient api, GitProcess git, HostNumbers numbers, Opti
         .anyMatch(directory -> directory.resolve("info/grafts").toFile().length() > 0)) {
       throw new CommandException(
           "the source has grafts, which no clone receives; run 'git replace --convert-graft-file' in it first");
+    }
+  }
+
+  /** The operator's settings also apply to the process that serves a local source. */
+  private void requireNoHiddenRefs(Source source) {
+    if (!source.listGitDirectories().isEmpty()
+        && git.runRemote("config", "--list", "--name-only")
+            .lines()
+            .anyMatch(
+                key -> key.equals("transfer.hiderefs") || key.equals("uploadpack.hiderefs"))) {
+      throw new CommandException(
+          "your Git configuration has hideRefs, which would omit refs of a local source; remove it for the import");
     }
   }
 

@@ -1,17 +1,17 @@
 package dev.legate.federation.project;
 
-import dev.legate.core.stream.LoggedRecord;
-import dev.legate.core.proto.Project;
 import com.google.common.collect.HashBasedTable;
 import com.google.common.collect.Table;
 import dev.legate.core.lease.Scopes;
 import dev.legate.core.proto.Change;
+import dev.legate.core.proto.Project;
 import dev.legate.core.proto.ProjectRecord;
 import dev.legate.core.proto.RescueNotice;
 import dev.legate.core.proto.Review;
 import dev.legate.core.proto.Revision;
 import dev.legate.core.review.Reviews;
 import dev.legate.core.stream.LogView;
+import dev.legate.core.stream.LoggedRecord;
 import java.util.List;
 import java.util.Map;
 
@@ -31,8 +31,7 @@ final class LateWrites {
   /** Returns a notice for the latest such writes of each user, from the primary's {@code log}. */
   static List<RescueNotice> listNotices(LogView log, String primary, Project deleted) {
     LateWrites writes = new LateWrites();
-    log.scanBackward(
-        Long.MAX_VALUE, logged -> writes.visitRecord(logged, primary, deleted));
+    log.scanBackward(Long.MAX_VALUE, logged -> writes.visitRecord(logged, primary, deleted));
     return List.copyOf(writes.noticesByUserAndRef.values());
   }
 

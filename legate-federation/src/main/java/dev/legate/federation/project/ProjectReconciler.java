@@ -184,8 +184,7 @@ public final class ProjectReconciler {
       }
       notices =
           target == Lifecycle.DELETED
-              ? LateWrites.listNotices(
-                  handle.view().log(), site.name(), project)
+              ? LateWrites.listNotices(handle.view().log(), site.name(), project)
               : List.of();
     }
     notices.forEach(

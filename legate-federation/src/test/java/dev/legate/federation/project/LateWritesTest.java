@@ -1,6 +1,5 @@
 package dev.legate.federation.project;
 
-import dev.legate.core.proto.Project;
 import static dev.legate.core.RefusedException.requireAccepted;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -11,6 +10,7 @@ import dev.legate.core.kv.WriteBuffer;
 import dev.legate.core.proto.Actor;
 import dev.legate.core.proto.Command;
 import dev.legate.core.proto.JoinSites;
+import dev.legate.core.proto.Project;
 import dev.legate.core.proto.ProjectSpec;
 import dev.legate.core.proto.RescueNotice;
 import org.junit.jupiter.api.Test;

@@ -125,7 +125,7 @@ class ImportEqualityTest {
   }
 
   @Test
-  void importsAndExportsWithAnyGitConfigurationOfTheOperator() throws IOException {
+  void importsAndExportsWithTheOperatorsGitConfiguration() throws IOException {
     Path file = commitLfsFile();
     source.run("replace", "--graft", "HEAD");
     Path config =
@@ -161,11 +161,23 @@ class ImportEqualityTest {
   }
 
   @Test
+  void refusesGitConfigurationThatHidesRefs() throws IOException {
+    source.run("notes", "add", "--message=Tested");
+    Path config =
+        Files.writeString(directory.resolve("gitconfig"), "[transfer]\nhideRefs = refs/notes\n");
+    fixture.environment.put("GIT_CONFIG_GLOBAL", config.toString());
+
+    assertFailed(fixture.runImport(), "hideRefs");
+  }
+
+  @Test
   void skipsTheIssueNumbersOfTheOldHost() throws IOException {
     source.run("update-ref", "refs/pull/2/head", "HEAD");
     source.commitFile("README", "fixed", "Stop the crash\n\nFixes #30");
+    assertThat(fixture.runImport().requireSuccess().stderr()).contains("above 30");
+    source.run("tag", "--message=Closes #300", "v1");
     fixture.runImport().requireSuccess();
-    assertThat(openReview("first")).isGreaterThan(30);
+    assertThat(openReview("first")).isGreaterThan(300);
 
     HttpServer oldHost =
         HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
