@@ -476,6 +476,44 @@ paths:
             application/json:
               schema: {type: array, items: {$ref: "#/components/schemas/NumberReserve"}}
         default: {$ref: "#/components/responses/Error"}
+  /repos/{owner}/{repo}/former-names:
+    parameters:
+      - $ref: "#/components/parameters/owner"
+      - $ref: "#/components/parameters/repo"
+    get:
+      operationId: listFormerNames
+      summary: List the reserved names that the project had before a rename or a transfer
+      tags: [Projects]
+      x-access: admin
+      responses:
+        "200":
+          description: OK
+          content:
+            application/json:
+              schema:
+                type: array
+                items:
+                  type: object
+                  required: [owner, name]
+                  properties:
+                    owner: {type: string}
+                    name: {type: string}
+        default: {$ref: "#/components/responses/Error"}
+  /repos/{owner}/{repo}/former-names/{former_owner}/{former_name}:
+    parameters:
+      - $ref: "#/components/parameters/owner"
+      - $ref: "#/components/parameters/repo"
+      - {name: former_owner, in: path, required: true, schema: {type: string}}
+      - {name: former_name, in: path, required: true, schema: {type: string}}
+    delete:
+      operationId: releaseFormerName
+      summary: Let another project take a former name
+      tags: [Projects]
+      x-access: admin
+      responses:
+        "204":
+          description: Done
+        default: {$ref: "#/components/responses/Error"}
   /repos/{owner}/{repo}/purges:
     parameters:
       - $ref: "#/components/parameters/owner"
@@ -536,6 +574,45 @@ paths:
               properties:
                 through: {type: integer}
                 confirm: {type: boolean, description: Succeed only once every site has applied it.}
+      responses:
+        "204":
+          description: Done
+        default: {$ref: "#/components/responses/Error"}
+  /allowed-objects:
+    get:
+      operationId: listAllowedObjects
+      summary: List the malformed objects that pushes to this site may contain
+      tags: [Sites]
+      x-access: site_admin
+      parameters:
+        - $ref: "#/components/parameters/page"
+        - $ref: "#/components/parameters/per_page"
+      responses:
+        "200":
+          description: OK
+          content:
+            application/json:
+              schema:
+                type: array
+                items: {type: object, required: [objectId], properties: {objectId: {type: string}}}
+        default: {$ref: "#/components/responses/Error"}
+  /allowed-objects/{sha}:
+    parameters:
+      - {name: sha, in: path, required: true, schema: {type: string}}
+    put:
+      operationId: allowObject
+      summary: Accept a malformed or dangerous object in pushes to this site
+      tags: [Sites]
+      x-access: site_admin
+      responses:
+        "204":
+          description: Done
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      operationId: disallowObject
+      summary: Refuse pushes of the object again. Stored copies stay
+      tags: [Sites]
+      x-access: site_admin
       responses:
         "204":
           description: Done
@@ -1206,10 +1283,7 @@ paths:
                 event: {$ref: "#/components/schemas/Verdict"}
                 commit_id: {type: string}
                 revision: {type: integer, description: The reviewed revision. Required if a retarget made commit_id ambiguous}
-                queue: {type: boolean, description: Queue a vote whose review is at a disconnected site}
       responses:
-        "202":
-          description: The vote is queued
         "200":
           description: OK
           content:
@@ -1812,8 +1886,11 @@ components:
         revision: {type: integer}
         ref: {type: string}
         head_sha: {type: string}
-        base_sha: {type: [string, "null"]}
+        base_sha: {type: [string, "null"], description: The first of `base_shas`.}
+        base_shas: {type: array, items: {type: string}, description: The diff starts at the merge of these commits.}
         target: {type: string}
+        kind: {type: string, enum: [rework, trivial_rebase, no_code_change]}
+        contributors: {type: array, items: {type: string}, description: The other users whose pushed code the revision contains.}
     ReviewEvent:
       type: object
       allOf: [{$ref: "#/components/schemas/Stamp"}]
@@ -1821,6 +1898,11 @@ components:
         kind: {type: string}
         detail: {type: string}
         revision: {type: integer}
+        dismissed_review:
+          type: object
+          properties:
+            review_id: {type: integer}
+            dismissal_message: {type: string}
     Position:
       type: object
       properties:

@@ -16,6 +16,7 @@ import dev.legate.core.proto.SiteState;
 import dev.legate.core.proto.StreamHead;
 import dev.legate.core.proto.VersionVector;
 import dev.legate.core.review.LentReviews;
+import dev.legate.core.stream.ArrivalStamp;
 import dev.legate.core.stream.LogView;
 import dev.legate.core.stream.LogWriter;
 import dev.legate.core.stream.LoggedRecord;
@@ -71,11 +72,8 @@ public final class CommandContext {
     }
   }
 
-  /** A forwarded vote keeps its sender's time, which the voter's later votes must exceed. */
   private static long computeLogicalTime(LogState log, Command command) {
-    long voteTime =
-        command.hasForwarding() ? command.getReview().getPublish().getVoteLogicalTime() : 0;
-    return Math.max(Math.max(log.getLogicalTime(), voteTime) + 1, command.getTimeMillis() * 1000);
+    return Math.max(log.getLogicalTime() + 1, command.getTimeMillis() * 1000);
   }
 
   /** Returns the project's state, including the changes emitted so far. */
@@ -224,11 +222,7 @@ public final class CommandContext {
     LoggedRecord logged =
         new LogWriter(changes.tables(), site())
             .append(
-                finished,
-                finished.toByteString(),
-                command.getObjects(),
-                site(),
-                /* arrivalMillis= */ 0);
+                finished, finished.toByteString(), command.getObjects(), site(), ArrivalStamp.NONE);
     return new Outcome(finished.getResult(), List.of(logged), command.hasObjects());
   }
 }

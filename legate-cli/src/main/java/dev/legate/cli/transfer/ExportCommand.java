@@ -11,11 +11,13 @@ import dev.legate.cli.CommandException;
 import dev.legate.cli.catalog.ProjectName;
 import dev.legate.cli.client.ClientOptions;
 import dev.legate.cli.client.RestClient;
+import dev.legate.cli.transfer.HistorySummary.LfsPointer;
 import dev.legate.storage.io.Disk;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Iterator;
+import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.stream.Gatherers;
 import picocli.CommandLine.Command;
@@ -111,16 +113,18 @@ public final class ExportCommand implements Callable<Integer> {
   /** Returns the number of refs. */
   private int writeRepository(ProjectName project, Path directory) throws IOException {
     GitProcess git = GitProcess.create(Files.createDirectory(directory), options);
-    git.run("clone", "--quiet", "--mirror", "--", git.formatRemoteUrl(project), ".");
+    git.runRemote("clone", "--quiet", "--mirror", "--", git.formatRemoteUrl(project), ".");
     // The server lists review refs only when it is asked for them by prefix.
-    git.run(
+    git.runRemote(
         "fetch", "--quiet", "origin", "+refs/pull/*:refs/pull/*", "+refs/changes/*:refs/changes/*");
-    if (!skipLfs && git.usesLfs()) {
+    List<LfsPointer> pointers = skipLfs ? List.of() : HistorySummary.listLfsPointers(git);
+    if (!pointers.isEmpty()) {
       git.run("config", "lfs.url", git.formatRemoteUrl(project) + "/info/lfs");
-      git.run("lfs", "fetch", "--all", "origin");
+      git.runRemote("lfs", "fetch", "--all", "origin");
       git.run("config", "--unset", "lfs.url");
+      LfsCopier.requireFiles(List.of(directory), pointers, /* cause= */ "");
     }
     git.run("config", "--remove-section", "remote.origin");
-    return RemoteRefs.list(git, ".").idsByName().size();
+    return RemoteRefs.listLocal(git).idsByName().size();
   }
 }

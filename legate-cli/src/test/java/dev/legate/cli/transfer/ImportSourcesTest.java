@@ -3,6 +3,7 @@ package dev.legate.cli.transfer;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.legate.cli.catalog.ProjectName;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -10,6 +11,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ImportSourcesTest {
   @TempDir Path directory;
@@ -53,6 +55,29 @@ class ImportSourcesTest {
     assertThat(sources.toList())
         .extracting(ImportSources.Source::formatProject)
         .containsExactly("a/b", "acme/c");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"\"%s\" acme/app # \"x\"", "%s\tacme/app", "%s acme/app # x"})
+  void readsDirectoryWithSpaces(String format) throws IOException {
+    Path source = Files.createDirectory(directory.resolve("Billing  Service"));
+    var sources = new ImportSources(null);
+    sources.addList(
+        Files.writeString(directory.resolve("list"), format.replace("%s", source.toString())));
+
+    assertThat(sources.toList())
+        .containsExactly(
+            new ImportSources.Source(source.toString(), ProjectName.parse("acme/app")));
+  }
+
+  @Test
+  void refusesLineWithTwoReadings() throws IOException {
+    Files.createDirectory(directory.resolve("old"));
+    Path source = Files.createDirectories(directory.resolve("old acme/app"));
+    Path list = Files.writeString(directory.resolve("list"), source.toString());
+
+    assertThatThrownBy(() -> new ImportSources(null).addList(list))
+        .hasMessageContainingAll("list:1", "double quotes");
   }
 
   @Test

@@ -10,6 +10,7 @@ import dev.legate.core.kv.ScanOrder;
 import dev.legate.core.kv.Tables;
 import dev.legate.core.proto.AccessToken;
 import dev.legate.core.proto.Account;
+import dev.legate.core.proto.FormerName;
 import dev.legate.core.proto.Grant;
 import dev.legate.core.proto.Membership;
 import dev.legate.core.proto.Project;
@@ -109,28 +110,30 @@ public final class CatalogView {
     return tables.streamRange(CatalogTables.ACCOUNTS, Key.of(afterId + 1), Key.EMPTY);
   }
 
+  CredentialView credentials() {
+    return new CredentialView(tables);
+  }
+
+  /** Returns whether the primary has yet to adopt a replica's credentials or withdrawals. */
+  public boolean hasProvisionalCredentials() {
+    return credentials().hasProvisionalRows();
+  }
+
   public Optional<AccessToken> findToken(String hash) {
-    return tables.find(CatalogTables.TOKENS_BY_HASH, Key.of(hash));
+    return credentials().findToken(hash);
   }
 
   public AccessToken requireToken(long userId, long id) {
     return requireFound(
-        tables.find(CatalogTables.TOKENS_BY_USER, Key.of(userId).add(id)), "token", id);
+        listTokens(userId).stream().filter(token -> token.getId() == id).findFirst(), "token", id);
   }
 
   public List<AccessToken> listTokens(long userId) {
-    return tables.list(CatalogTables.TOKENS_BY_USER, Key.of(userId));
-  }
-
-  /** Returns whether the user or project {@code holderId} has a token or a key with {@code id}. */
-  boolean hasCredential(long holderId, long id) {
-    Key key = Key.of(holderId).add(id);
-    return tables.find(CatalogTables.TOKENS_BY_USER, key).isPresent()
-        || tables.find(CatalogTables.KEYS_BY_USER, key).isPresent();
+    return credentials().listTokens(userId);
   }
 
   public Optional<SshKey> findSshKey(String fingerprint) {
-    return tables.find(CatalogTables.KEYS_BY_FINGERPRINT, Key.of(fingerprint));
+    return credentials().findSshKey(fingerprint);
   }
 
   /** Finds a deploy key of any project, at the cost of a scan. */
@@ -141,7 +144,8 @@ public final class CatalogView {
   }
 
   public SshKey requireSshKey(long userId, long id) {
-    return requireFound(tables.find(CatalogTables.KEYS_BY_USER, Key.of(userId).add(id)), "key", id);
+    return requireFound(
+        listSshKeys(userId).stream().filter(key -> key.getId() == id).findFirst(), "key", id);
   }
 
   public List<RescueNotice> listRescueNotices(long userId) {
@@ -153,7 +157,7 @@ public final class CatalogView {
   }
 
   public List<SshKey> listSshKeys(long userId) {
-    return tables.list(CatalogTables.KEYS_BY_USER, Key.of(userId));
+    return credentials().listSshKeys(userId);
   }
 
   public Optional<Team> findTeam(long id) {
@@ -225,10 +229,28 @@ public final class CatalogView {
   }
 
   public Optional<Project> findProjectByFormerName(String ownerLogin, String name) {
+    return findFormerNameHolder(ownerLogin, name)
+        .filter(project -> project.getLifecycle() != Project.Lifecycle.DELETED);
+  }
+
+  /** Like {@link #findProjectByFormerName}, and also finds a deleted project by its last name. */
+  Optional<Project> findFormerNameHolder(String ownerLogin, String name) {
     return tables
         .find(CatalogTables.PROJECT_IDS_BY_FORMER_NAME, createProjectKey(ownerLogin, name))
-        .flatMap(this::findProject)
-        .filter(project -> project.getLifecycle() != Project.Lifecycle.DELETED);
+        .flatMap(this::findProject);
+  }
+
+  /** Returns whether a project has had this name and given it up, even if it was released since. */
+  public boolean isFormerName(String ownerLogin, String name) {
+    return tables
+        .find(CatalogTables.PROJECT_IDS_BY_FORMER_NAME, createProjectKey(ownerLogin, name))
+        .isPresent();
+  }
+
+  public List<FormerName> listFormerNames(long projectId) {
+    return FormerNames.listNames(view, projectId).stream()
+        .filter(name -> findProject(name.getOwnerLogin(), name.getName()).isEmpty())
+        .toList();
   }
 
   public Project requireProject(long id) {

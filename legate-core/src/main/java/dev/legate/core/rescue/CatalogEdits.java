@@ -1,5 +1,7 @@
 package dev.legate.core.rescue;
 
+import dev.legate.core.proto.ProvisionalCredential;
+
 import static java.util.stream.Collectors.joining;
 
 import com.google.common.base.Ascii;
@@ -47,12 +49,18 @@ final class CatalogEdits {
                       Ascii.toLowerCase(change.getGrant().getRole().name()),
                       getName(catalog, change.getGrant().getGranteeId()),
                       getName(catalog, change.getGrant().getProjectId())));
-      case RESCUE_NOTICE -> describeNotice(change);
+      case FORMER_NAME -> Optional.of("release of the former name %s/%s".formatted(change.getFormerName().getOwnerLogin(), change.getFormerName().getName()));
+case RESCUE_NOTICE -> describeNotice(change);
       case ENTITY_NOT_SET -> Optional.of("a catalog change of an unknown kind");
     };
   }
 
-  private static String describeMembership(CatalogView catalog, Membership member) {
+  static Optional<String> describeCredential(CatalogView catalog, ProvisionalCredential issued) {
+CatalogChange.Builder change = CatalogChange.newBuilder();
+return describeEdit(catalog, (issued.hasToken() ? change.setToken(issued.getToken()) : change.setSshKey(issued.getSshKey())).build());
+}
+
+private static String describeMembership(CatalogView catalog, Membership member) {
     return "%s as %s of %s"
         .formatted(
             getName(catalog, member.getUserId()),

@@ -1,5 +1,7 @@
 package dev.legate.core.rescue;
 
+import dev.legate.core.proto.CredentialId;
+
 import dev.legate.core.catalog.CatalogView;
 import dev.legate.core.proto.Account;
 import dev.legate.core.proto.CatalogChange;
@@ -66,12 +68,16 @@ final class LostRevocations {
                 describeRows(changed.getId(), version, row -> row.getResourceId() != 0),
                 closes ? describeClosing(changed.getId()) : Stream.empty());
           }
-          case RESCUE_NOTICE, ENTITY_NOT_SET -> Stream.empty();
+          case RESCUE_NOTICE, FORMER_NAME, ENTITY_NOT_SET -> Stream.empty();
         };
     return revocations.map(LostRevocation.Builder::build).toList();
   }
 
-  /** Lists what the stored {@code row} of {@code subjectId} stands for, without its record. */
+  LostRevocation describeWithdrawal(CredentialId id) {
+return create(Kind.WITHDRAWAL, CatalogChange.getDefaultInstance(), id.getUserId()).setWithdrawn(id).build();
+}
+
+/** Lists what the stored {@code row} of {@code subjectId} stands for, without its record. */
   List<LostRevocation> listForRow(long subjectId, Revocation row) {
     return describeRow(subjectId, row).map(LostRevocation.Builder::build).toList();
   }

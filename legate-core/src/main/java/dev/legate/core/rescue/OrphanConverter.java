@@ -1,5 +1,7 @@
 package dev.legate.core.rescue;
 
+import dev.legate.core.proto.ProvisionalChange;
+
 import static java.util.stream.Collectors.toSet;
 
 import dev.legate.core.ProjectView;
@@ -101,7 +103,8 @@ final class OrphanConverter {
       case SETTING -> convertSetting(record, change.getSetting(), parts.restrictions());
       case PROTECTION -> convertProtection(record, change.getProtection(), parts);
       case CATALOG -> convertCatalog(record, change.getCatalog(), parts);
-      case LFS_LOCK ->
+      case PROVISIONAL_CREDENTIAL -> convertCredential(change.getProvisionalCredential(), parts);
+case LFS_LOCK ->
           work.addUnappliedEdits(
               (change.getLfsLock().getReleased() ? "release of the LFS lock on " : "LFS lock on ")
                   + change.getLfsLock().getPath());
@@ -233,7 +236,17 @@ final class OrphanConverter {
     }
   }
 
-  OrphanSetting describeSetting(SiteSetting setting) {
+  /** The primary's removal of a row comes with the catalog change that makes it final. */
+private void convertCredential(ProvisionalChange change, Parts parts) {
+if (change.getRemoved()) { return; }
+if (change.hasWithdrawn()) {
+parts.restrictions().addRevocations(new LostRevocations(catalog).describeWithdrawal(change.getWithdrawn()));
+} else {
+CatalogEdits.describeCredential(catalog, change.getIssued()).ifPresent(parts.work()::addUnappliedEdits);
+}
+}
+
+OrphanSetting describeSetting(SiteSetting setting) {
     return OrphanSetting.newBuilder()
         .setSetting(setting)
         .setEntityCreatedAtMillis(

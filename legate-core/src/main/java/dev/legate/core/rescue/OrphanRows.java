@@ -1,5 +1,7 @@
 package dev.legate.core.rescue;
 
+import dev.legate.core.catalog.ProvisionalCredentials;
+
 import com.google.common.collect.Iterators;
 import com.google.common.collect.Lists;
 import dev.legate.core.ProjectView;
@@ -94,7 +96,8 @@ final class OrphanRows {
                 .setTimeMillis(row.getTimeMillis()));
       }
     });
-    Iterators.partition(
+    ProvisionalCredentials.listWithdrawn(copy).forEach(id -> sender.accept(Orphan.newBuilder().addRevocations(revocations.describeWithdrawal(id))));
+Iterators.partition(
             catalog.streamProjectsById(ProjectView.CATALOG_ID).iterator(), PROJECTS_PER_ORPHAN)
         .forEachRemaining(projects ->
             sender.accept(

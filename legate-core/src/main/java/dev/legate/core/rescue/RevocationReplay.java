@@ -46,7 +46,8 @@ final class RevocationReplay {
     switch (lost.getKind()) {
       case REMOVAL -> removeEntity(entity);
       case UNKNOWN_CREDENTIAL -> removeMissingCredentials(lost);
-      case SUSPENSION -> updateUser(newUpdate(entity.getAccount()).setSuspended(true));
+      case WITHDRAWAL -> removeCredential(lost.getWithdrawn());
+case SUSPENSION -> updateUser(newUpdate(entity.getAccount()).setSuspended(true));
       case DEMOTION -> updateUser(newUpdate(entity.getAccount()).setSiteAdmin(false));
       case MEMBER_ROLE -> reduceMemberRole(entity.getAccount());
       case MEMBERSHIP -> reduceMembership(lost);
@@ -72,7 +73,12 @@ final class RevocationReplay {
     }
   }
 
-  /** A credential from after the revocation cannot be the revoked one. */
+  private void removeCredential(CredentialId id) {
+catalog.listTokens(id.getUserId()).stream().filter(token -> token.getId() == id.getId()).forEach(this::deleteToken);
+catalog.listSshKeys(id.getUserId()).stream().filter(key -> key.getId() == id.getId()).forEach(this::deleteKey);
+}
+
+/** A credential from after the revocation cannot be the revoked one. */
   private void removeMissingCredentials(LostRevocation lost) {
     BiPredicate<Long, Long> isRevoked =
         (id, createdAtMillis) ->

@@ -32,6 +32,9 @@ final class MergeHandler {
               .formatted(review.getNumber(), merge.getRevision()));
     }
     writer.markMerged(merge.getOldTargetId(), merge.getNewTargetId(), merge.getBaseId());
+    if (merge.getHasPostdatedCommit()) {
+      writer.markPostdatedMerge();
+    }
     writer.commit();
   }
 
@@ -72,8 +75,7 @@ final class MergeHandler {
     ReviewView view = new ReviewView(context.view());
     // The tally was computed from this version and this target tip, outside the state machine.
     if (review.getVersion() != merge.getExpectedVersion()
-        || !QueuedVotes.listSummaryIds(context.view(), review.getNumber())
-            .equals(merge.getQueuedSummaryIdsList())) {
+        || !Reviews.listVoteIds(review).equals(merge.getVoteIdsList())) {
       throw new RefusedException(
           Code.CONFLICT, "review #%d changed during the merge".formatted(review.getNumber()));
     }

@@ -1,5 +1,12 @@
 package dev.legate.core.review;
 
+import java.util.LinkedHashSet;
+import com.google.common.collect.Lists;
+import dev.legate.core.proto.RegisterValue;
+import dev.legate.core.proto.RegisterWrite;
+import java.util.Set;
+import dev.legate.core.proto.Verdict;
+
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toList;
 
@@ -42,8 +49,8 @@ public final class OrphanReviews {
           describeReview(
               copy,
               change.getNumber(),
-              Stream.of(comment.getRevision(), comment.getAnchor().getRevision()));
-      if (change.hasUpdate()) {
+              Stream.of(comment.getRevision(), comment.getAnchor().getRevision(), change.getRegisterWrite().getValue().getVote().getRevision()));
+if (change.hasUpdate()) {
         review.addAllPreviousEvents(
             listLastEvents(
                 new ReviewView(copy),
@@ -93,7 +100,8 @@ public final class OrphanReviews {
                     header.getAuthor()))
             .forEach(visitor);
       }
-      for (ThreadResolution row : copy.tables().list(ReviewTables.RESOLUTIONS, Key.of(number))) {
+      forEachRegisterWrite(view, number, visitor);
+for (ThreadResolution row : copy.tables().list(ReviewTables.RESOLUTIONS, Key.of(number))) {
         visitor.accept(
             new Row(newChange(number).setResolution(row).build(), row.getStamp(), row.getUser()));
       }
@@ -128,10 +136,15 @@ public final class OrphanReviews {
 
   /** Rebuilds the update of each record from its events. Each has the review's last text. */
   private static void forEachUpdate(ReviewView view, Review last, Consumer<Row> visitor) {
+List<WriteStamp> registerStamps = Lists.transform(ReviewRegisters.listValues(view.project().tables(), last.getNumber()), RegisterValue::getStamp);
     view.streamEvents(last.getNumber())
         .collect(groupingBy(ReviewEvent::getStamp, LinkedHashMap::new, toList()))
         .forEach((stamp, events) -> {
-          Review.Builder review =
+if (registerStamps.contains(stamp) && events.stream().map(ReviewEvent::getKind).allMatch(RegisterRescue.EVENTS::contains)) {
+events.forEach(event -> visitor.accept(new Row(newChange(last.getNumber()).setEvent(event).build(), stamp, event.getActor())));
+return;
+}
+Review.Builder review =
               last.toBuilder()
                   .setUpdated(stamp)
                   .setCurrentRevision(view.getRevision(last, events.getLast().getRevision()));
@@ -148,7 +161,24 @@ public final class OrphanReviews {
         });
   }
 
-  private static OrphanReview.Builder describeReview(
+  /**
+ * A register does not keep the values that it replaced. Each had the stamp of an event or of a
+ * summary, and the primary ignores the stamps that are not in the register.
+ */
+private static void forEachRegisterWrite(ReviewView view, int number, Consumer<Row> visitor) {
+List<RegisterValue> values = ReviewRegisters.listValues(view.project().tables(), number);
+Map<WriteStamp, ReviewUser> writers = new LinkedHashMap<>();
+view.streamEvents(number).filter(event -> RegisterRescue.EVENTS.contains(event.getKind())).forEach(event -> writers.put(event.getStamp(), event.getActor()));
+view.listAllCommentHeaders(number).stream().filter(header -> header.getVerdict() != Verdict.NO_VERDICT).forEach(header -> writers.put(header.getCreated(), header.getAuthor()));
+for (RegisterValue value : values) {
+Set<WriteStamp> replaced = new LinkedHashSet<>(value.hasDismissal() ? Set.of() : writers.keySet());
+values.stream().filter(other -> ReviewRegisters.isSameRegister(value, other)).forEach(other -> replaced.remove(other.getStamp()));
+RegisterWrite.Builder write = RegisterWrite.newBuilder().setValue(value).addAllReplaced(replaced);
+visitor.accept(new Row(newChange(number).setRegisterWrite(write).build(), value.getStamp(), writers.getOrDefault(value.getStamp(), ReviewUser.getDefaultInstance())));
+}
+}
+
+private static OrphanReview.Builder describeReview(
       ProjectView copy, int number, Stream<Integer> revisionNumbers) {
     OrphanReview.Builder review = OrphanReview.newBuilder().setNumber(number);
     new ReviewView(copy).findReview(number).map(Review::getCreated).ifPresent(review::setCreated);

@@ -1,5 +1,7 @@
 package dev.legate.core.review;
 
+import com.google.common.base.Ascii;
+
 import dev.legate.core.CommandContext;
 import dev.legate.core.proto.OrphanReview;
 import dev.legate.core.proto.Review;
@@ -56,7 +58,12 @@ final class RescuedReviews {
     return "%s/%d/%d".formatted(kind, id, created.getLogicalTime());
   }
 
-  /** Adds {@code text} to the timeline, and asks for the attention of the authors. */
+  static String describeUnappliedEvent(ReviewEvent event) {
+String kind = Ascii.toLowerCase(event.getKind().name()).replace('_', ' ');
+return "a change was not applied (%s)".formatted((kind + " " + event.getDetail()).strip());
+}
+
+/** Adds {@code text} to the timeline, and asks for the attention of the authors. */
   static void addNotice(RescueContext rescue, Review review, String text) {
     CommandContext context = rescue.context();
     String notice = "rescued from %s: %s".formatted(rescue.orphan().getSite(), text);

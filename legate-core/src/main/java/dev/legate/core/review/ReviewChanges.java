@@ -87,7 +87,8 @@ public final class ReviewChanges {
               change.getAttention().getUser().getId(),
               change.getAttention(),
               Attention::getStamp);
-      case LATEST_VOTE -> QueuedVotes.applyLatest(tables, number, change.getLatestVote());
+      case REGISTER_WRITE -> ReviewRegisters.applyWrite(tables, number, change.getRegisterWrite());
+      case LATEST_VOTE -> LegacyVotes.applyLatest(tables, number, change.getLatestVote());
       case STATUS -> applyStatus(change.getStatus());
       case RELEASE -> Releases.applyRelease(tables, change.getRelease());
       case ASSET -> ReleaseAssets.applyAsset(tables, change.getAsset());
@@ -96,6 +97,7 @@ public final class ReviewChanges {
         context.checkFromOwner(Reviews.getScope(view.getReview(number)));
         putRevision(change.getPurgedRevision());
       }
+      case COMPLETED_REVISION -> applyCompletedRevision(change.getCompletedRevision());
       case QUEUE_ENTRY -> applyQueueEntry(change.getQueueEntry());
       case EVENT -> {
         appendEvent(change.getEvent());
@@ -137,17 +139,21 @@ public final class ReviewChanges {
       Refs.putReviewRef(context, Reviews.formatHeadRef(number), Reviews.getHeadId(review));
       Refs.advancePushTime(context);
     }
-    for (ReviewEvent event : update.getEventsList()) {
-      appendEvent(event);
-      // Writing a known label again would make all reviews with that label depend on each other.
-      if (event.getKind() == ReviewEvent.Kind.LABEL_ADDED
-          && tables.find(ReviewTables.LABELS, Key.of(event.getDetail())).isEmpty()) {
-        tables.put(ReviewTables.LABELS, Key.of(event.getDetail()), event.getDetail());
-      }
-    }
+    update.getEventsList().forEach(this::appendEvent);
     recordActivity(0, 0);
     if (previous.isPresent()) {
       indexLocalAutoMerge(tables, view, review);
+    }
+  }
+
+  private void applyCompletedRevision(Revision revision) {
+    Review previous = tables.find(ReviewTables.REVIEWS, Key.of(number)).orElseThrow();
+    context.checkFromOwner(Reviews.getScope(previous));
+    tables.put(ReviewTables.REVISIONS, Key.of(number).add(revision.getNumber()), revision);
+    if (revision.getNumber() == previous.getCurrentRevision().getNumber()) {
+      Review review = previous.toBuilder().setCurrentRevision(revision).build();
+      tables.put(ReviewTables.REVIEWS, Key.of(number), review);
+      updateIndex(ReviewIndex.listKeys(previous), ReviewIndex.listKeys(review));
     }
   }
 
@@ -168,7 +174,7 @@ public final class ReviewChanges {
   private void applyComment(Comment comment) {
     Key key = Key.of(number).add(comment.getId());
     Optional<Comment> previous = tables.find(ReviewTables.COMMENTS, key);
-    // A comment that was forwarded along with a vote belongs to the site of its author.
+    // A comment that format 5 forwarded along with a vote belongs to the site of its author.
     String writer =
         previous.isEmpty() ? context.record().getWriterSite() : context.record().getOrigin();
     String owner =
@@ -180,7 +186,7 @@ public final class ReviewChanges {
 
     tables.put(ReviewTables.COMMENTS, key, ReviewView.toHeader(comment));
     tables.put(ReviewTables.COMMENT_BODIES, key, comment.getBody());
-    PublishedDrafts.addComment(tables, comment);
+    LegacyDrafts.addComment(tables, comment);
     putIndexKey(ReviewIndex.byComment(comment.getId()));
     // Another site may have applied an older record before its upgrade, and the counts must agree.
     if (previous.isEmpty()
@@ -241,6 +247,11 @@ public final class ReviewChanges {
   }
 
   private void appendEvent(ReviewEvent event) {
+    // Writing a known label again would make all reviews with that label depend on each other.
+    if (event.getKind() == ReviewEvent.Kind.LABEL_ADDED
+        && tables.find(ReviewTables.LABELS, Key.of(event.getDetail())).isEmpty()) {
+      tables.put(ReviewTables.LABELS, Key.of(event.getDetail()), event.getDetail());
+    }
     tables.put(ReviewTables.EVENTS, createEventKey(number, event), event);
   }
 

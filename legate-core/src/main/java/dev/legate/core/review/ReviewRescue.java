@@ -78,10 +78,12 @@ public final class ReviewRescue {
               .ifPresent(found ->
                   RescuedReviews.addNotice(
                       rescue, found, "the request to merge when ready has ended"));
-      // A vote goes with its summary comment.
+      case REGISTER_WRITE -> review.ifPresent(found -> new RegisterRescue(rescue, found, late.getReview()).rescueWrite(change.getRegisterWrite()));
+case EVENT -> review.ifPresent(found -> new RegisterRescue(rescue, found, late.getReview()).rescueEvent(change.getEvent()));
+// A vote of format 5 goes with its summary comment.
       case LATEST_VOTE -> {}
       // The primary derives these again from its own state.
-      case QUEUE_ENTRY, MERGE_PREVIEW_ID, PURGED_REVISION, EVENT -> {}
+      case QUEUE_ENTRY, MERGE_PREVIEW_ID, PURGED_REVISION, COMPLETED_REVISION -> {}
       case KIND_NOT_SET ->
           throw new RefusedException(
               Code.UNAVAILABLE,

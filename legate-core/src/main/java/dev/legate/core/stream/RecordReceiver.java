@@ -17,7 +17,7 @@ import dev.legate.core.proto.LogState;
 import dev.legate.core.proto.ObjectPayload;
 import dev.legate.core.proto.ProjectRecord;
 import dev.legate.core.proto.Refusal.Code;
-import dev.legate.core.review.ReceivedVotes;
+import dev.legate.core.review.LateVotes;
 import dev.legate.core.site.Membership;
 import dev.legate.core.status.MissedStatuses;
 import java.util.List;
@@ -97,7 +97,7 @@ public final class RecordReceiver {
     }
   }
 
-  public LoggedRecord apply(ObjectPayload payload, long arrivalMillis) {
+  public LoggedRecord apply(ObjectPayload payload, ArrivalStamp arrival) {
     checkInvariant(
         record
             .getPreviousHash()
@@ -119,7 +119,7 @@ public final class RecordReceiver {
       MissedStatuses.deferMerges(context, changes);
     }
     return new LogWriter(context.tables(), view.site())
-        .append(record, delivery.getEncodedRecord(), payload, delivery.getSender(), arrivalMillis);
+        .append(record, delivery.getEncodedRecord(), payload, delivery.getSender(), arrival);
   }
 
   /** Returns whether the applied record may ask this site for a record of its own. */
@@ -130,7 +130,7 @@ public final class RecordReceiver {
                 change.hasLeaseRecalled()
                     || change.hasSite()
                     || MissedStatuses.isMerge(change)
-                    || ReceivedVotes.needsResponse(view.site(), change));
+                    || LateVotes.isVote(change));
   }
 
   /** Answers the record in the commit that applies it, so that no answer is forgotten. */
@@ -144,7 +144,7 @@ public final class RecordReceiver {
 
   /** The part of a response that is due when {@code changes} apply, early or in their stream. */
   public static void respondToChanges(CommandContext response, List<Change> changes) {
-    ReceivedVotes.respondToChanges(response, changes);
+    LateVotes.notifyVoters(response, changes);
     Leases.answerRecalls(response, changes);
     MissedStatuses.flagMerges(response, changes);
   }

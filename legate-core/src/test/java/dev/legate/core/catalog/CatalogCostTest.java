@@ -51,6 +51,7 @@ class CatalogCostTest {
     measure(command -> command.getDeleteSshKeyBuilder().setUserId(userId).setId(keyId));
     measure(command -> command.getCreateTokenBuilder().setUserId(userId).setHash(name));
     measure(command -> command.setDeleteAllTokens(userId));
+    measure(command -> command.setAdoptCredentials(true));
     long teamId =
         measure(command -> command.getCreateTeamBuilder().setOrganizationId(ownerId).setName(name));
     measure(command -> command.getUpdateTeamBuilder().setId(teamId).setDescription(name));
@@ -76,6 +77,13 @@ class CatalogCostTest {
             .setGranteeId(userId)
             .setRole(Grant.Role.WRITE));
     measure(command -> command.getUpdateProjectBuilder().setId(projectId).setDescription(name));
+    measure(command -> command.getUpdateProjectBuilder().setId(projectId).setName(name + "-new"));
+    measure(command ->
+        command
+            .getReleaseFormerNameBuilder()
+            .setProjectId(projectId)
+            .setOwnerLogin(name + "-org")
+            .setName(name));
     measure(command -> command.getPutRescueNoticeBuilder().setUserId(userId));
     measure(command -> command.setDismissRescueNotices(userId));
     return costs;

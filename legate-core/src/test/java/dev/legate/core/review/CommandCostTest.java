@@ -211,7 +211,9 @@ class CommandCostTest extends TwoSiteFixture {
       measureOnReview(command -> command.setDeleteCommentId(threadId));
       measureOnReview(command -> command.getSetAttentionBuilder().setUser(BEN).setRequired(true));
       measureOnReview(command -> command.getEditBuilder().setTitle("Title"));
+      measureOnReview(command -> command.getEditBuilder().addAddedLabels("label"));
       measure(frankfurt, buildVote(BEN, number, Verdict.APPROVE));
+      measureOnReview(command -> command.getConvertQueuedVoteBuilder().setRefusal(""));
       measure(frankfurt, buildStatus(ReviewCommands.CHEN, HEAD, "ci", State.SUCCESS));
       measureOnReview(
           command -> command.getEditCheckRunBuilder().setCommitId(formatId(HEAD)).setName("lint"));
@@ -220,6 +222,12 @@ class CommandCostTest extends TwoSiteFixture {
       WriteStamp stamp = reviews.listAutoMerges(reviews.getReview(number)).getFirst().getStamp();
       measureOnReview(
           command -> command.getPurgeRevisionBuilder().setNumber(1).setHeadId("b".repeat(40)));
+      measureOnReview(command ->
+          command
+              .getPublishFactsBuilder()
+              .addRevisionsBuilder()
+              .setNumber(1)
+              .setHeadId("b".repeat(40)));
       measureOnReview(command -> command.setEnqueue(stamp));
       MergeQueueEntry entry =
           new MergeQueueView(new ReviewView(frankfurt.view())).listEntries().getFirst();

@@ -1,5 +1,7 @@
 package dev.legate.core.review;
 
+import dev.legate.core.proto.ReviewEvent;
+
 import static dev.legate.core.TestSite.formatId;
 import static dev.legate.core.review.ReviewCommands.ASHA;
 import static dev.legate.core.review.ReviewCommands.BEN;
@@ -121,7 +123,43 @@ class ReviewRescueTest extends TwoSiteFixture {
   }
 
   @Test
-  void editsOfDifferentFieldsAreMergedAndAConflictingOneIsKeptAsText() {
+void orphanedApprovalReplacesOnlyTheVetoThatItsSiteHadSeen() {
+int number = openSharedReview();
+bangalore.accept(buildVote(BEN, number, Verdict.REQUEST_CHANGES));
+bangalore.deliverTo(frankfurt);
+bangalore.accept(buildVote(BEN, number, Verdict.APPROVE));
+bangalore.accept(buildVote(CHEN, number, Verdict.APPROVE));
+sealBangalore();
+frankfurt.accept(buildVote(CHEN, number, Verdict.REQUEST_CHANGES));
+
+rescueSite(bangalore);
+
+assertThat(getView().getReview(number).getVotesList())
+.extracting(Vote::getUser, Vote::getVerdict)
+.containsExactlyInAnyOrder(tuple(BEN, Verdict.APPROVE), tuple(CHEN, Verdict.REQUEST_CHANGES));
+}
+
+@Test
+void removedLabelAndDismissalAreKeptWithTheirEvents() {
+int number = openSharedReview();
+bangalore.accept(buildEdit(number, ReviewEdit.newBuilder().addAddedLabels("urgent")));
+bangalore.accept(buildVote(BEN, number, Verdict.APPROVE));
+bangalore.deliverTo(frankfurt);
+long summaryId = getView().getReview(number).getVotes(0).getSummaryId();
+bangalore.accept(buildEdit(number, ReviewEdit.newBuilder().addRemovedLabels("urgent")));
+bangalore.accept(buildEdit(number, ReviewEdit.newBuilder().setDismissedSummaryId(summaryId)));
+sealBangalore();
+
+rescueSite(bangalore);
+
+assertThat(getView().getReview(number).getLabelsList()).isEmpty();
+assertThat(getView().getReview(number).getVotesList()).isEmpty();
+assertThat(getView().streamEvents(number)).map(ReviewEvent::getKind)
+.endsWith(ReviewEvent.Kind.LABEL_REMOVED, ReviewEvent.Kind.VOTE_DISMISSED);
+}
+
+@Test
+void editsOfDifferentFieldsAreMergedAndAConflictingOneIsKeptAsText() {
     int number = openSharedReview();
     bangalore.accept(buildEdit(number, ReviewEdit.newBuilder().setTitle("Late title")));
     bangalore.accept(buildEdit(number, ReviewEdit.newBuilder().setDescription("Late text")));

@@ -166,8 +166,7 @@ public final class ProjectReconciler {
       }
       notices =
           target == Lifecycle.DELETED
-              ? LateWrites.listNotices(
-                  handle.view().log(), site.name(), project.getUpdatedAtMillis())
+              ? LateWrites.listNotices(handle.view().log(), site.name(), project)
               : List.of();
     }
     notices.forEach(

@@ -82,7 +82,7 @@ public final class ContentRepairer implements RecordListener {
   public void onRecordsApplied(int shardId, long projectId, List<LoggedRecord> records) {
     if (records.isEmpty()
         || records.stream()
-            .filter(logged -> logged.withoutFiles() && logged.arrivalMillis() > 0)
+            .filter(logged -> logged.withoutFiles() && logged.arrival().timeMillis() > 0)
             .flatMap(logged -> logged.record().getChangesList().stream())
             .anyMatch(change -> change.hasLfsObject() || change.hasSite())) {
       changedProjectIds.add(projectId);

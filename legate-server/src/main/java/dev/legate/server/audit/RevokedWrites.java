@@ -2,31 +2,28 @@ package dev.legate.server.audit;
 
 import static dev.legate.core.ProjectView.CATALOG_ID;
 
-import com.google.common.collect.Sets;
 import dev.legate.core.SiteSettings;
+import dev.legate.core.catalog.Authorizations;
 import dev.legate.core.catalog.CatalogView;
 import dev.legate.core.proto.Change;
-import dev.legate.core.proto.Project;
 import dev.legate.core.proto.ProjectRecord;
 import dev.legate.core.proto.Revocation;
+import dev.legate.core.stream.ArrivalStamp;
 import java.util.HashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
-import java.util.Set;
-import java.util.function.Predicate;
 
 /** Recognizes writes that a site accepted because a revocation had not reached it. */
 final class RevokedWrites {
   private record Authorization(long userId, long resourceId, long catalogVersion) {}
 
   private final CatalogView catalog;
-
+  private final ConcurrentWrites concurrentWrites;
   private final Map<Authorization, List<Revocation>> laterRevocations = new HashMap<>();
 
   /** Creates a checker for one scan of a project's records. It caches what it reads. */
-  RevokedWrites(CatalogView catalog) {
+  RevokedWrites(CatalogView catalog, ConcurrentWrites concurrentWrites) {
+    this.concurrentWrites = concurrentWrites;
     this.catalog = catalog;
   }
 
@@ -42,10 +39,10 @@ final class RevokedWrites {
   }
 
   /**
-   * Returns the revocations of the actor's access that precede {@code record} in time, but that the
-   * catalog version which authorized it lacks.
+   * Returns the revocations of the actor's access that are concurrent with {@code record}: neither
+   * site knew of the other's write. {@code arrival} is that of the record's log entry.
    */
-  List<Revocation> listMissedRevocations(ProjectRecord record) {
+  List<Revocation> listMissedRevocations(ProjectRecord record, ArrivalStamp arrival) {
     // A draft is private, and changes nothing for others.
     if (record.getChangesCount() == 1 && record.getChanges(0).hasDraft()) {
       return List.of();
@@ -56,7 +53,10 @@ final class RevokedWrites {
                 record.getActor().getUserId(), getResourceId(record), record.getCatalogVersion()),
             this::listLaterRevocations)
         .stream()
-        .filter(revocation -> revocation.getTimeMillis() <= record.getTimeMillis())
+        // Clocks only add flags: for the primary's own records, and those of earlier formats.
+        .filter(revocation ->
+            revocation.getTimeMillis() <= record.getTimeMillis()
+                || concurrentWrites.isUnknownAtRevocation(record, arrival, revocation))
         .filter(revocation ->
             !revocation.getReason().equals("visibility_reduced") || mayRelyOnVisibility(record))
         .toList();
@@ -70,37 +70,11 @@ final class RevokedWrites {
         && record.getChangesList().stream().noneMatch(Change::hasRef);
   }
 
-  private List<Revocation> listLaterRevocations(Authorization authorization) {
-    long userId = authorization.userId();
-    long resourceId = authorization.resourceId();
-    long version = authorization.catalogVersion();
+  private List<Revocation> listLaterRevocations(Authorization used) {
     // The primary checks every change of the catalog itself against all revocations.
-    if (userId == 0 || resourceId == CATALOG_ID) {
-      return List.of();
-    }
-    Optional<Project> project = catalog.findProject(resourceId);
-    List<Revocation> projectRevocations =
-        project.isEmpty() ? List.of() : catalog.listRevocationsAfter(resourceId, version);
-    Set<Long> resourceIds =
-        Sets.newHashSet(0L, resourceId, project.map(Project::getOwnerId).orElse(resourceId));
-    projectRevocations.forEach(revocation -> resourceIds.add(revocation.getFormerOwnerId()));
-    Predicate<Revocation> concernsResource =
-        revocation -> resourceIds.contains(revocation.getResourceId());
-
-    // The user's teams in `version` are among the current ones and those that the user has left.
-    Set<Long> subjectIds = new LinkedHashSet<>(List.of(userId));
-    catalog.listMemberships(userId).stream()
-        .filter(member -> resourceIds.contains(member.getOrganizationId()))
-        .forEach(member -> subjectIds.add(member.getTeamId()));
-    catalog.listRevocationsAfter(userId, version).stream()
-        .filter(concernsResource.and(Revocation::hasTeamId))
-        .forEach(revocation -> subjectIds.add(revocation.getTeamId()));
-    if (project.isPresent()) {
-      subjectIds.add(resourceId);
-    }
-    return subjectIds.stream()
-        .flatMap(subjectId -> catalog.listRevocationsAfter(subjectId, version).stream())
-        .filter(concernsResource)
-        .toList();
+    return used.userId() == 0 || used.resourceId() == CATALOG_ID
+        ? List.of()
+        : new Authorizations(catalog)
+            .listLaterRevocations(used.userId(), used.resourceId(), used.catalogVersion());
   }
 }

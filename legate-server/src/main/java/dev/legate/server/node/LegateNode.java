@@ -24,6 +24,7 @@ import dev.legate.server.repository.RepositoryRoutes;
 import dev.legate.server.site.RescueNotices;
 import dev.legate.server.site.SiteModule;
 import dev.legate.server.ssh.SshModule;
+import dev.legate.server.transfer.AllowedObjects;
 import dev.legate.server.transfer.TransferRoutes;
 import dev.legate.server.webhook.WebhookModule;
 import dev.legate.storage.NodeStore;
@@ -129,7 +130,11 @@ public final class LegateNode implements AutoCloseable {
     CatalogModule catalog =
         closeOnStop(
             new CatalogModule(config.catalog(), cluster, federation, scheduler, meters, clock));
-    store.addCreatedObjectCheck(new PurgeList(catalog.catalog())::requireNoPurgedObject);
+    PurgeList purges = new PurgeList(catalog.catalog());
+    store.addCreatedObjectCheck(purges::requireNoPurgedObject);
+    store.setPurgeList(purges::listIds);
+    AllowedObjects allowedObjects = new AllowedObjects(catalog.catalog());
+    store.addAllowList(allowedObjects::isAllowed);
     RescueNotices rescueNotices = new RescueNotices(catalog.catalog(), catalog.authorizer());
     DiffService diffs = new DiffService();
     ReviewModule reviews =
@@ -164,6 +169,7 @@ public final class LegateNode implements AutoCloseable {
                 federation,
                 catalog.catalog(),
                 reviews.webhookEvents(),
+                scheduler,
                 admission,
                 meters,
                 clock));
@@ -200,6 +206,7 @@ public final class LegateNode implements AutoCloseable {
     LfsModule lfs = new LfsModule(store, cluster, federation, catalog, meters, clock);
     lfs.registerRoutes(routes);
     new TransferRoutes(cluster, federation).register(routes);
+    allowedObjects.register(routes);
 
     Disk proxyDisk =
         new Disk(
