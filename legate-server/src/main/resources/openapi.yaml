@@ -688,66 +688,38 @@ paths:
             application/json:
               schema: {$ref: "#/components/schemas/Lease"}
         default: {$ref: "#/components/responses/Error"}
-  /user/push-redirect:
-    get:
-      operationId: getUserPushRedirect
-      summary: Show whether this site redirects the caller's pushes
-      tags: [Leases]
-      x-access: authenticated
-      responses:
-        "200":
-          description: OK
-          content:
-            application/json:
-              schema: {type: object, properties: {enabled: {type: boolean}}}
-        default: {$ref: "#/components/responses/Error"}
-    put:
-      operationId: enableUserPushRedirect
-      summary: Make this site redirect the caller's pushes
-      tags: [Leases]
-      x-access: authenticated
-      responses:
-        "204":
-          description: Done
-        default: {$ref: "#/components/responses/Error"}
-    delete:
-      operationId: disableUserPushRedirect
-      summary: Stop redirecting the caller's pushes
-      tags: [Leases]
-      x-access: authenticated
-      responses:
-        "204":
-          description: Done
-        default: {$ref: "#/components/responses/Error"}
-  /orgs/{org}/push-redirect:
+  /repos/{owner}/{repo}/aliases:
     parameters:
-      - $ref: "#/components/parameters/org"
+      - $ref: "#/components/parameters/owner"
+      - $ref: "#/components/parameters/repo"
     get:
-      operationId: getOrganizationPushRedirect
-      summary: Show whether this site redirects pushes to an organization that the caller owns
+      operationId: listAliases
+      summary: List the caller's branches that are stored under another name
       tags: [Leases]
-      x-access: authenticated
+      x-access: read
       responses:
         "200":
           description: OK
           content:
             application/json:
-              schema: {type: object, properties: {enabled: {type: boolean}}}
-        default: {$ref: "#/components/responses/Error"}
-    put:
-      operationId: enableOrganizationPushRedirect
-      summary: Make this site redirect pushes to an organization that the caller owns
-      tags: [Leases]
-      x-access: authenticated
-      responses:
-        "204":
-          description: Done
+              schema:
+                type: array
+                items:
+                  type: object
+                  properties:
+                    name: {type: string}
+                    storedName: {type: string}
+                    state: {type: string, enum: [provisional, unclaimed, deleted]}
+                    site: {type: string}
+                    message: {type: string}
         default: {$ref: "#/components/responses/Error"}
     delete:
-      operationId: disableOrganizationPushRedirect
-      summary: Stop redirecting pushes to an organization that the caller owns
+      parameters:
+        - {name: name, in: query, required: true, schema: {type: string}}
+      operationId: dismissAlias
+      summary: Remove the caller's alias, whose branch then keeps its stored name
       tags: [Leases]
-      x-access: authenticated
+      x-access: write
       responses:
         "204":
           description: Done

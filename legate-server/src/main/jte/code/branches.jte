@@ -9,9 +9,11 @@
 @import dev.legate.server.web.page.Slice
 @import dev.legate.server.web.page.Urls
 @import java.time.Instant
+@import java.util.Map
 @param Page page
 @param Slice<RefRow> refs
 @param boolean tags
+@param Map<String, String> noticesByBranch
 !{Project project = page.access().project();}
 @template.layout.project(page = page, title = tags ? "Tags" : "Branches", tab = "branches", content = @`
   <div class="row">
@@ -23,6 +25,15 @@
     </nav>
     <form><input type="search" name="q" value="${page.getParameter("q")}" aria-label="Filter by name" placeholder="Filter by name"></form>
   </div>
+  @for(Map.Entry<String, String> notice : noticesByBranch.entrySet())
+    <div class="notice warning">
+      @template.ui.form(page = page, action = page.projectUrl() + "/branches/dismiss-alias", layout = "row", content = @`
+        <input type="hidden" name="branch" value="${notice.getKey()}">
+        <p class="grow">${notice.getValue()} Dismiss the alias once no clone of yours tracks <span class="ref">${notice.getKey()}</span>.</p>
+        <button class="button small">Dismiss alias</button>
+      `)
+    </div>
+  @endfor
   <ul class="card item-list">
     @for(RefRow ref : refs.items())
       !{boolean isDefault = !tags && ref.name().equals(project.getDefaultBranch());}
@@ -35,6 +46,9 @@
           @endif
           @if(ref.isProtected())
             <span class="badge neutral">@template.ui.icon("lock") protected</span>
+          @endif
+          @if(ref.isProvisional())
+            <span class="badge warning" title="The branch gets its name when the link returns.">provisional</span>
           @endif
           <div class="muted small">
             <code>${abbreviateId(ref.lastUpdate().getNewId())}</code> ·

@@ -1,5 +1,6 @@
 package dev.legate.core;
 
+import dev.legate.core.alias.AliasRows;
 import dev.legate.core.catalog.CatalogStateMachine;
 import dev.legate.core.catalog.ProvisionalCredentials;
 import dev.legate.core.kv.Key;
@@ -21,6 +22,7 @@ public final class ChangeAppliers {
   public static void apply(ChangeContext context, Change change) {
     switch (change.getKindCase()) {
       case REF -> Refs.apply(context, change.getRef());
+      case ALIAS -> AliasRows.apply(context, change.getAlias());
       case LEASE -> LeaseRows.apply(context, change.getLease());
       case LEASE_RECALLED -> context.checkFromPrimary("a recall");
       case DELEGATION -> Delegations.apply(context, change.getDelegation());

@@ -1,5 +1,8 @@
 package dev.legate.core;
 
+import dev.legate.core.alias.AliasResolver;
+import dev.legate.core.alias.AliasRows;
+import dev.legate.core.alias.BranchClaims;
 import dev.legate.core.catalog.CatalogStateMachine;
 import dev.legate.core.catalog.ProjectSpecs;
 import dev.legate.core.lease.Delegations;
@@ -9,8 +12,10 @@ import dev.legate.core.number.ReviewNumbers;
 import dev.legate.core.proto.Change;
 import dev.legate.core.proto.Command;
 import dev.legate.core.proto.LfsObject;
+import dev.legate.core.proto.LocalMutation;
 import dev.legate.core.proto.LogState;
 import dev.legate.core.proto.Refusal.Code;
+import dev.legate.core.proto.SiteSetting;
 import dev.legate.core.proto.StoredFile;
 import dev.legate.core.ref.Protection;
 import dev.legate.core.ref.PushHandler;
@@ -39,7 +44,8 @@ final class CommandHandlers {
       case PUSH -> PushHandler.handle(requireOpen(context), command.getPush());
       case REVIEW ->
           ReviewStateMachine.handle(
-              isPurge(command) ? context : requireOpen(context), command.getReview());
+              isPurge(command) ? context : requireOpen(context),
+              AliasResolver.resolveReviewCommand(context, command.getReview()));
       case CATALOG -> CatalogStateMachine.handle(context, command.getCatalog());
       case PROTECT -> Protection.protect(requireOpen(context), command.getProtect());
       case PROTECT_DEFAULT_BRANCH ->
@@ -52,7 +58,7 @@ final class CommandHandlers {
           LfsLocks.releaseLock(requireOpen(context), command.getReleaseLfsLockId());
       case APPLY_EARLY -> EarlyRecords.handle(requireOpen(context), command.getApplyEarly());
       case WRITE_DRAFT -> Drafts.writeDraft(requireOpen(context), command.getWriteDraft());
-      case WRITE_SETTING -> SiteSettings.write(context, command.getWriteSetting());
+      case WRITE_SETTING -> writeSetting(context, command.getWriteSetting());
       case APPLY_SPEC -> ProjectSpecs.applySpec(context, command.getApplySpec());
       case JOIN_SITES -> Membership.joinSites(context, command.getJoinSites());
       case GRANT_LEASE ->
@@ -77,6 +83,9 @@ final class CommandHandlers {
               .getClaimScopes()
               .getDelegationsList()
               .forEach(delegation -> Delegations.claim(context, delegation));
+      case CEDE_NAMES -> BranchClaims.cedeNames(requireOpen(context), command.getCedeNames());
+      case CLAIM_BRANCH -> BranchClaims.claimBranch(requireOpen(context), command.getClaimBranch());
+      case DISMISS_ALIAS -> AliasRows.dismissAlias(requireOpen(context), command.getDismissAlias());
       case RELEASE_SCOPE -> Leases.release(context, command.getReleaseScope());
       case PIN_LEASE -> Leases.pin(context, command.getPinLease());
       case RESERVE_NUMBERS ->
@@ -135,5 +144,13 @@ final class CommandHandlers {
                     LfsObject.newBuilder().setSha256(file.getSha256()).setSize(file.getSize())));
       }
     }
+  }
+
+  private static void writeSetting(CommandContext context, LocalMutation mutation) {
+    LocalView.requireExpectedValue(mutation, new SiteSettings(context.view())::find);
+    context.emit(
+        Change.newBuilder()
+            .setSetting(
+                SiteSetting.newBuilder().setKey(mutation.getKey()).setValue(mutation.getValue())));
   }
 }

@@ -4,8 +4,6 @@ import com.google.common.base.Splitter;
 import com.google.protobuf.ByteString;
 import dev.legate.core.kv.Key;
 import dev.legate.core.kv.Table;
-import dev.legate.core.proto.Change;
-import dev.legate.core.proto.LocalMutation;
 import dev.legate.core.proto.SiteSetting;
 import dev.legate.core.proto.SiteState;
 import dev.legate.core.proto.StreamHead;
@@ -69,11 +67,16 @@ public final class SiteSettings {
 
   /** Returns the values whose key starts with {@code prefix}, in key order. */
   public List<ByteString> list(String prefix) {
+    return List.copyOf(listByKey(prefix).values());
+  }
+
+  public Map<String, ByteString> listByKey(String prefix) {
     Map<String, ByteString> values = new TreeMap<>(view.local().list(prefix));
     view.tables()
         .list(SETTINGS, Key.ofPrefix(view.site() + "/" + prefix))
         .forEach(setting -> values.put(setting.getKey(), setting.getValue()));
-    return values.values().stream().filter(value -> !value.isEmpty()).toList();
+    values.values().removeIf(ByteString::isEmpty);
+    return values;
   }
 
   /** Returns this site's settings, including deleted ones but not format 3's local entries. */
@@ -89,14 +92,6 @@ public final class SiteSettings {
         .map(SiteSetting::getValue)
         .filter(value -> !value.isEmpty())
         .toList();
-  }
-
-  static void write(CommandContext context, LocalMutation mutation) {
-    LocalView.requireExpectedValue(mutation, new SiteSettings(context.view())::find);
-    context.emit(
-        Change.newBuilder()
-            .setSetting(
-                SiteSetting.newBuilder().setKey(mutation.getKey()).setValue(mutation.getValue())));
   }
 
   static void apply(ChangeContext context, SiteSetting setting) {

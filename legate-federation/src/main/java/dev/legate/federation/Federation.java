@@ -2,13 +2,17 @@ package dev.legate.federation;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.Message;
+import dev.legate.cluster.ProjectHandle;
 import dev.legate.core.OutcomeUnknownException;
+import dev.legate.core.ProjectView;
 import dev.legate.core.policy.NumberReserve;
 import dev.legate.core.proto.Actor;
+import dev.legate.core.proto.BranchAlias;
 import dev.legate.core.proto.Command;
 import dev.legate.core.proto.CommandResult;
 import dev.legate.core.proto.Refusal;
 import java.util.List;
+import java.util.function.Predicate;
 
 /**
  * One node's access to the installation: the only way for services to write replicated state.
@@ -85,6 +89,17 @@ public interface Federation {
    */
   @CanIgnoreReturnValue
   boolean reconcileProject(long projectId);
+
+  /**
+   * Waits until the new provisional branches of {@code snapshot} that {@code filter} accepts have
+   * their names, and returns whether there were any. It does not wait for a disconnected site, nor
+   * beyond {@link dev.legate.core.alias.PendingClaims#GRACE_PERIOD}.
+   */
+  @CanIgnoreReturnValue
+  boolean awaitClaims(ProjectView snapshot, Predicate<BranchAlias> filter);
+
+  /** Returns a linearizable snapshot of a project on this node, after {@link #awaitClaims}. */
+  ProjectHandle readAfterClaims(long projectId, Predicate<BranchAlias> filter);
 
   /** Moves the personal scopes of a user with write access to this site. Does not block. */
   void recordUserActivity(long projectId, String login);

@@ -3,10 +3,13 @@ package dev.legate.federation;
 import com.google.common.base.Stopwatch;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.Message;
+import dev.legate.cluster.ProjectHandle;
 import dev.legate.cluster.SiteCluster;
+import dev.legate.core.ProjectView;
 import dev.legate.core.RefusedException;
 import dev.legate.core.policy.NumberReserve;
 import dev.legate.core.proto.Actor;
+import dev.legate.core.proto.BranchAlias;
 import dev.legate.core.proto.Command;
 import dev.legate.core.proto.CommandResult;
 import dev.legate.core.proto.Refusal;
@@ -26,6 +29,7 @@ import dev.legate.federation.link.CreditIssuer;
 import dev.legate.federation.link.Links;
 import dev.legate.federation.link.SiteTransport;
 import dev.legate.federation.placement.ActivityObserver;
+import dev.legate.federation.placement.BranchClaimer;
 import dev.legate.federation.placement.Delegator;
 import dev.legate.federation.placement.LeaseDefaults;
 import dev.legate.federation.placement.LeaseReconciler;
@@ -48,6 +52,7 @@ import dev.legate.storage.scheduler.Scheduler;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.time.Clock;
 import java.util.List;
+import java.util.function.Predicate;
 
 /** Assembles one node's share of the work between sites. Construct it before the cluster starts. */
 public final class FederationNode implements Federation, AutoCloseable {
@@ -66,6 +71,7 @@ public final class FederationNode implements Federation, AutoCloseable {
   private final CommandRouter router;
   private final Delegator delegator;
   private final PersonalScopes personalScopes;
+  private final BranchClaimer claimer;
   private final ActivityObserver activity;
   private final LeaseDefaults leaseDefaults;
   private final LeaseReconciler leaseReconciler;
@@ -131,6 +137,7 @@ public final class FederationNode implements Federation, AutoCloseable {
 
     delegator = new Delegator(site, cluster, config, scheduler, clock, links, calls, reconciler);
     personalScopes = new PersonalScopes(site, cluster, scheduler, clock, links, router, delegator);
+    claimer = new BranchClaimer(site, cluster, scheduler, clock, links, router, watcher);
     activity = new ActivityObserver(site, cluster, config, scheduler, delegator, meters);
     leaseDefaults = new LeaseDefaults(site, cluster, scheduler, links, calls, router);
 
@@ -159,7 +166,7 @@ public final class FederationNode implements Federation, AutoCloseable {
         new SiteMembership(
             site, cluster, config, scheduler, links, recovery, reconciler, delegator);
 
-    List.of(watcher, streams, receiver, handoffs, activity, leaseReconciler)
+    List.of(watcher, streams, receiver, handoffs, activity, leaseReconciler, claimer)
         .forEach(cluster::addRecordListener);
     cluster.addLeadershipListener(leaseReconciler::onLeadershipChanged);
     cluster.addLeadershipListener((_, _) -> streams.startScans());
@@ -176,6 +183,7 @@ public final class FederationNode implements Federation, AutoCloseable {
     delegator.start();
     leaseDefaults.start();
     leaseReconciler.start();
+    claimer.start();
     monitor.start();
     verifier.start();
     recovery.start();
@@ -273,6 +281,16 @@ public final class FederationNode implements Federation, AutoCloseable {
   public boolean reconcileProject(long projectId) {
     admission.getCurrentTask().beginCommand();
     return reconciler.reconcileProject(projectId);
+  }
+
+  @Override
+  public boolean awaitClaims(ProjectView snapshot, Predicate<BranchAlias> filter) {
+    return claimer.awaitClaims(snapshot, filter);
+  }
+
+  @Override
+  public ProjectHandle readAfterClaims(long projectId, Predicate<BranchAlias> filter) {
+    return claimer.readAfterClaims(projectId, filter);
   }
 
   @Override

@@ -1,6 +1,8 @@
 package dev.legate.storage;
 
 import dev.legate.core.ProjectView;
+import dev.legate.core.alias.AliasView;
+import dev.legate.core.ref.RefView;
 import org.eclipse.jgit.attributes.AttributesNode;
 import org.eclipse.jgit.attributes.AttributesNodeProvider;
 import org.eclipse.jgit.lib.Constants;
@@ -21,11 +23,20 @@ public final class LegateRepository extends Repository {
 
   /** Creates a view whose HEAD points to {@code defaultBranch}, a name without "refs/heads/". */
   public LegateRepository(ProjectObjects objects, ProjectView view, String defaultBranch) {
+    this(objects, view.projectId(), view.refs(), defaultBranch);
+  }
+
+  /** Creates a view with the refs that the user of {@code aliases} sees. */
+  public LegateRepository(ProjectObjects objects, AliasView aliases, String defaultBranch) {
+    this(objects, aliases.view().projectId(), aliases.refs(), defaultBranch);
+  }
+
+  private LegateRepository(
+      ProjectObjects objects, long projectId, RefView refs, String defaultBranch) {
     super(new RepositoryBuilder());
-    this.projectId = view.projectId();
+    this.projectId = projectId;
     this.objectDatabase = new ReadOnlyObjectDatabase(objects);
-    this.refDatabase =
-        new ProjectRefDatabase(objects, view.refs(), Constants.R_HEADS + defaultBranch);
+    this.refDatabase = new ProjectRefDatabase(objects, refs, Constants.R_HEADS + defaultBranch);
   }
 
   @Override

@@ -16,7 +16,6 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeSet;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -81,19 +80,6 @@ public final class DelegationView {
         .toList();
   }
 
-  /** Returns the sites that must take part in the creation of {@code branch}. */
-  public Set<String> listRequiredSites(ProjectView project, String branch) {
-    Set<String> sites = new TreeSet<>();
-    if (findUnclaimed(project, branch).isEmpty()) {
-      sites.add(project.leases().getOwner(branch));
-    }
-    project.leases().listRowsBelow(branch).forEach(row -> sites.add(row.getSite()));
-    for (Delegation delegation : listUnclaimedForBranch(project, branch)) {
-      sites.add(delegation.hasTransfer() ? project.state().getPrimary() : delegation.getSite());
-    }
-    return sites;
-  }
-
   /** Returns the delegation that decides {@code name}, unless a row of the project does. */
   public Optional<Delegation> findUnclaimed(ProjectView project, String name) {
     LeaseView leases = project.leases();
@@ -108,16 +94,23 @@ public final class DelegationView {
     return delegation.hasTransfer() || !delegation.getSite().isEmpty();
   }
 
-  private static List<String> listNewBranches(CommandOrBuilder command) {
+  public static List<String> listNewBranches(CommandOrBuilder command) {
     // The entry can be built after the queue was turned off and its scope's row deleted.
     MergeQueueEntry entry = command.getReview().getReplaceQueueEntry().getNext();
     if (!entry.getCommitId().isEmpty()) {
       return List.of(MergeQueueView.formatRef(entry));
     }
+    if (command.hasClaimBranch()) {
+      return List.of(command.getClaimBranch().getName());
+    }
+    if (command.hasCedeNames()) {
+      return command.getCedeNames().getNamesList();
+    }
+    Set<String> provisionalNames = Set.copyOf(command.getPush().getDelegatedNamesList());
     return command.getPush().getUpdatesList().stream()
         .filter(update -> update.getOldId().isEmpty() && !update.getNewId().isEmpty())
         .map(RefUpdate::getName)
-        .filter(RefNames::isBranch)
+        .filter(name -> RefNames.isBranch(name) && !provisionalNames.contains(name))
         .toList();
   }
 

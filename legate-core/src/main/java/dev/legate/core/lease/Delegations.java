@@ -108,16 +108,21 @@ public final class Delegations {
     if (version < Math.max(getFence(project, incarnation), getFence(shard, incarnation))
         || context.command().getDeletedLeaseCount()
             < context.view().state().getDeletedLeaseCount()) {
-      throw new RefusedException(
-          Refusal.newBuilder()
-              .setCode(Code.LEASE_REQUIRED)
-              .setDetail(Refusal.Detail.DELEGATION_CHANGED)
-              .setMessage("a branch prefix was delegated during the request; try again")
-              .build());
+      throw refuseUnclaimed();
     }
   }
 
-  /** Returns whether {@code refusal} comes from {@link #requireCurrentVersion}. */
+  /** Has the proposer claim the delegations that the command needs, and submit it again. */
+  public static RefusedException refuseUnclaimed() {
+    return new RefusedException(
+        Refusal.newBuilder()
+            .setCode(Code.LEASE_REQUIRED)
+            .setDetail(Refusal.Detail.DELEGATION_CHANGED)
+            .setMessage("a branch prefix was delegated during the request; try again")
+            .build());
+  }
+
+  /** Returns whether {@code refusal} comes from {@link #refuseUnclaimed}. */
   public static boolean isOutdated(Refusal refusal) {
     return refusal.getDetail() == Refusal.Detail.DELEGATION_CHANGED;
   }

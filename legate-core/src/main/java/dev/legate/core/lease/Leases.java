@@ -78,6 +78,22 @@ public final class Leases {
     }
   }
 
+  /**
+   * Moves a scope of this site one step towards {@code site}, which is about to create a branch. A
+   * scope whose desired owner is another site is only lent.
+   */
+  public static void cede(CommandContext context, String scope, String site, boolean permanent) {
+    ProjectView view = context.view();
+    String nextSite = view.isPrimary() ? site : view.state().getPrimary();
+    if (permanent
+        && view.leases().findLongestMatch(scope).getHomeSite().isEmpty()
+        && view.leases().findPin(scope).map(pin -> pin.getSite().equals(site)).orElse(true)) {
+      LeaseRows.setRow(context, scope, nextSite);
+    } else {
+      transferLoan(context, scope, nextSite);
+    }
+  }
+
   /** Releases the scopes that {@code changes} recall from this site. */
   public static void answerRecalls(CommandContext context, List<Change> changes) {
     for (Change change : changes) {

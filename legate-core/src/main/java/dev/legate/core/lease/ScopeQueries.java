@@ -26,8 +26,16 @@ public final class ScopeQueries {
 
   public static boolean isSiteScope(ProjectView view, String scope) {
     return RefNames.isBranch(scope)
-        && view.findSite(RefNames.shortenBranch(scope)).isPresent()
+        && (view.findSite(RefNames.shortenBranch(scope)).isPresent() || isSiteFallback(view, scope))
         // A branch that predates the site keeps its name.
         && view.refs().find(scope).isEmpty();
+  }
+
+  private static boolean isSiteFallback(ProjectView view, String scope) {
+    return scope.endsWith(Scopes.FALLBACK_SUFFIX)
+        && view.leases()
+            .findExactPin(scope)
+            .filter(pin -> Scopes.ofSiteFallback(pin.getSite()).equals(scope))
+            .isPresent();
   }
 }

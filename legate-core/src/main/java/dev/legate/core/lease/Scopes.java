@@ -18,6 +18,8 @@ public final class Scopes {
 
   private static final String ALL_TAGS = "refs/tags";
   private static final String ALL_LOCKS = "lfs/locks";
+  static final String FALLBACK_SUFFIX = "-provisional";
+
   private static final String REVIEW_PREFIX = "reviews/";
 
   private static final String PREFIX_MARKER = "*";
@@ -72,6 +74,11 @@ public final class Scopes {
 
   public static String ofSite(String site) {
     return RefNames.BRANCH_PREFIX + site;
+  }
+
+  /** See {@link SiteScopes}. */
+  static String ofSiteFallback(String site) {
+    return ofSite(site) + FALLBACK_SUFFIX;
   }
 
   public static List<String> listPersonalScopes(String login) {

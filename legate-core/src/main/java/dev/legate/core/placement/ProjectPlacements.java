@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.primitives.Bytes;
 import dev.legate.core.RefusedException;
 import dev.legate.core.ShardView;
+import dev.legate.core.alias.PendingClaims;
 import dev.legate.core.kv.Key;
 import dev.legate.core.kv.KeyValueReader;
 import dev.legate.core.kv.MutableTables;
@@ -163,6 +164,7 @@ public final class ProjectPlacements {
     LogRetention.setIndexed(project, indexed);
     RequestTable.setIndexed(project, indexed);
     ReviewShardIndexes.setIndexed(project, indexed);
+    PendingClaims.setIndexed(project, indexed);
   }
 
   private static void putPlacement(MutableTables shard, ProjectPlacement placement) {

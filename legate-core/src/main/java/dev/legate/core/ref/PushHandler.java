@@ -4,6 +4,7 @@ import com.google.common.collect.Maps;
 import dev.legate.core.CommandContext;
 import dev.legate.core.ProjectView;
 import dev.legate.core.RefusedException;
+import dev.legate.core.alias.PushNames;
 import dev.legate.core.lease.Handoff;
 import dev.legate.core.lease.Placement;
 import dev.legate.core.lease.ScopeQueries;
@@ -48,11 +49,19 @@ public final class PushHandler {
           requireWritableName(
               context.view(), update.getName(), push.getImported() || isDeletionByAdmin);
         });
-    requireSingleOwner(context, push);
-    handleUpdates(context, push);
+    PushNames storedNames = new PushNames(context, push);
+    checkEach(push.getUpdatesList(), storedNames::resolveUpdate);
+    Push resolved = storedNames.emitAliases();
+    try {
+      requireSingleOwner(context, resolved);
+      handleUpdates(context, resolved);
+    } catch (RefusedException e) {
+      throw new RefusedException(storedNames.restoreSubjects(e.getRefusal()));
+    }
   }
 
-  private static void handleUpdates(CommandContext context, Push push) {
+  /** Evaluates updates of stored refs that this site owns. */
+  public static void handleUpdates(CommandContext context, Push push) {
     List<RefState> previousBranches =
         push.getUpdatesList().stream()
             .map(RefUpdate::getName)
@@ -102,6 +111,11 @@ public final class PushHandler {
             .setOldId(update.getOldId())
             .setNewId(update.getNewId());
     change.setRenamedFrom(renamedFrom).setRenamedTo(update.getRenamedTo());
+    change.setClaim(context.command().hasClaimBranch());
+    if (change.getClaim() && !renamedFrom.isEmpty()) {
+      change.setProvisionalVersion(
+          context.view().refs().findCreation(renamedFrom).orElseThrow().getVersion());
+    }
     Refs.update(context, change);
   }
 
@@ -156,7 +170,7 @@ public final class PushHandler {
     }
     boolean singleOwner = Set.copyOf(ownersByName.values()).size() == 1;
     if (push.getAtomic() && !singleOwner) {
-      requireBorrowed(context, ownersByName);
+      requireBorrowed(context, push, ownersByName);
       return;
     }
     List<Refusal> causes =
@@ -178,7 +192,8 @@ public final class PushHandler {
    * Otherwise prefers the user's site, so that a cut leaves that site's branches with it. An upload
    * asks for the leases of its reviews itself.
    */
-  private static void requireBorrowed(CommandContext context, Map<String, String> ownersByName) {
+  private static void requireBorrowed(
+      CommandContext context, Push push, Map<String, String> ownersByName) {
     ProjectView view = context.view();
     Map<String, String> siteBranchesByOwner = new LinkedHashMap<>();
     ownersByName.forEach((name, owner) -> {
@@ -203,7 +218,7 @@ public final class PushHandler {
     }
     List<String> leasable = foreignNames.stream().filter(Scopes::isTreeScope).toList();
     if (!leasable.isEmpty()) {
-      context.requestLeases(leasable, () -> handleUpdates(context, context.command().getPush()));
+      context.requestLeases(leasable, () -> handleUpdates(context, push));
     }
   }
 

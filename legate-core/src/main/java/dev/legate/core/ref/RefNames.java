@@ -2,6 +2,8 @@ package dev.legate.core.ref;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.NavigableSet;
+import java.util.Optional;
 
 /** The parts of the ref namespace that have a meaning to Legate. */
 public final class RefNames {
@@ -43,5 +45,18 @@ public final class RefNames {
       names.add(name.substring(0, end));
     }
     return names;
+  }
+
+  /**
+   * Returns an element of {@code names} that is {@code name}, a directory of it, or in that
+   * directory.
+   */
+  public static Optional<String> findOverlappingName(NavigableSet<String> names, String name) {
+    return listSelfAndAncestors(name).stream()
+        .filter(names::contains)
+        .findFirst()
+        .or(() ->
+            Optional.ofNullable(names.ceiling(name + "/"))
+                .filter(next -> next.startsWith(name + "/")));
   }
 }

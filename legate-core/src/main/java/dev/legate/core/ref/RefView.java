@@ -10,13 +10,12 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** Reads a project's refs and their histories. */
-public final class RefView {
+public class RefView {
   static final Table<RefState> REFS = Table.ofMessages(0x01, RefState.parser());
 
   /** Kept apart so that an advertisement does not step over every branch that ever existed. */
@@ -36,16 +35,9 @@ public final class RefView {
     this.tables = tables;
   }
 
-  /** Returns the login of the user who last created the ref, if the ref exists. */
-  public Optional<String> findCreator(String name) {
-    AtomicReference<String> login = new AtomicReference<>();
-    scanHistoryBackward(
-        name,
-        entry -> {
-          login.set(entry.getUser());
-          return !entry.getOldId().isEmpty();
-        });
-    return find(name).map(_ -> login.get());
+  /** Returns the update that last created {@code name}. */
+  public Optional<RefHistoryEntry> findCreation(String name) {
+    return streamHistoryBackward(name).filter(update -> update.getOldId().isEmpty()).findFirst();
   }
 
   /** Returns the existing ref with this name, which may be a review ref. */
@@ -150,6 +142,11 @@ public final class RefView {
           table, ref -> latestMillis.accumulateAndGet(ref.getUpdatedAtMillis(), Math::max));
     }
     return latestMillis.get();
+  }
+
+  /** Returns the ref {@code name}, or one that prevents its creation. */
+  public Optional<RefState> findOverlappingRef(String name) {
+    return find(name).or(() -> findConflictingRef(name));
   }
 
   /** Returns an existing ref that is a directory of {@code name}, or lies in that directory. */

@@ -9,6 +9,7 @@ import dev.legate.core.ChangeContext;
 import dev.legate.core.CommandContext;
 import dev.legate.core.ProjectView;
 import dev.legate.core.RefusedException;
+import dev.legate.core.alias.AliasRows;
 import dev.legate.core.kv.Key;
 import dev.legate.core.kv.MutableTables;
 import dev.legate.core.kv.Table;
@@ -61,6 +62,9 @@ public final class Refs {
       requireCreatable(context, name);
       change.setRecreation(current.getVersion() > 0);
     }
+    if (RefNames.isBranch(name)) {
+      AliasRows.prepareRefChange(context, change);
+    }
     context.emit(
         Change.newBuilder()
             .setRef(change.setVersion(current.getVersion() + 1).setLeaseEpoch(lease.getEpoch())));
@@ -111,6 +115,7 @@ public final class Refs {
             .setVersion(change.getVersion())
             .setRecreationVersion(
                 change.getRecreation() ? change.getVersion() : previous.getRecreationVersion())
+            .setEverClaimed(previous.getEverClaimed() || change.getProvisionalVersion() > 0)
             .setUpdatedAtMillis(context.record().getTimeMillis())
             .addAllRecentWriterSites(
                 writers.subList(
@@ -132,6 +137,9 @@ public final class Refs {
             .setRenamedFrom(change.getRenamedFrom())
             .setMerge(change.getMerge())
             .setRenamedTo(change.getRenamedTo())
+            .setProvisionalName(change.getProvisionalName())
+            .setClaim(change.getClaim())
+            .setProvisionalVersion(change.getProvisionalVersion())
             .setSite(origin)
             .setSequence(context.record().getSequence())
             .setUser(context.record().getActor().getLogin())

@@ -1,7 +1,9 @@
 package dev.legate.core.request;
 
 import com.google.common.hash.Hashing;
+import dev.legate.core.ProjectView;
 import dev.legate.core.RefusedException;
+import dev.legate.core.alias.AliasView;
 import dev.legate.core.kv.Key;
 import dev.legate.core.kv.MutableTables;
 import dev.legate.core.proto.Change;
@@ -17,6 +19,7 @@ import dev.legate.core.proto.ReviewChange;
 import dev.legate.core.proto.ReviewEvent;
 import dev.legate.core.proto.Watchers;
 import dev.legate.core.ref.RefNames;
+import dev.legate.core.ref.RefView;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.HashSet;
@@ -24,22 +27,24 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Gives all copies of one push one outcome. Git sends no request ID, so pushes with equal content
  * and generation count as copies. A user's generation in a project ends as soon as a new push could
- * equal one of that generation: after a refusal or a redirect, or after somebody has reverted an
- * applied push.
+ * equal one of that generation: after a refusal, or after somebody has reverted an applied push.
  */
 public final class PushCopies {
   /** For how long after a push's outcome its copies are recognized. */
   public static final Duration RETENTION = Duration.ofHours(24);
 
   private final MutableTables tables;
+  private final String site;
   private final RequestView view;
   private final ExpiringRows rows;
 
-  PushCopies(MutableTables tables, RequestView view, ExpiringRows rows) {
+  PushCopies(MutableTables tables, String site, RequestView view, ExpiringRows rows) {
+    this.site = site;
     this.tables = tables;
     this.view = view;
     this.rows = rows;
@@ -74,10 +79,12 @@ public final class PushCopies {
   }
 
   private CommandResult confirmResult(Command command, CommandResult stored) {
+    RefView refs =
+        new AliasView(new ProjectView(tables, site), command.getActor().getUserId()).refs();
     boolean isConfirmed =
         command.hasPush()
             && command.getPush().getUpdatesList().stream()
-                .allMatch(update -> view.canAcknowledgeCopy(command, update));
+                .allMatch(update -> view.canAcknowledgeCopy(command, update, refs));
     return stored.toBuilder().setUnconfirmedCopy(!isConfirmed).build();
   }
 
@@ -129,10 +136,7 @@ public final class PushCopies {
         .addAllUpdateIndexes(part.getUpdateIndexesList())
         .setResult(record.getResult());
     putOutcome(part, outcome, expiryMillis);
-    if (part.getRedirected()) {
-      endGeneration(record.getActor().getUserId(), generation);
-      return;
-    }
+
     Watchers.Watcher watcher =
         Watchers.Watcher.newBuilder()
             .setUserId(record.getActor().getUserId())
@@ -147,7 +151,8 @@ public final class PushCopies {
    */
   void detectReverts(ProjectRecord record) {
     for (Change change : record.getChangesList()) {
-      if (change.hasRef()) {
+      // A claim changes nothing that the creator of the branch can see.
+      if (change.hasRef() && !change.getRef().getClaim()) {
         notifyWatchers(
             RowKeys.ofRefWatchers(change.getRef().getName(), change.getRef().getNewId()));
       } else if (isEdit(change.getReview())) {
@@ -170,7 +175,11 @@ public final class PushCopies {
         .filter(change -> change.hasRef() && !RefNames.isReviewRef(change.getRef().getName()))
         .map(Change::getRef)
         .findFirst()
-        .map(ref -> List.of(RowKeys.ofRefWatchers(ref.getName(), ref.getOldId())))
+        .map(ref ->
+            Stream.of(ref.getName(), ref.getProvisionalName())
+                .filter(name -> !name.isEmpty())
+                .map(name -> RowKeys.ofRefWatchers(name, ref.getOldId()))
+                .toList())
         .orElseGet(() ->
             record.getResult().getReviewsList().stream()
                 .map(review -> RowKeys.ofReviewWatchers(review.getNumber()))

@@ -36,7 +36,7 @@ public final class RequestTable {
     this.site = site;
     this.view = new RequestView(tables);
     this.rows = new ExpiringRows(tables);
-    this.pushCopies = new PushCopies(tables, view, rows);
+    this.pushCopies = new PushCopies(tables, site, view, rows);
   }
 
   /** Returns the earlier result of the request, or empty if {@code command} may run, or refuses. */

@@ -81,7 +81,8 @@ public final class RequestView {
    * Returns whether {@code update} may be acknowledged because an equal push has applied it. The
    * request may also be a push of its own, so the answer must be true for that case too.
    */
-  public boolean canAcknowledgeCopy(CommandOrBuilder command, RefUpdate update) {
+  public boolean canAcknowledgeCopy(
+      CommandOrBuilder command, RefUpdate update, RefView pushersRefs) {
     if (RefNames.isUpload(update.getName())) {
       // The advertisement preceded any edit of the reviews.
       return getPushOutcome(command).getGeneration()
@@ -89,7 +90,7 @@ public final class RequestView {
     }
     // Git lets a second equal update succeed as up to date, but never a second deletion.
     return !update.getNewId().isEmpty()
-        && new RefView(tables).getObjectId(update.getName()).equals(update.getNewId());
+        && pushersRefs.getObjectId(update.getName()).equals(update.getNewId());
   }
 
   private boolean isLatestRun(PushPart part, PushOutcome outcome) {

@@ -100,7 +100,8 @@ public final class Routing {
   /** Answers with {@code result}, unless it is a refusal that another attempt contradicts. */
   public RoutingStep answer(CommandResult result) {
     // A push returns its loans in its own record, which must not wait behind a backlog.
-    if (!borrowedScopes.isEmpty() && (result.hasRefusal() || command.hasPush())) {
+    if (!borrowedScopes.isEmpty()
+        && (result.hasRefusal() || command.hasPush() || command.hasClaimBranch())) {
       return returnLeases(result);
     }
     // A push is closed as a whole, and the calling site speaks for its own attempts.

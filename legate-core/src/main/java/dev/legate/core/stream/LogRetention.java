@@ -5,6 +5,7 @@ import dev.legate.core.LocalView;
 import dev.legate.core.ProjectView;
 import dev.legate.core.RefusedException;
 import dev.legate.core.ShardView;
+import dev.legate.core.alias.PendingClaims;
 import dev.legate.core.kv.Key;
 import dev.legate.core.kv.MutableTables;
 import dev.legate.core.kv.Table;
@@ -137,6 +138,7 @@ public final class LogRetention {
   private static void hideProject(WriteBuffer buffer, MutableTables tables) {
     setIndexed(tables, false);
     ReviewShardIndexes.setIndexed(tables, false);
+    PendingClaims.setIndexed(tables, false);
     buffer.delete(Table.encodeBound(tables.projectId(), Table.FIRST_LOCAL_ID - 1));
   }
 

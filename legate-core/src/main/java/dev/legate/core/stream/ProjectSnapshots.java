@@ -6,6 +6,7 @@ import com.google.common.primitives.Bytes;
 import com.google.protobuf.ByteString;
 import dev.legate.core.ProjectView;
 import dev.legate.core.RefusedException;
+import dev.legate.core.alias.PendingClaims;
 import dev.legate.core.kv.Key;
 import dev.legate.core.kv.MutableTables;
 import dev.legate.core.kv.ScanOrder;
@@ -165,6 +166,7 @@ public final class ProjectSnapshots {
       return;
     }
     ReviewFeed.appendProject(tables);
+    PendingClaims.setIndexed(tables, true);
 
     tables.put(
         LogView.STATE,

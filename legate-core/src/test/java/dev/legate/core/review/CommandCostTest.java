@@ -19,7 +19,10 @@ import dev.legate.core.CommandCosts;
 import dev.legate.core.LfsLocks;
 import dev.legate.core.TestSite;
 import dev.legate.core.TwoSiteFixture;
+import dev.legate.core.alias.ClaimPlan;
+import dev.legate.core.alias.PendingClaims;
 import dev.legate.core.mergequeue.MergeQueueView;
+import dev.legate.core.proto.BranchAlias;
 import dev.legate.core.proto.Command;
 import dev.legate.core.proto.Command.KindCase;
 import dev.legate.core.proto.CommitStatus.State;
@@ -38,6 +41,7 @@ import dev.legate.core.proto.UploadedCommit;
 import dev.legate.core.proto.Verdict;
 import dev.legate.core.proto.WriteStamp;
 import dev.legate.core.stream.ProjectSnapshots;
+import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
@@ -182,9 +186,30 @@ class CommandCostTest extends TwoSiteFixture {
         frankfurt.accept(buildStatus(BEN, HEAD, "ci", State.PENDING));
       }
       frankfurt.deliverTo(bangalore);
+      for (int index = 0; index < size; index++) {
+        frankfurt.accept(buildProvisionalPush(frankfurt, "leased" + index + "/new"));
+      }
+      frankfurt.deliverTo(bangalore);
+    }
+
+    private static Command.Builder buildProvisionalPush(TestSite site, String branch) {
+      Command.Builder push = site.buildPush(branch, HEAD);
+      push.getPushBuilder().setAllowsProvisional(true);
+      return push;
+    }
+
+    private void measureClaimCommands() {
+      measure(bangalore, buildProvisionalPush(bangalore, "claimed"));
+      BranchAlias alias = PendingClaims.listOwn(bangalore.view()).getFirst();
+      measure(frankfurt, ClaimPlan.toCession(bangalore.name, List.of(alias)));
+      measure(bangalore, ClaimPlan.toClaim(alias, /* abandon= */ false));
+      measure(
+          frankfurt,
+          Command.newBuilder().setActor(TestSite.ADMIN).setDismissAlias("refs/heads/leased0/new"));
     }
 
     CommandCosts measureCommands() {
+      measureClaimCommands();
       measureReviewCommands();
       measureSiteCommands();
       return costs;

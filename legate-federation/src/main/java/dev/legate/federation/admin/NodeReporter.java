@@ -5,6 +5,8 @@ import dev.legate.cluster.ShardHandle;
 import dev.legate.cluster.ShardLocation;
 import dev.legate.cluster.SiteCluster;
 import dev.legate.cluster.concurrent.Parallel;
+import dev.legate.core.alias.ClaimPlan;
+import dev.legate.core.alias.PendingClaims;
 import dev.legate.core.proto.OutboxState;
 import dev.legate.core.stream.LogView;
 import dev.legate.federation.PeerState;
@@ -23,6 +25,7 @@ import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.time.Clock;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -129,13 +132,28 @@ final class NodeReporter {
         report.putStreamFaults(projectId, shard.project(projectId).log().state().getStreamFault());
       }
       for (String peer : site.topology().listPeers()) {
-        shard.view().listPendingProjects(peer).stream()
-            .map(projectId -> describeOutbox(shard.project(projectId).log(), peer))
+        Stream.concat(
+                shard.view().listPendingProjects(peer).stream()
+                    .map(projectId -> describeOutbox(shard.project(projectId).log(), peer)),
+                describeClaims(shard, peer))
             .reduce(NodeReporter::addTotals)
             .ifPresent(totals -> report.putOutboxes(peer, totals));
       }
       return report.build();
     }
+  }
+
+  /** Each claim that can proceed is about to write a record, so the site has not converged. */
+  private Stream<OutboxTotals> describeClaims(ShardHandle shard, String peer) {
+    if (!links.isReachable(peer)) {
+      return Stream.empty();
+    }
+    return PendingClaims.listProjects(shard.reader()).stream()
+        .map(shard::project)
+        .flatMap(view ->
+            PendingClaims.listOwn(view).stream().map(alias -> ClaimPlan.findNextOwner(view, alias)))
+        .filter(owner -> owner.map(site.topology()::getNextHop).orElse(peer).equals(peer))
+        .map(_ -> OutboxTotals.newBuilder().setRecordCount(1).build());
   }
 
   private OutboxTotals describeOutbox(LogView log, String peer) {

@@ -1,5 +1,6 @@
 package dev.legate.federation.placement;
 
+import static dev.legate.core.RefusedException.requireAccepted;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.mapping;
 import static java.util.stream.Collectors.toList;
@@ -11,9 +12,12 @@ import dev.legate.cluster.concurrent.Parallel;
 import dev.legate.core.ProjectView;
 import dev.legate.core.lease.Placement;
 import dev.legate.core.lease.Scopes;
+import dev.legate.core.lease.SiteScopes;
 import dev.legate.core.policy.ActivityAnalysis;
 import dev.legate.core.proto.Change;
+import dev.legate.core.proto.Command;
 import dev.legate.core.proto.Lease;
+import dev.legate.core.proto.LeasePin;
 import dev.legate.core.proto.Project;
 import dev.legate.core.review.ReviewView;
 import dev.legate.core.review.Reviews;
@@ -211,11 +215,17 @@ public final class LeaseReconciler implements RecordListener {
               .filter(grant -> canGrant(view, grant))
               .forEach(grant ->
                   steps.add(() -> router.moveLease(projectId, grant.getScope(), grant.getSite())));
+          List<LeasePin> pins = SiteScopes.planFallbackPins(view);
+          pins.forEach(pin ->
+              steps.add(() ->
+                  requireAccepted(
+                      router.execute(
+                          Command.newBuilder().setProjectId(projectId).setPinLease(pin).build()))));
           if (!steps.isEmpty()) {
             runningProjectIds.add(projectId);
             scheduler.start("place leases", () -> runSteps(projectId, steps));
           }
-          return analyzed && moves.isEmpty() && grants.isEmpty();
+          return analyzed && moves.isEmpty() && grants.isEmpty() && pins.isEmpty();
         });
   }
 

@@ -3,6 +3,7 @@ package dev.legate.federation.write;
 import static dev.legate.core.RefusedException.requireAccepted;
 
 import com.google.common.collect.Multimaps;
+import dev.legate.cluster.ProjectHandle;
 import dev.legate.cluster.SiteLog;
 import dev.legate.cluster.concurrent.Deadline;
 import dev.legate.core.RefusedException;
@@ -52,12 +53,32 @@ final class DelegationGuard {
     if (!DelegationView.isRelevant(command)) {
       return submitter.apply(command);
     }
-    CommandResult result = submitter.apply(checkCommand(command));
-    if (!Delegations.isOutdated(result.getRefusal())) {
-      return result;
+    CommandResult result = submitter.apply(checkCommand(markDelegatedNames(command)));
+    if (Delegations.isOutdated(result.getRefusal())) {
+      cluster.syncCatalog();
+      result = submitter.apply(checkCommand(markDelegatedNames(command)));
     }
-    cluster.syncCatalog();
-    return submitter.apply(checkCommand(command));
+    // A marked name that cannot become provisional needs its delegate now.
+    return Delegations.isOutdated(result.getRefusal())
+        ? submitter.apply(checkCommand(command))
+        : result;
+  }
+
+  /** Leaves the delegations of other sites to the claims of provisional branches. */
+  private Command markDelegatedNames(Command command) {
+    if (!command.getPush().getAllowsProvisional() || command.hasForwarding()) {
+      return command;
+    }
+    Command.Builder marked = command.toBuilder();
+    try (ProjectHandle project = cluster.readStale(command.getProjectId())) {
+      DelegationView.listNewBranches(command).stream()
+          .filter(name ->
+              readDelegations().listUnclaimedForBranch(project.view(), name).stream()
+                  .anyMatch(delegation ->
+                      delegation.hasTransfer() || !getDecidingSite(delegation).equals(site.name())))
+          .forEach(marked.getPushBuilder()::addDelegatedNames);
+    }
+    return marked.build();
   }
 
   private Command checkCommand(Command command) {

@@ -36,6 +36,8 @@ public final class ForwardReceiver {
           Command.KindCase.GRANT_LEASE,
           Command.KindCase.LEND_LEASE,
           Command.KindCase.PIN_LEASE,
+          Command.KindCase.CEDE_NAMES,
+          Command.KindCase.DISMISS_ALIAS,
           Command.KindCase.RESERVE_NUMBERS,
           Command.KindCase.SKIP_NUMBERS_THROUGH);
 

@@ -83,7 +83,7 @@ final class AuditEvents {
                   .put("owner", change.getLfsLock().getOwner().getLogin()));
       case REVIEW -> describeReview(change.getReview());
       // An early record has an entry of its own.
-      case NUMBERS, DRAFT, LFS_OBJECT, EARLY_RECORD, KIND_NOT_SET -> Stream.empty();
+      case ALIAS, NUMBERS, DRAFT, LFS_OBJECT, EARLY_RECORD, KIND_NOT_SET -> Stream.empty();
     };
   }
 

@@ -1,6 +1,8 @@
 package dev.legate.server.auth;
 
+import dev.legate.core.ProjectView;
 import dev.legate.core.RefusedException;
+import dev.legate.core.alias.AliasView;
 import dev.legate.core.catalog.CatalogNames;
 import dev.legate.core.proto.Actor;
 import dev.legate.core.proto.Command;
@@ -53,5 +55,10 @@ public record ProjectAccess(
         .setProjectId(projectId())
         .setActor(toActor())
         .setRequestId(requestId);
+  }
+
+  /** Returns the caller's aliases in {@code view}, which is a snapshot of this project. */
+  public AliasView getAliases(ProjectView view) {
+    return new AliasView(view, principal().id());
   }
 }

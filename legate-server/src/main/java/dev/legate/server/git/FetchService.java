@@ -18,6 +18,7 @@ import dev.legate.storage.pack.RawIds;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -70,7 +71,7 @@ public final class FetchService {
       FetchAdvertiser.writeV2Capabilities(output);
       return;
     }
-    try (ProjectHandle project = cluster.read(access.projectId())) {
+    try (ProjectHandle project = readForListing(access, List.of())) {
       newAdvertiser(access, project, output).writeV0Refs(stateless);
     }
   }
@@ -129,7 +130,10 @@ public final class FetchService {
     if (command.name().equals("fetch") && tryFetchLocally(access, command, output)) {
       return;
     }
-    try (ProjectHandle project = cluster.read(access.projectId())) {
+    try (ProjectHandle project =
+        command.name().equals("ls-refs")
+            ? readForListing(access, command.listValues("ref-prefix"))
+            : cluster.read(access.projectId())) {
       switch (command.name()) {
         case "ls-refs" ->
             newAdvertiser(access, project, output)
@@ -138,6 +142,19 @@ public final class FetchService {
         default -> throw PacketLines.createProtocolError("unknown command " + command.name());
       }
     }
+  }
+
+  /** Keeps provisional names out of clones while the link is up. */
+  private ProjectHandle readForListing(ProjectAccess access, List<String> prefixes) {
+    return federation.readAfterClaims(
+        access.projectId(),
+        alias ->
+            prefixes.isEmpty()
+                || prefixes.stream()
+                    .anyMatch(prefix ->
+                        alias.getStoredRef().startsWith(prefix)
+                            || (alias.getName().startsWith(prefix)
+                                && alias.getUserId() != access.principal().id())));
   }
 
   private Map<String, ObjectId> computeMergeRefs(ProjectHandle project, FetchCommand command)
@@ -207,11 +224,14 @@ public final class FetchService {
   private FetchAdvertiser newAdvertiser(
       ProjectAccess access, ProjectHandle project, OutputStream output) throws IOException {
     return new FetchAdvertiser(
-        project.view(), listings.get(project), access.project().getDefaultBranch(), output);
+        project.view(),
+        AliasedListings.forFetch(listings.get(project), access.getAliases(project.view())),
+        access.project().getDefaultBranch(),
+        output);
   }
 
   private static Repository openRepository(ProjectAccess access, ProjectHandle project) {
     return new LegateRepository(
-        project.objects(), project.view(), access.project().getDefaultBranch());
+        project.objects(), access.getAliases(project.view()), access.project().getDefaultBranch());
   }
 }

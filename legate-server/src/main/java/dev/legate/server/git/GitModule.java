@@ -13,7 +13,7 @@ import io.micrometer.core.instrument.MeterRegistry;
 
 /** Wires pushes and fetches, which share their ref listings. */
 public final class GitModule {
-  private final RedirectSettings redirectSettings;
+
   private final PushService pushes;
   private final FetchService fetches;
 
@@ -29,8 +29,7 @@ public final class GitModule {
       MeterRegistry meters) {
     RefListingCache listings = new RefListingCache(config.cacheBytes() / 2);
     ResponseCache responses = new ResponseCache(config.cacheBytes() / 2, meters);
-    redirectSettings = new RedirectSettings(catalog);
-    PushRedirector.registerProbe(federation);
+
     pushes =
         new PushService(
             cluster,
@@ -38,7 +37,6 @@ public final class GitModule {
             uploads,
             rescueNotices,
             defaultBranches,
-            new PushRedirector(cluster, federation, redirectSettings),
             new PurgeList(catalog),
             new PushAdvertiser(cluster, listings),
             admission,
@@ -55,7 +53,7 @@ public final class GitModule {
   }
 
   public void registerRoutes(Routes routes) {
-    redirectSettings.registerRoutes(routes);
+
     new SmartHttpRoutes(pushes, fetches).register(routes.forGit());
   }
 }

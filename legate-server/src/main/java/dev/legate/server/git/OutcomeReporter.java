@@ -1,16 +1,21 @@
 package dev.legate.server.git;
 
+import dev.legate.cluster.ProjectHandle;
 import dev.legate.core.OutcomeUnknownException;
 import dev.legate.core.ProjectView;
 import dev.legate.core.RefusedException;
+import dev.legate.core.alias.AliasView;
 import dev.legate.core.lease.Scopes;
+import dev.legate.core.proto.BranchAlias;
 import dev.legate.core.proto.CommandResult;
 import dev.legate.core.proto.RefUpdate;
 import dev.legate.core.proto.Refusal;
 import dev.legate.federation.Federation;
 import dev.legate.server.review.ReviewUploads;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.eclipse.jgit.lib.ObjectReader;
 
@@ -37,6 +42,7 @@ final class OutcomeReporter implements PushOperation.Listener {
   @Override
   public void onAccepted(List<RefUpdate> updates, CommandResult result) {
     updates.forEach(update -> report.accept(update.getName()));
+    report.addNewAliases(result.getNewAliasesList());
     report.addParagraph(messages.describeAcceptance(result));
     if (push.request().options().contains(URGENT_OPTION)
         && !result.getSite().equals(federation.primary())) {
@@ -50,17 +56,29 @@ final class OutcomeReporter implements PushOperation.Listener {
   }
 
   private boolean tryDeliverToPrimary(List<RefUpdate> updates, CommandResult result) {
-    String[] subjects =
-        Stream.concat(
-                updates.stream().map(RefUpdate::getName),
-                result.getReviewsList().stream().map(review -> Scopes.ofReview(review.getNumber())))
-            .toArray(String[]::new);
+
     try {
-      federation.synchronize(federation.primary(), push.access().projectId(), subjects);
+      federation.synchronize(
+          federation.primary(), push.access().projectId(), listSubjects(updates, result));
       return true;
     } catch (RefusedException | OutcomeUnknownException e) {
       // The push is already accepted, and its stream will deliver it.
       return false;
+    }
+  }
+
+  /** Waits for the claims of the push, so that the primary gets its branches under their names. */
+  private String[] listSubjects(List<RefUpdate> updates, CommandResult result) {
+    Set<String> names = updates.stream().map(RefUpdate::getName).collect(Collectors.toSet());
+    try (ProjectHandle project =
+        federation.readAfterClaims(
+            push.access().projectId(), alias -> names.contains(alias.getName()))) {
+      AliasView aliases = push.access().getAliases(project.view());
+      return Stream.concat(
+              names.stream()
+                  .map(name -> aliases.findAlias(name).map(BranchAlias::getStoredRef).orElse(name)),
+              result.getReviewsList().stream().map(review -> Scopes.ofReview(review.getNumber())))
+          .toArray(String[]::new);
     }
   }
 

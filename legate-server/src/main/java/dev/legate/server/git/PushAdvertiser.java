@@ -33,7 +33,7 @@ final class PushAdvertiser {
     long generation;
     try (ProjectHandle project = cluster.read(access.projectId())) {
       generation = project.view().requests().getGeneration(access.principal().id());
-      listing = listings.get(project);
+      listing = AliasedListings.forPush(listings.get(project), access.getAliases(project.view()));
       knownIds =
           formerTips.list(project, RefNames.BRANCH_PREFIX + access.project().getDefaultBranch());
     }

@@ -1,6 +1,8 @@
 package dev.legate.server.git;
 
 import dev.legate.core.ProjectView;
+import dev.legate.core.alias.StoredNames;
+import dev.legate.core.lease.Scopes;
 import dev.legate.core.proto.RefHistoryEntry;
 import dev.legate.core.proto.RefState;
 import dev.legate.core.proto.RefUpdate;
@@ -12,7 +14,9 @@ import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.TreeSet;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.eclipse.jgit.lib.ObjectId;
 import org.eclipse.jgit.lib.ObjectReader;
 
@@ -50,7 +54,7 @@ record PushAlternatives(
     Optional<String> siteBranch = selectSiteBranch(branch, update);
     if (siteBranch.isEmpty()) {
       return List.of(
-          "No branch can be saved under %1$s/ until the branch %1$s is renamed or deleted."
+          "%s has no prefix of its own in this project, so it cannot save the branch under another name."
               .formatted(site));
     }
     String newBranch = siteBranch.get();
@@ -68,36 +72,25 @@ record PushAlternatives(
     return lines;
   }
 
-  /**
-   * Returns the same name on each try, unless that name holds other work. Returns empty if a branch
-   * that is older than the site has its name, and so conflicts with every candidate.
-   */
-  Optional<String> selectSiteBranch(String branch, RefUpdate update) {
-    if (view.refs().find(RefNames.BRANCH_PREFIX + site).isPresent()) {
-      return Optional.empty();
-    }
-    String candidate = site + "/" + branch;
-    for (int number = 2; !isAvailable(RefNames.BRANCH_PREFIX + candidate, update); number++) {
-      candidate = "%s/%s-%d".formatted(site, branch.replace('/', '-'), number);
-    }
-    return Optional.of(candidate);
+  /** Returns the same name on each try, unless that name holds other work. */
+  private Optional<String> selectSiteBranch(String branch, RefUpdate update) {
+    return view.refs()
+        .find(Scopes.ofSite(site) + "/" + branch)
+        .filter(ref -> isOwnBranch(ref) && isFastForward(ref, update))
+        .map(RefState::getName)
+        .or(() -> StoredNames.selectName(view, update.getName(), new TreeSet<>()))
+        .map(RefNames::shortenBranch);
   }
 
-  private boolean isAvailable(String refName, RefUpdate update) {
-    Optional<RefState> ref = view.refs().find(refName);
-    if (ref.isEmpty()) {
-      return view.refs().findConflictingRef(refName).isEmpty();
-    }
-    String login = push.access().principal().login();
-    boolean isOwn =
-        view.refs().findCreator(refName).filter(login::equals).isPresent()
-            && view.refs().listHistorySince(refName, ref.get().getUpdatedAtMillis()).stream()
-                .map(RefHistoryEntry::getUser)
-                .anyMatch(login::equals);
-    return isOwn && isFastForward(ref.get(), update);
+  private boolean isOwnBranch(RefState ref) {
+    return Stream.concat(
+            view.refs().findCreation(ref.getName()).stream(),
+            view.refs().listHistory(ref.getName(), ref.getVersion(), 1).stream())
+        .map(RefHistoryEntry::getUser)
+        .allMatch(push.access().principal().login()::equals);
   }
 
-  boolean isFastForward(RefState ref, RefUpdate update) {
+  private boolean isFastForward(RefState ref, RefUpdate update) {
     try (ObjectReader reader = readers.get()) {
       return CommitGraph.isAncestor(
           reader, ObjectId.fromString(ref.getObjectId()), ObjectId.fromString(update.getNewId()));

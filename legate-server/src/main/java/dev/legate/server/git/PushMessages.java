@@ -1,7 +1,6 @@
 package dev.legate.server.git;
 
 import dev.legate.core.proto.CommandResult;
-import dev.legate.core.ref.RefNames;
 import dev.legate.federation.Federation;
 import dev.legate.federation.PeerState;
 import java.time.temporal.ChronoUnit;
@@ -30,14 +29,6 @@ final class PushMessages {
             .formatted(
                 federation.site(), link.site(), link.since().truncatedTo(ChronoUnit.SECONDS)),
         "It will be delivered automatically; there is no need to push again.");
-  }
-
-  static List<String> describeRedirect(String requestedRef, String actualRef) {
-    String actual = RefNames.shortenBranch(actualRef);
-    return List.of(
-        "Saved as %s, because the name %s could not be reserved. To pull from it, run:"
-            .formatted(actual, RefNames.shortenBranch(requestedRef)),
-        "    git branch --set-upstream-to " + ShellWords.quoteWord("origin/" + actual));
   }
 
   List<String> describeUrgentDelivery(boolean delivered) {

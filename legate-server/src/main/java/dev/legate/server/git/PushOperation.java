@@ -8,7 +8,6 @@ import dev.legate.core.OutcomeUnknownException;
 import dev.legate.core.RefusedException;
 import dev.legate.core.proto.Command;
 import dev.legate.core.proto.CommandResult;
-import dev.legate.core.proto.Push;
 import dev.legate.core.proto.RefUpdate;
 import dev.legate.core.proto.Refusal;
 import java.util.ArrayList;
@@ -39,33 +38,29 @@ final class PushOperation {
     void onOutcomeUnknown(List<RefUpdate> updates, OutcomeUnknownException exception);
   }
 
-  /** Renames the new branches that need a disconnected site, and omits those that it rejects. */
-  interface Redirector {
-    List<RefUpdate> redirectUpdates(List<RefUpdate> updates, String disconnectedSite);
-  }
-
   private final Function<Command, CommandResult> executor;
   private final UnaryOperator<Command> payloadReducer;
-  private final Redirector redirector;
+
   private final boolean atomic;
   private final Listener listener;
   private final Command template;
   private int commandCount;
   private boolean hasAcceptedCommand;
 
-  /** {@code template} has the project, the actor, the objects and the prefix of the request IDs. */
+  /**
+   * {@code template} has the project, the actor, the objects, the flags of the push and the prefix
+   * of the request IDs.
+   */
   PushOperation(
       Function<Command, CommandResult> executor,
       UnaryOperator<Command> payloadReducer,
-      Redirector redirector,
       Command template,
-      boolean atomic,
       Listener listener) {
     this.executor = executor;
     this.payloadReducer = payloadReducer;
-    this.redirector = redirector;
+
     this.template = template;
-    this.atomic = atomic;
+    this.atomic = template.getPush().getAtomic();
     this.listener = listener;
   }
 
@@ -80,7 +75,7 @@ final class PushOperation {
     Command command =
         template.toBuilder()
             .setRequestId(template.getRequestId() + "." + commandCount++)
-            .setPush(Push.newBuilder().addAllUpdates(updates).setAtomic(atomic))
+            .setPush(template.getPush().toBuilder().addAllUpdates(updates))
             .build();
     CommandResult result;
     try {
@@ -91,32 +86,11 @@ final class PushOperation {
       listener.onOutcomeUnknown(updates, e);
       return;
     } catch (RefusedException e) {
-      if (e.getCode() == Refusal.Code.SITE_DISCONNECTED && depth < MAX_SPLIT_DEPTH) {
-        handleDisconnection(updates, e.getRefusal(), depth);
-      } else {
-        handleRefusal(updates, e.getRefusal(), depth);
-      }
+      handleRefusal(updates, e.getRefusal(), depth);
       return;
     }
     hasAcceptedCommand = true;
     listener.onAccepted(updates, result);
-  }
-
-  private void handleDisconnection(List<RefUpdate> updates, Refusal refusal, int depth) {
-    List<RefUpdate> redirected;
-    try {
-      redirected = redirector.redirectUpdates(updates, refusal.getOwner());
-    } catch (RefusedException e) {
-      refuseAll(updates, e.getRefusal());
-      return;
-    }
-    if (redirected.equals(updates)
-        || redirected.isEmpty()
-        || (atomic && redirected.size() < updates.size())) {
-      handleRefusal(updates, refusal, depth);
-    } else {
-      submitCommand(redirected, depth + 1);
-    }
   }
 
   private void handleRefusal(List<RefUpdate> updates, Refusal refusal, int depth) {

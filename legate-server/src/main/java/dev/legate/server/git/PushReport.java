@@ -3,8 +3,7 @@ package dev.legate.server.git;
 import static dev.legate.server.git.PacketLines.sanitize;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.google.common.collect.BiMap;
-import com.google.common.collect.HashBiMap;
+import dev.legate.core.proto.BranchAlias;
 import dev.legate.server.git.PushRequest.RefCommand;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -27,7 +26,7 @@ final class PushReport {
   private final PushRequest request;
 
   private final Map<String, Rejection> rejectionsByName = new HashMap<>();
-  private final BiMap<String, String> requestedNamesByActualName = HashBiMap.create();
+  private final Set<BranchAlias> newAliases = new LinkedHashSet<>();
   private final Set<List<String>> paragraphs = new LinkedHashSet<>();
 
   PushReport(PushRequest request) {
@@ -39,42 +38,23 @@ final class PushReport {
   }
 
   void accept(String refName) {
-    String requestedName = getRequestedName(refName);
-    rejectionsByName.remove(requestedName);
-    if (!requestedName.equals(refName)) {
-      addParagraph(PushMessages.describeRedirect(requestedName, refName));
-    }
+    rejectionsByName.remove(refName);
   }
 
   void reject(String refName, String reason) {
-    rejectionsByName.put(getRequestedName(refName), new Rejection(reason, /* refused= */ true));
+    rejectionsByName.put(refName, new Rejection(reason, /* refused= */ true));
   }
 
   void markUnknown(String refName) {
-    rejectionsByName.put(
-        getRequestedName(refName), new Rejection(OUTCOME_UNKNOWN, /* refused= */ false));
+    rejectionsByName.put(refName, new Rejection(OUTCOME_UNKNOWN, /* refused= */ false));
   }
 
-  /** Returns false if another ref of the push already resolves to {@code actualName}. */
-  boolean tryAddRedirect(String requestedName, String actualName) {
-    boolean isFree =
-        !rejectionsByName.containsKey(actualName)
-            && requestedNamesByActualName
-                .getOrDefault(actualName, requestedName)
-                .equals(requestedName);
-    if (isFree) {
-      requestedNamesByActualName.forcePut(actualName, requestedName);
-    }
-    return isFree;
+  void addNewAliases(List<BranchAlias> aliases) {
+    newAliases.addAll(aliases);
   }
 
-  Optional<String> findActualName(String requestedName) {
-    return Optional.ofNullable(requestedNamesByActualName.inverse().get(requestedName));
-  }
-
-  void removeRedirect(String requestedName, String actualName) {
-    requestedNamesByActualName.remove(actualName);
-    paragraphs.remove(PushMessages.describeRedirect(requestedName, actualName));
+  Set<BranchAlias> getNewAliases() {
+    return newAliases;
   }
 
   void rejectAll(String reason) {
@@ -88,8 +68,8 @@ final class PushReport {
     }
   }
 
-  boolean isAccepted(String requestedName) {
-    return !rejectionsByName.containsKey(requestedName);
+  boolean isAccepted(String refName) {
+    return !rejectionsByName.containsKey(refName);
   }
 
   boolean isFullyAccepted() {
@@ -150,16 +130,8 @@ final class PushReport {
           rejection == null
               ? "ok " + name + "\n"
               : "ng " + name + " " + sanitize(rejection.reason()) + "\n");
-      String actualName = requestedNamesByActualName.inverse().get(command.name());
-      if (rejection == null && actualName != null) {
-        packets.writeString("option refname " + actualName + "\n");
-      }
     }
     packets.end();
-  }
-
-  String getRequestedName(String refName) {
-    return requestedNamesByActualName.getOrDefault(refName, refName);
   }
 
   private static OutputStream openBand(int channel, OutputStream output) {

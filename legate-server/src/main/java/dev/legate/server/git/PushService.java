@@ -45,7 +45,7 @@ public final class PushService {
   private final ReviewUploads uploads;
   private final RescueNotices rescueNotices;
   private final DefaultBranches defaultBranches;
-  private final PushRedirector redirector;
+  private final ProvisionalPushes provisionalPushes;
   private final PurgeList purges;
   private final PushAdvertiser advertiser;
 
@@ -59,7 +59,6 @@ public final class PushService {
       ReviewUploads uploads,
       RescueNotices rescueNotices,
       DefaultBranches defaultBranches,
-      PushRedirector redirector,
       PurgeList purges,
       PushAdvertiser advertiser,
       Admission admission,
@@ -69,7 +68,7 @@ public final class PushService {
     this.uploads = uploads;
     this.rescueNotices = rescueNotices;
     this.defaultBranches = defaultBranches;
-    this.redirector = redirector;
+    this.provisionalPushes = new ProvisionalPushes(cluster, federation);
     this.purges = purges;
     this.advertiser = advertiser;
     this.admission = admission;
@@ -129,9 +128,9 @@ public final class PushService {
       }
     }
     if (repeatable.isPresent()) {
-      repeatable.get().settleReport(canCommit, redirector);
+      repeatable.get().settleReport(canCommit);
     }
-    redirector.confirmNames(push);
+    provisionalPushes.reportAliases(push);
     sample.stop(report.isFullyAccepted() ? acceptedPushes : rejectedPushes);
     if (!access.principal().isDeployKey()) {
       federation.recordUserActivity(access.projectId(), access.principal().login());
@@ -185,11 +184,16 @@ public final class PushService {
       try (ObjectReader reader = readers.get()) {
         updates = new UpdateChecker(push, project.view(), uploads).checkAll(reader);
       }
-      updates = redirector.resolveNames(push, project.view(), readers, updates);
+
       if (updates.isEmpty() || (request.isAtomic() && updates.size() < request.commands().size())) {
         return;
       }
+      provisionalPushes.awaitCompetingClaims(push, project.view());
       Command.Builder template = push.access().newCommand(push.origin().requestId());
+      template
+          .getPushBuilder()
+          .setAtomic(request.isAtomic())
+          .setAllowsProvisional(provisionalPushes.allowsProvisional(push, project.view()));
       if (quarantine != null) {
         template.setObjects(quarantine.payload());
       }
@@ -199,15 +203,8 @@ public final class PushService {
         output.flush();
       }
       var reporter = new OutcomeReporter(push, project.view(), readers, federation);
-      PushOperation.Redirector lateRedirector =
-          (refused, site) -> redirector.resolveAfterDisconnection(push, readers, refused, site);
-      new PushOperation(
-              executor,
-              this::omitStoredPack,
-              lateRedirector,
-              template.build(),
-              request.isAtomic(),
-              reporter)
+
+      new PushOperation(executor, this::omitStoredPack, template.build(), reporter)
           .submitAll(updates);
     }
   }

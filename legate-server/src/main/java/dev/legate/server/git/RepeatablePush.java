@@ -11,6 +11,7 @@ import dev.legate.core.proto.PushOutcome;
 import dev.legate.core.proto.PushPart;
 import dev.legate.core.proto.RefUpdate;
 import dev.legate.core.proto.TruncatedGeneration;
+import dev.legate.core.ref.RefView;
 import dev.legate.core.request.RepeatableIds;
 import dev.legate.core.request.RequestView;
 import dev.legate.federation.Federation;
@@ -82,11 +83,7 @@ final class RepeatablePush {
   CommandResult executePart(Command command) {
     PushPart.Builder part = identity.toBuilder();
     for (RefUpdate update : command.getPush().getUpdatesList()) {
-      String requestedName = push.report().getRequestedName(update.getName());
-      part.addUpdateIndexes(Objects.requireNonNull(indexesByRefName.get(requestedName)));
-      if (!requestedName.equals(update.getName())) {
-        part.setRedirected(true);
-      }
+      part.addUpdateIndexes(Objects.requireNonNull(indexesByRefName.get(update.getName())));
     }
     Command.Builder identified = command.toBuilder().setPushPart(part);
     if (push.origin().attempt() != ProxyAttempt.ONLY_ATTEMPT) {
@@ -104,7 +101,7 @@ final class RepeatablePush {
   }
 
   /** Stops all copies unless the report accepts every update, and adds what they have applied. */
-  void settleReport(boolean canCommit, PushRedirector redirector) {
+  void settleReport(boolean canCommit) {
     if (identity.getGeneration().equals(ANY_GENERATION)
         && push.origin().attempt() == ProxyAttempt.FIRST_ATTEMPT) {
       return;
@@ -125,7 +122,7 @@ final class RepeatablePush {
       // Without either, the shard did not answer, and would not answer this commit.
       if (reason.isPresent() || hasUnansweredAttempt(request)) {
         federation.closePush(request, reason.orElse("the push timed out; try again"));
-        redirector.confirmNames(push);
+
         reportAppliedParts(request);
       }
     } catch (RefusedException | OutcomeUnknownException e) {
@@ -143,17 +140,19 @@ final class RepeatablePush {
       var reporter =
           new OutcomeReporter(push, project.view(), project.objects()::newReader, federation);
       RequestView requests = project.view().requests();
+      RefView refs = push.access().getAliases(project.view()).refs();
       for (PushOutcome.AppliedPart part : requests.getPushOutcome(request).getAppliedPartsList()) {
         List<RefUpdate> updates =
             part.getUpdateIndexesList().stream()
                 .map(push.request().commands()::get)
                 .filter(command -> !push.report().isAccepted(command.name()))
-                .map(this::toActualUpdate)
+                .map(RepeatablePush::toUpdate)
                 .toList();
         if (updates.isEmpty()) {
           continue;
         }
-        if (updates.stream().allMatch(update -> requests.canAcknowledgeCopy(request, update))) {
+        if (updates.stream()
+            .allMatch(update -> requests.canAcknowledgeCopy(request, update, refs))) {
           reporter.onAccepted(updates, part.getResult());
         } else {
           reporter.onOutcomeUnknown(updates, new OutcomeUnknownException(UNCONFIRMED_COPY));
@@ -162,9 +161,9 @@ final class RepeatablePush {
     }
   }
 
-  private RefUpdate toActualUpdate(PushRequest.RefCommand command) {
+  private static RefUpdate toUpdate(PushRequest.RefCommand command) {
     return RefUpdate.newBuilder()
-        .setName(push.report().findActualName(command.name()).orElse(command.name()))
+        .setName(command.name())
         .setNewId(command.isDeletion() ? "" : command.newId().name())
         .build();
   }

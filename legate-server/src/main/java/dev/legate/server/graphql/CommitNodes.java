@@ -77,7 +77,7 @@ record CommitNodes(QueryContext context, ProjectAccess access) {
         snapshot -> {
           ObjectId headId =
               snapshot
-                  .findBranchTip(branch)
+                  .findBranchTip(access.getAliases(snapshot.project()).resolveBranch(branch))
                   .orElseThrow(() -> HttpError.notFound("Branch not found: " + branch));
           try (Repository repository =
               new LegateRepository(snapshot.objects(), snapshot.project(), branch)) {

@@ -89,9 +89,9 @@ record PullRequestNodes(QueryContext context, ProjectAccess access) {
 
   private void putBranches(GraphObject node, Review review) {
     RepositoryNodes repository = new RepositoryNodes(context, access);
-    node.put("baseRefName", review.getTargetBranch())
+    node.compute("baseRefName", _ -> getVisibleName(review.getTargetBranch()))
         .put("baseRefOid", review.getCurrentRevision().getTargetTipId())
-        .put("headRefName", getHeadName(review))
+        .compute("headRefName", _ -> getVisibleName(getHeadName(review)))
         .put("headRefOid", Reviews.getHeadId(review))
         .compute("baseRef", _ -> repository.findBranch(review.getTargetBranch()))
         .compute("repository", _ -> repository.renderRepository());
@@ -100,6 +100,12 @@ record PullRequestNodes(QueryContext context, ProjectAccess access) {
       node.compute("headRepository", _ -> repository.renderRepository())
           .compute("headRepositoryOwner", _ -> repository.renderOwner());
     }
+  }
+
+  /** gh finds the review of the current branch by comparing names. */
+  private String getVisibleName(String storedBranch) {
+    return context.readProject(
+        access, snapshot -> access.getAliases(snapshot.project()).getVisibleName(storedBranch));
   }
 
   private void putConversation(GraphObject node, Review review) {

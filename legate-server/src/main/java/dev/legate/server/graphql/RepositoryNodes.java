@@ -2,6 +2,7 @@ package dev.legate.server.graphql;
 
 import static com.google.common.base.Strings.emptyToNull;
 
+import dev.legate.core.alias.AliasView;
 import dev.legate.core.kv.ScanOrder;
 import dev.legate.core.proto.Project;
 import dev.legate.core.proto.ProtectionRule;
@@ -85,7 +86,12 @@ record RepositoryNodes(QueryContext context, ProjectAccess access) {
                 Connections.pageList(
                     arguments,
                     context.readProject(
-                        access, snapshot -> listNumbers(snapshot.reviews(), arguments)),
+                        access,
+                        snapshot ->
+                            listNumbers(
+                                snapshot.reviews(),
+                                access.getAliases(snapshot.project()),
+                                arguments)),
                     reviews::loadReview));
   }
 
@@ -108,7 +114,7 @@ record RepositoryNodes(QueryContext context, ProjectAccess access) {
     return context.readProject(
         access,
         snapshot -> {
-          String objectId = snapshot.project().refs().getObjectId(name);
+          String objectId = access.getAliases(snapshot.project()).refs().getObjectId(name);
           if (objectId.isEmpty()) {
             return Optional.empty();
           }
@@ -152,16 +158,17 @@ record RepositoryNodes(QueryContext context, ProjectAccess access) {
         new AccountNodes(context)::renderAccount);
   }
 
-  private static List<Integer> listNumbers(ReviewView reviews, Arguments arguments) {
+  private static List<Integer> listNumbers(
+      ReviewView reviews, AliasView aliases, Arguments arguments) {
+    Optional<String> base = arguments.findString("baseRefName").map(aliases::resolveBranch);
+    Optional<String> head = arguments.findString("headRefName").map(aliases::resolveBranch);
     List<String> states = arguments.listStrings("states");
     List<Integer> numbers = new ArrayList<>();
     Predicate<Review> visitor =
         review -> {
           if ((states.isEmpty() || states.contains(review.getState().name()))
-              && arguments.findString("baseRefName").stream()
-                  .allMatch(review.getTargetBranch()::equals)
-              && arguments.findString("headRefName").stream()
-                  .allMatch(PullRequestNodes.getHeadName(review)::equals)) {
+              && base.stream().allMatch(review.getTargetBranch()::equals)
+              && head.stream().allMatch(PullRequestNodes.getHeadName(review)::equals)) {
             numbers.add(review.getNumber());
           }
           return true;

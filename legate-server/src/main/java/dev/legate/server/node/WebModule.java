@@ -82,7 +82,7 @@ final class WebModule implements AutoCloseable {
     assets.registerRoutes(allRoutes);
     Routes routes = allRoutes.forPages(pages::renderError);
     registerCatalogPages(routes, catalog);
-    registerCodePages(new CodeRoutes(routes, cluster));
+    registerCodePages(new CodeRoutes(routes, federation));
     registerReviewPages(routes, reviews);
     new SearchPages(reviews.search(), rescueNotices, pages).registerRoutes(routes);
     new ReplicationState(cluster, pages).registerRoutes(routes);
@@ -119,7 +119,7 @@ final class WebModule implements AutoCloseable {
     BrowseService browse = new BrowseService();
     new TreePages(browse, pages).registerRoutes(routes);
     new CommitPages(browse, diffs, presenter, pages).registerRoutes(routes);
-    new BranchPages(new BranchService(cluster, federation), browse, pages).registerRoutes(routes);
+    new BranchPages(new BranchService(federation), browse, pages).registerRoutes(routes);
     new ReleasePages(pages).registerRoutes(routes);
     new CodeSearchPages(browse, pages).registerRoutes(routes);
   }

@@ -44,9 +44,13 @@ final class PullJson {
     String headRef =
         review.getSourceBranch().isEmpty()
             ? Reviews.formatHeadRef(review.getNumber())
-            : review.getSourceBranch();
+            : context.visibleBranchNames().apply(review.getSourceBranch());
     pull.set("head", renderBranch(headRef, revision.getHeadId()));
-    pull.set("base", renderBranch(review.getTargetBranch(), revision.getTargetTipId()));
+    pull.set(
+        "base",
+        renderBranch(
+            context.visibleBranchNames().apply(review.getTargetBranch()),
+            revision.getTargetTipId()));
     pull.set("requested_reviewers", renderRequestedReviewers(review));
     pull.putArray("requested_teams");
     pull.set(

@@ -12,6 +12,7 @@ import dev.legate.server.merge.MergeChecker;
 import dev.legate.server.review.ReviewServices;
 import dev.legate.server.review.ReviewSnapshot;
 import java.io.IOException;
+import java.util.function.UnaryOperator;
 
 /** Creates the JSON renderers of a project, and opens the snapshots that they read. */
 public final class PullRenderers {
@@ -63,6 +64,14 @@ public final class PullRenderers {
   }
 
   RenderContext createContext(GitHubJson json, Project project, ReviewSnapshot snapshot) {
+    return createContext(json, project, snapshot, UnaryOperator.identity());
+  }
+
+  private RenderContext createContext(
+      GitHubJson json,
+      Project project,
+      ReviewSnapshot snapshot,
+      UnaryOperator<String> visibleBranchNames) {
     return new RenderContext(
         new ReviewLinks(json, project),
         Suppliers.memoize(() ->
@@ -71,11 +80,16 @@ public final class PullRenderers {
                 catalog.view().requireAccount(project.getOwnerId()),
                 ProjectStatisticsReader.readLocal(snapshot.project(), snapshot.objects()))),
         snapshot,
+        visibleBranchNames,
         services,
         mergeChecker);
   }
 
   RenderContext createContext(RequestContext request, ReviewSnapshot snapshot) {
-    return createContext(GitHubJson.from(request), request.access().project(), snapshot);
+    return createContext(
+        GitHubJson.from(request),
+        request.access().project(),
+        snapshot,
+        request.access().getAliases(snapshot.project())::getVisibleName);
   }
 }

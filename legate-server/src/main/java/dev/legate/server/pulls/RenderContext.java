@@ -16,6 +16,7 @@ import dev.legate.server.review.ReviewServices;
 import dev.legate.server.review.ReviewSnapshot;
 import java.io.IOException;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import org.eclipse.jgit.lib.ObjectId;
 
 /** What rendering one project's reviews needs. */
@@ -23,6 +24,7 @@ record RenderContext(
     ReviewLinks links,
     Supplier<ObjectNode> repository,
     ReviewSnapshot snapshot,
+    UnaryOperator<String> visibleBranchNames,
     ReviewServices services,
     MergeChecker mergeChecker) {
 

@@ -2,6 +2,7 @@ package dev.legate.server.pulls;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.base.Splitter;
+import dev.legate.core.alias.AliasView;
 import dev.legate.core.kv.ScanOrder;
 import dev.legate.core.proto.Review;
 import dev.legate.core.ref.RefNames;
@@ -60,6 +61,7 @@ record ReviewListing(List<Review> reviews, boolean hasNextPage) {
   private static Predicate<Review> createFilter(RequestContext request, ReviewView view) {
     Parameters.rejectParameters(request, "mentioned", "issue_field_values");
     List<Predicate<Review>> filters = new ArrayList<>();
+    AliasView aliases = request.access().getAliases(view.project());
     // No review has any of these.
     for (String name : List.of("assignee", "milestone", "type")) {
       request.queryParam(name).ifPresent(value -> filters.add(_ -> value.equalsIgnoreCase("none")));
@@ -70,11 +72,15 @@ record ReviewListing(List<Review> reviews, boolean hasNextPage) {
                 view.getActivity(review.getNumber()).getUpdatedAtMillis() >= sinceMillis));
     request
         .queryParam("head")
-        .map(head -> RefLabels.findOwnRef(request, head).map(RefNames::shortenBranch))
+        .map(head ->
+            RefLabels.findOwnRef(request, head)
+                .map(RefNames::shortenBranch)
+                .map(aliases::resolveBranch))
         .ifPresent(
             branch -> filters.add(review -> branch.equals(Optional.of(review.getSourceBranch()))));
     request
         .queryParam("base")
+        .map(aliases::resolveBranch)
         .ifPresent(branch -> filters.add(review -> review.getTargetBranch().equals(branch)));
     request
         .queryParam("creator")

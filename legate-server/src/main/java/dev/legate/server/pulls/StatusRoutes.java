@@ -77,7 +77,13 @@ public final class StatusRoutes {
         REPOSITORY + "/commits/<ref>" + suffix,
         (request, context) -> {
           Optional<ObjectId> branchTip =
-              context.snapshot().findBranchTip(request.pathParam("ref") + suffix);
+              context
+                  .snapshot()
+                  .findBranchTip(
+                      request
+                          .access()
+                          .getAliases(context.snapshot().project())
+                          .resolveBranch(request.pathParam("ref") + suffix));
           if (branchTip.isPresent()
               && findCommitId(request, context.snapshot(), request.pathParam("ref")).isEmpty()) {
             request
@@ -167,7 +173,7 @@ public final class StatusRoutes {
     try (Repository repository =
         new LegateRepository(
             snapshot.objects(),
-            snapshot.project(),
+            request.access().getAliases(snapshot.project()),
             request.access().project().getDefaultBranch())) {
       return new BrowseService()
           .resolveCommit(repository, revision)

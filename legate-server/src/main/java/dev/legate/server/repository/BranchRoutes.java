@@ -7,12 +7,12 @@ import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.base.Ascii;
 import dev.legate.core.catalog.CatalogView;
 import dev.legate.core.proto.Membership;
 import dev.legate.core.proto.Project;
 import dev.legate.core.proto.ProtectionRule;
 import dev.legate.core.proto.RefState;
-import dev.legate.core.ref.Redirects;
 import dev.legate.core.ref.RefNames;
 import dev.legate.core.review.MergeRules;
 import dev.legate.core.status.RequiredStatuses;
@@ -63,12 +63,15 @@ final class BranchRoutes {
     routes.put(branch + "/protection", ADMIN, this::putProtection);
     routes.delete(branch + "/protection", ADMIN, this::deleteProtection);
     routes.get("/api/legate/v1/repos/{owner}/{repo}/protection-rules", READ, this::listRules);
+    String aliases = "/api/legate/v1/repos/{owner}/{repo}/aliases";
+    routes.get(aliases, READ, opener.wrap(BranchRoutes::listAliases));
+    routes.delete(aliases, AccessRule.project(Permission.WRITE), this::dismissAlias);
   }
 
   private void listBranches(RepositoryRequest request) {
     Optional<Boolean> protectedFilter = Parameters.readBoolean(request.context(), "protected");
     Stream<RefState> branches =
-        request.view().refs().stream(RefNames.BRANCH_PREFIX)
+        request.refs().stream(RefNames.BRANCH_PREFIX)
             .filter(ref ->
                 protectedFilter.isEmpty()
                     || protectedFilter.get() == request.view().isProtected(ref.getName()));
@@ -76,11 +79,9 @@ final class BranchRoutes {
   }
 
   private void getBranch(RepositoryRequest request, String name) throws IOException {
-    Redirects.requireNotRedirected(
-        request.view(), request.context().access().principal().id(), RefNames.BRANCH_PREFIX + name);
+
     RefState ref =
         request
-            .view()
             .refs()
             .find(RefNames.BRANCH_PREFIX + name)
             .orElseThrow(() -> HttpError.notFound("Branch not found"));
@@ -109,10 +110,33 @@ final class BranchRoutes {
     context.respond(201, renderBranchWithCommit(request, ref));
   }
 
+  private static void listAliases(RepositoryRequest request) {
+    request
+        .context()
+        .respondPage(
+            List.copyOf(request.getAliases().listAliases().values()),
+            alias ->
+                Json.object()
+                    .put("name", RefNames.shortenBranch(alias.getName()))
+                    .put("storedName", RefNames.shortenBranch(alias.getStoredRef()))
+                    .put("state", Ascii.toLowerCase(alias.getState().name()))
+                    .put("site", alias.getSite())
+                    .put("message", AliasNotices.describeAlias(request.view(), alias)));
+  }
+
+  private void dismissAlias(RequestContext request) {
+    String name =
+        request
+            .queryParam("name")
+            .orElseThrow(() -> HttpError.invalid("the name parameter is required"));
+    branches.dismissAlias(request.access(), name, request.requestId());
+    request.respondNoContent();
+  }
+
   private void getProtection(RepositoryRequest request) throws IOException {
     String name = request.context().pathParam("branch");
     // This is also the path of the branch x/protection, which cannot coexist with x.
-    if (request.view().refs().find(RefNames.BRANCH_PREFIX + name + "/protection").isPresent()) {
+    if (request.refs().find(RefNames.BRANCH_PREFIX + name + "/protection").isPresent()) {
       getBranch(request, name + "/protection");
       return;
     }
@@ -164,7 +188,12 @@ final class BranchRoutes {
     ObjectNode json =
         Json.object()
             .put("name", name)
-            .put("site", request.view().leases().getOwner(ref.getName()))
+            .put(
+                "site",
+                request
+                    .view()
+                    .leases()
+                    .getOwner(RefNames.BRANCH_PREFIX + request.getAliases().resolveBranch(name)))
             .put("protected", !rules.isEmpty())
             .put("protection_url", getBranchUrl(request.context(), name) + "/protection");
     json.putObject("commit")

@@ -4,7 +4,6 @@ import static dev.legate.core.RefusedException.requireAccepted;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.legate.cluster.ProjectHandle;
-import dev.legate.cluster.SiteLog;
 import dev.legate.core.ProjectView;
 import dev.legate.core.RefusedException;
 import dev.legate.core.proto.Change;
@@ -14,8 +13,8 @@ import dev.legate.core.proto.RefChange;
 import dev.legate.core.proto.RefState;
 import dev.legate.core.proto.RefUpdate;
 import dev.legate.core.proto.Refusal.Code;
-import dev.legate.core.ref.Redirects;
 import dev.legate.core.ref.RefNames;
+import dev.legate.core.ref.RefView;
 import dev.legate.federation.Federation;
 import dev.legate.server.auth.Permission;
 import dev.legate.server.auth.ProjectAccess;
@@ -26,7 +25,7 @@ import java.util.Optional;
 import org.eclipse.jgit.lib.ObjectId;
 
 /** Renames and deletes branches. Each is a push, so the rules for pushes apply to it. */
-public record BranchService(SiteLog cluster, Federation federation) {
+public record BranchService(Federation federation) {
   /** Refuses if the branch is no longer at {@code expectedId}. */
   public void deleteBranch(ProjectAccess access, String name, String expectedId, String requestId) {
     if (!RefFormat.isObjectId(expectedId)) {
@@ -40,6 +39,14 @@ public record BranchService(SiteLog cluster, Federation federation) {
             ObjectPayload.getDefaultInstance());
   }
 
+  /** Makes {@code name} mean for the caller what it means for everybody else. */
+  public void dismissAlias(ProjectAccess access, String name, String requestId) {
+    access.require(Permission.WRITE);
+    requireAccepted(
+        federation.execute(
+            access.newCommand(requestId).setDismissAlias(RefNames.BRANCH_PREFIX + name).build()));
+  }
+
   /** Returns the branch under its new name. */
   @CanIgnoreReturnValue
   public RefState renameBranch(
@@ -51,7 +58,8 @@ public record BranchService(SiteLog cluster, Federation federation) {
       throw new RefusedException(
           Code.INVALID, "\"%s\" is not a valid branch name".formatted(newName));
     }
-    try (ProjectHandle project = cluster.read(access.projectId())) {
+    try (ProjectHandle project =
+        federation.readAfterClaims(access.projectId(), alias -> alias.getName().equals(oldRef))) {
       ProjectView view = project.view();
       Optional<RefChange> earlier =
           view.log().findRecord(requestId).stream()
@@ -65,13 +73,15 @@ public record BranchService(SiteLog cluster, Federation federation) {
             .setObjectId(earlier.get().getNewId())
             .build();
       }
-      Redirects.requireNotRedirected(view, access.principal().id(), oldRef);
-      String tipId = view.refs().getObjectId(oldRef);
+      RefView refs = access.getAliases(view).refs();
+      String tipId = refs.getObjectId(oldRef);
       if (tipId.isEmpty()) {
         throw new RefusedException(
             Code.NOT_FOUND, "the branch %s does not exist".formatted(oldName));
       }
-      if (view.refs().find(newRef).isPresent()) {
+      // Renaming a branch from its stored name to its alias is a claim by hand.
+      boolean claimsAlias = access.getAliases(view).resolveBranch(newName).equals(oldName);
+      if ((claimsAlias ? view.refs() : refs).find(newRef).isPresent()) {
         throw new RefusedException(Code.INVALID, "the branch %s already exists".formatted(newName));
       }
       if (oldName.equals(access.project().getDefaultBranch())) {

@@ -144,7 +144,7 @@ final class FileWriteRoutes {
     String branch =
         RefNames.shortenBranch(requireNonNullElse(body.branch(), request.getDefaultBranch()));
     String refName = RefNames.BRANCH_PREFIX + branch;
-    String oldId = request.view().refs().getObjectId(refName);
+    String oldId = request.refs().getObjectId(refName);
     if (oldId.isEmpty() && !branch.equals(request.getDefaultBranch())) {
       throw HttpError.notFound("Branch not found: " + branch);
     }

@@ -65,7 +65,7 @@ final class RefRoutes {
   /** The older route, which Jenkins uses, lists the refs below a name that is not itself a ref. */
   private static void getRefOrList(RepositoryRequest request) throws IOException {
     String name = getName(request);
-    RefView refs = request.view().refs();
+    RefView refs = request.refs();
     if (refs.find(name).isPresent() || refs.stream(name + "/").findAny().isEmpty()) {
       getRef(request);
     } else {
@@ -75,7 +75,7 @@ final class RefRoutes {
 
   /** As on GitHub, refs are paged only on request. */
   private static void listRefs(RepositoryRequest request, String prefix) throws IOException {
-    Stream<RefState> refs = request.view().refs().stream(prefix);
+    Stream<RefState> refs = request.refs().stream(prefix);
     Function<RefState, ObjectNode> toJson =
         ref -> renderRef(request, ref.getName(), ref.getObjectId());
     if (request.isPaged()) {
@@ -166,7 +166,7 @@ final class RefRoutes {
     request
         .context()
         .respondCountedPage(
-            request.view().refs().stream(RefNames.TAG_PREFIX), ref -> renderTag(request, ref));
+            request.refs().stream(RefNames.TAG_PREFIX), ref -> renderTag(request, ref));
   }
 
   private static ObjectNode renderTag(RepositoryRequest request, RefState ref) {
@@ -226,7 +226,6 @@ final class RefRoutes {
   private static RefState requireRef(RepositoryRequest request) {
     String name = getName(request);
     return request
-        .view()
         .refs()
         .find(name)
         .orElseThrow(() -> HttpError.notFound("Reference does not exist: " + name));

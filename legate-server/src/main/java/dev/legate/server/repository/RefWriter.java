@@ -50,7 +50,7 @@ final class RefWriter {
             access
                 .newCommand(requestId)
                 .setObjects(objects)
-                .setPush(Push.newBuilder().addUpdates(update))
+                .setPush(Push.newBuilder().addUpdates(update).setAllowsProvisional(true))
                 .build()));
   }
 }

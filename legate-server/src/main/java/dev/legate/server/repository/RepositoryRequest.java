@@ -3,10 +3,12 @@ package dev.legate.server.repository;
 import static com.google.common.base.Strings.nullToEmpty;
 
 import dev.legate.cluster.ProjectHandle;
-import dev.legate.cluster.SiteLog;
 import dev.legate.core.ProjectView;
+import dev.legate.core.alias.AliasView;
 import dev.legate.core.proto.Account;
 import dev.legate.core.proto.Project;
+import dev.legate.core.ref.RefView;
+import dev.legate.federation.Federation;
 import dev.legate.server.auth.Permission;
 import dev.legate.server.browse.BrowseService;
 import dev.legate.server.browse.CommitInfo;
@@ -39,17 +41,19 @@ record RepositoryRequest(
   }
 
   /** Adapts handlers to routes by opening the project for the duration of each request. */
-  record Opener(SiteLog cluster, BrowseService browser) {
+  record Opener(Federation federation, BrowseService browser) {
     RouteHandler wrap(Handler handler) {
       return context -> serve(context, handler);
     }
 
     void serve(RequestContext context, Handler handler) throws IOException {
       Project settings = context.access().project();
-      try (ProjectHandle project = cluster.read(settings.getId());
+      try (ProjectHandle project = BranchReads.readProject(federation, context);
           Repository repository =
               new LegateRepository(
-                  project.objects(), project.view(), settings.getDefaultBranch())) {
+                  project.objects(),
+                  context.access().getAliases(project.view()),
+                  settings.getDefaultBranch())) {
         handler.handle(new RepositoryRequest(context, project, repository, browser));
       } catch (HistoryTimeoutException e) {
         throw HttpError.invalid(String.valueOf(e.getMessage()));
@@ -59,6 +63,15 @@ record RepositoryRequest(
 
   ProjectView view() {
     return project.view();
+  }
+
+  AliasView getAliases() {
+    return context.access().getAliases(view());
+  }
+
+  /** Returns the refs as the caller sees them. */
+  RefView refs() {
+    return getAliases().refs();
   }
 
   String getDefaultBranch() {

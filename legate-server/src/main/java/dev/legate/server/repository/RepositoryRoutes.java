@@ -20,10 +20,9 @@ public final class RepositoryRoutes {
       CatalogModule catalog,
       DiffService diffs,
       LfsService lfs) {
-    RepositoryRequest.Opener opener = new RepositoryRequest.Opener(cluster, new BrowseService());
+    RepositoryRequest.Opener opener = new RepositoryRequest.Opener(federation, new BrowseService());
     RefWriter writer = new RefWriter(federation);
-    new BranchRoutes(
-            catalog.protection(), catalog.catalog(), new BranchService(cluster, federation))
+    new BranchRoutes(catalog.protection(), catalog.catalog(), new BranchService(federation))
         .register(routes, opener);
     new RefRoutes(writer).register(routes, opener);
     new CommitRoutes(diffs).register(routes, opener);

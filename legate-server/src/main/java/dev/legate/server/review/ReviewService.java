@@ -2,6 +2,7 @@ package dev.legate.server.review;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.legate.core.RefusedException;
+import dev.legate.core.alias.AliasView;
 import dev.legate.core.proto.Attention;
 import dev.legate.core.proto.Command;
 import dev.legate.core.proto.CommandResult;
@@ -12,11 +13,10 @@ import dev.legate.core.proto.ReviewCommand;
 import dev.legate.core.proto.ReviewEdit;
 import dev.legate.core.proto.ReviewUser;
 import dev.legate.core.proto.UploadedCommit;
-import dev.legate.core.ref.Redirects;
-import dev.legate.core.ref.RefNames;
 import dev.legate.server.auth.Permission;
 import dev.legate.server.auth.ProjectAccess;
 import java.io.IOException;
+import java.util.List;
 import java.util.Optional;
 import org.eclipse.jgit.lib.ObjectId;
 
@@ -43,6 +43,7 @@ public final class ReviewService {
         properties.hasTargetBranch()
             ? properties.getTargetBranch()
             : access.project().getDefaultBranch();
+    store.awaitClaims(access.projectId(), List.of(sourceBranch, targetBranch));
     CommandResult result =
         store.read(
             access.projectId(),
@@ -51,11 +52,12 @@ public final class ReviewService {
               if (earlier.isPresent()) {
                 return earlier.get();
               }
-              Redirects.requireNotRedirected(
-                  snapshot.project(),
-                  access.principal().id(),
-                  RefNames.BRANCH_PREFIX + sourceBranch);
-              UploadedCommit tip = readNewTip(snapshot, sourceBranch, targetBranch);
+              AliasView aliases = access.getAliases(snapshot.project());
+              UploadedCommit tip =
+                  readNewTip(
+                      snapshot,
+                      aliases.resolveBranch(sourceBranch),
+                      aliases.resolveBranch(targetBranch));
               ReviewEdit.Builder defaults = ReviewEdit.newBuilder().setTargetBranch(targetBranch);
               if (!properties.hasTitle()) {
                 defaults.setTitle(tip.getSubject()).setDescription(tip.getBody());

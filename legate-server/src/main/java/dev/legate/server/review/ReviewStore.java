@@ -11,11 +11,13 @@ import dev.legate.core.proto.Command;
 import dev.legate.core.proto.CommandResult;
 import dev.legate.core.proto.Review;
 import dev.legate.core.proto.ReviewCommand;
+import dev.legate.core.ref.RefNames;
 import dev.legate.federation.Federation;
 import dev.legate.server.auth.ProjectAccess;
 import dev.legate.server.auth.TokenScope;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.List;
 
 /** Reads and writes the review state of the projects that this node holds. */
 public final class ReviewStore {
@@ -42,6 +44,14 @@ public final class ReviewStore {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  /** Lets the new ones among {@code branches} get their names, unless the link is down. */
+  public void awaitClaims(long projectId, List<String> branches) {
+    federation
+        .readAfterClaims(
+            projectId, alias -> branches.contains(RefNames.shortenBranch(alias.getName())))
+        .close();
   }
 
   /** Reads what an accepted write produced. A refusal here would deny that the write happened. */

@@ -13,6 +13,7 @@ import dev.legate.core.proto.ReviewEdit;
 import dev.legate.core.proto.ReviewResult;
 import dev.legate.core.proto.ReviewUpload;
 import dev.legate.core.ref.RefNames;
+import dev.legate.core.ref.RefView;
 import dev.legate.core.review.ReviewView;
 import dev.legate.federation.Federation;
 import dev.legate.server.auth.ProjectAccess;
@@ -61,7 +62,8 @@ public final class ReviewUploads {
     UploadOptions options = new UploadOptions(name -> users.requireReader(access.project(), name));
     if (RefNames.isUpload(refName)) {
       ReviewUpload.Builder upload =
-          prepareStack(view, reader, refName, newId, options, pushOptions);
+          prepareStack(
+              access.getAliases(view).refs(), reader, refName, newId, options, pushOptions);
       new RevisionGuard(new ReviewView(view), reader, diffs, access.toActor().getUserId())
           .checkUpload(upload);
       return Optional.of(addFacts(access, view, reader, refName, newId, upload).build());
@@ -93,7 +95,9 @@ public final class ReviewUploads {
     options.parsePushOptions(pushOptions, /* prefixRequired= */ destinations.isEmpty());
     for (String destination : destinations) {
       int targetLength =
-          findTarget(view, destination).map(target -> target.getName().length()).orElse(0);
+          findTarget(access.getAliases(view).refs(), destination)
+              .map(target -> target.getName().length())
+              .orElse(0);
       int separatorIndex = destination.indexOf('%', targetLength);
       if (separatorIndex >= 0) {
         options.parseRefSuffix(destination.substring(separatorIndex + 1));
@@ -143,7 +147,7 @@ public final class ReviewUploads {
   }
 
   private ReviewUpload.Builder prepareStack(
-      ProjectView view,
+      RefView refs,
       ObjectReader reader,
       String refName,
       ObjectId newId,
@@ -152,7 +156,7 @@ public final class ReviewUploads {
       throws IOException {
     String destination = toDestination(refName);
     RefState target =
-        findTarget(view, destination).orElseThrow(() -> refuseAbsentTarget(destination));
+        findTarget(refs, destination).orElseThrow(() -> refuseAbsentTarget(destination));
     List<String> parts =
         Splitter.on('%').limit(2).splitToList(destination.substring(target.getName().length()));
     if (!parts.getFirst().isEmpty()) {
@@ -184,10 +188,10 @@ public final class ReviewUploads {
   }
 
   /** Returns the longest branch in {@code BRANCH[/TOPIC][%OPTIONS]}. Its name may have / and %. */
-  private static Optional<RefState> findTarget(ProjectView view, String destination) {
+  private static Optional<RefState> findTarget(RefView refs, String destination) {
     for (int end = destination.length(); end > RefNames.BRANCH_PREFIX.length(); end--) {
       if (end == destination.length() || SUFFIX_SEPARATORS.matches(destination.charAt(end))) {
-        Optional<RefState> branch = view.refs().find(destination.substring(0, end));
+        Optional<RefState> branch = refs.find(destination.substring(0, end));
         if (branch.isPresent()) {
           return branch;
         }

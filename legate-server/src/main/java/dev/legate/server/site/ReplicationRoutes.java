@@ -11,6 +11,7 @@ import dev.legate.cluster.ProjectHandle;
 import dev.legate.cluster.SiteLog;
 import dev.legate.core.ProjectView;
 import dev.legate.core.RefusedException;
+import dev.legate.core.alias.VisibleHistory;
 import dev.legate.core.policy.NumberReserve;
 import dev.legate.core.proto.LogState;
 import dev.legate.core.proto.RefHistoryEntry;
@@ -62,11 +63,14 @@ final class ReplicationRoutes {
             .orElseThrow(() -> HttpError.invalid("the ref parameter is required"));
     String name = ref.startsWith("refs/") ? ref : RefNames.BRANCH_PREFIX + ref;
     PageRequest page = request.page();
-    try (ProjectHandle project = cluster.read(request.access().projectId())) {
+    try (ProjectHandle project =
+        federation.readAfterClaims(
+            request.access().projectId(), alias -> alias.getName().equals(name))) {
       ProjectView view = project.view();
-      request.setPageLinks(Ints.saturatedCast(view.refs().getState(name).getVersion()));
+      VisibleHistory history = new VisibleHistory(request.access().getAliases(view), name);
+      request.setPageLinks(Ints.saturatedCast(history.countUpdates()));
       request.respond(
-          view.refs().listHistory(name, page.offset() + 1L, page.size()).stream()
+          history.listUpdates(page.offset(), page.size()).stream()
               .map(entry -> describeUpdate(view, entry))
               .toList());
     }

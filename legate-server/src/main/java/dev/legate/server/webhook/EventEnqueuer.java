@@ -18,6 +18,7 @@ import dev.legate.core.proto.ProjectRecord;
 import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.stream.LogView;
 import dev.legate.core.stream.LoggedRecord;
+import dev.legate.federation.Federation;
 import dev.legate.server.auth.Catalog;
 import dev.legate.server.catalog.GitHubJson;
 import dev.legate.server.catalog.ProjectStatisticsReader;
@@ -26,8 +27,10 @@ import dev.legate.server.webhook.proto.Delivery;
 import dev.legate.server.webhook.proto.DeliveryCursor;
 import dev.legate.server.webhook.proto.Webhook;
 import java.time.Clock;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
@@ -40,7 +43,10 @@ final class EventEnqueuer {
   private static final int MAX_PAYLOAD_BYTES = 3 << 20;
   private static final int TRUNCATED_TEXT_LENGTH = 1024;
 
+  private static final Duration CLAIM_POLL_INTERVAL = Duration.ofMillis(50);
+
   private final SiteLog cluster;
+  private final Federation federation;
   private final Catalog catalog;
   private final HookStore hooks;
   private final List<WebhookEvent.Source> sources;
@@ -50,12 +56,14 @@ final class EventEnqueuer {
 
   EventEnqueuer(
       SiteLog cluster,
+      Federation federation,
       Catalog catalog,
       HookStore hooks,
       List<WebhookEvent.Source> sources,
       FailureIsolator isolator,
       Clock clock) {
     this.cluster = cluster;
+    this.federation = federation;
     this.catalog = catalog;
     this.hooks = hooks;
     this.sources = sources;
@@ -64,19 +72,19 @@ final class EventEnqueuer {
     this.reader = new RecordReader(catalog);
   }
 
-  /** Enqueues one batch, and returns whether the cursor moved. */
-  boolean enqueueBatch(Project project, Webhook hook) {
+  /** Enqueues one batch, and returns the delay of the next one if records may remain. */
+  Optional<Duration> enqueueBatch(Project project, Webhook hook) {
     try (ProjectHandle handle = cluster.read(project.getId())) {
       DeliveryQueue queue = new DeliveryQueue(handle.view(), hook);
       LogView log = handle.view().log();
       if (queue.isFull() || log.state().getNextSnapshotChunk() > 0) {
-        return false;
+        return Optional.empty();
       }
       DeliveryCursor.Builder cursor = queue.getCursor().toBuilder();
       if (cursor.getActivatedAtMillis() < hook.getActivatedAtMillis()) {
         // A deleted hook has no cursor either, and this node's copy of the hooks may be stale.
         if (!hooks.isActive(hook)) {
-          return false;
+          return Optional.empty();
         }
         startCursor(cursor, log, project, hook);
       }
@@ -94,10 +102,10 @@ final class EventEnqueuer {
       Batch batch = new Batch(project, hook, handle, cursor);
       reader.readBatch(project, handle.view(), queue.order(), cursor, batch);
       if (cursor.build().equals(queue.getCursor())) {
-        return false;
+        return Optional.of(CLAIM_POLL_INTERVAL).filter(_ -> batch.awaitsClaim);
       }
       requireAccepted(cluster.submit(queue.appendEntries(batch.entries, cursor)));
-      return true;
+      return Optional.of(Duration.ZERO);
     }
   }
 
@@ -243,6 +251,7 @@ final class EventEnqueuer {
     private final List<DeliveryQueue.Entry> entries = new ArrayList<>();
     private final long purgeDigest;
     private int byteCount;
+    private boolean awaitsClaim;
 
     Batch(Project project, Webhook hook, ProjectHandle handle, DeliveryCursor.Builder cursor) {
       this.project = project;
@@ -254,6 +263,11 @@ final class EventEnqueuer {
 
     @Override
     public boolean consumeRecords(List<ProjectRecord> records, boolean rebuilt) {
+      ClaimedNames names = new ClaimedNames(handle.view(), cursor);
+      awaitsClaim = names.mustAwaitClaim(records, federation, clock.millis());
+      if (awaitsClaim) {
+        return false;
+      }
       int index = -1;
       for (ProjectRecord record : records) {
         if (!ActivePeriods.containsRecord(cursor.getActivePeriods(), record)
@@ -262,7 +276,8 @@ final class EventEnqueuer {
                     catalog.view(), project, handle.view(), record))) {
           continue;
         }
-        for (WebhookEvent event : createEvents(project, hook, handle, record)) {
+        for (WebhookEvent event :
+            createEvents(project, hook, handle, rebuilt ? record : names.renameBranches(record))) {
           if (++index < cursor.getEventIndex() || !isSubscribed(hook, event)) {
             continue;
           }
@@ -281,6 +296,7 @@ final class EventEnqueuer {
           byteCount += entry.payload().size();
         }
       }
+      names.updateCursor();
       return true;
     }
   }

@@ -23,7 +23,7 @@ final class RecordReader {
 
   /** Consumes records that took effect together, from the cursor's {@code event_index} on. */
   interface RecordConsumer {
-    /** Returns false if the batch became full before the last event. */
+    /** Returns false if the batch ended before the last event. */
     boolean consumeRecords(List<ProjectRecord> records, boolean rebuilt);
   }
 

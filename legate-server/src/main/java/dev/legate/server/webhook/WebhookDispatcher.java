@@ -22,6 +22,7 @@ import dev.legate.server.webhook.proto.Webhook;
 import dev.legate.storage.admission.Admission;
 import java.time.Clock;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -201,12 +202,12 @@ final class WebhookDispatcher implements AutoCloseable {
 
   private Optional<Duration> enqueueEvents(long projectId) {
     Optional<Project> project = findLedProject(projectId);
-    boolean advanced = false;
+    List<Duration> delays = new ArrayList<>();
     for (Webhook hook : project.map(hooks::listObservers).orElse(List.of())) {
-      advanced |= enqueuer.enqueueBatch(project.orElseThrow(), hook);
+      enqueuer.enqueueBatch(project.orElseThrow(), hook).ifPresent(delays::add);
       sendWorkers.signal(new QueueId(projectId, hook.getId()));
     }
-    return advanced ? CONTINUE : Optional.empty();
+    return delays.stream().min(Duration::compareTo);
   }
 
   private Optional<Duration> sendNext(QueueId id) {

@@ -37,7 +37,13 @@ public final class WebhookModule implements AutoCloseable {
     HookStore hooks = new HookStore(cluster, catalog);
     EventEnqueuer enqueuer =
         new EventEnqueuer(
-            cluster, catalog, hooks, List.of(new RefEvents(), reviewEvents), isolator, clock);
+            cluster,
+            federation,
+            catalog,
+            hooks,
+            List.of(new RefEvents(), reviewEvents),
+            isolator,
+            clock);
     sender =
         new WebhookSender(
             allowList, meters, clock, () -> cluster.getRetentionTime(RetryPolicy.MAX_DELIVERY_AGE));

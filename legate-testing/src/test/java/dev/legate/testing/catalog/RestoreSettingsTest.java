@@ -193,17 +193,20 @@ class RestoreSettingsTest {
     leaker.run("push", "origin", "HEAD:refs/for/main");
     api.put(leaking.legateApiPath("/purges/" + leaker.resolveRevision("HEAD:file")), Map.of());
     awaitPurge(api, leaking);
-    String foreignBranch = site.equals(cluster.primary()) ? "bangalore/topic" : "frankfurt/topic";
+    String foreignBranch = "peer/topic";
     TestProject lagging = cluster.createProject(admin);
     TestSite peer = site.equals(cluster.primary()) ? cluster.replica() : cluster.primary();
     String peerRef = "refs/heads/" + peer.name() + "/topic";
     git.run("push", peer.remoteUrl(admin, lagging), "HEAD~:" + peerRef);
+    api.post(project.legateApiPath("/leases/grant"), Map.of("scope", "peer", "site", peer.name()));
     cluster.awaitConvergence();
     cluster.cutLinkAndAwaitDetection();
     // This push precedes the hook by the clock, but follows it at the hook's site.
     git.run("push", peer.remoteUrl(admin, lagging), "HEAD:" + peerRef);
     api.post(lagging.apiPath("/hooks"), Map.of("config", Map.of("url", backlogReceiver.getUrl())));
-    git.run("push", "-o", "redirect", "origin", "HEAD:refs/heads/" + foreignBranch);
+    // The peer's branch takes the name, so the alias must outlast the restore.
+    git.run("push", "origin", "HEAD:refs/heads/" + foreignBranch);
+    git.run("push", peer.remoteUrl(admin, project), "HEAD~:refs/heads/" + foreignBranch);
     cluster.healLink();
     cluster.awaitConvergence();
     cluster.restoreSite(site, backup);

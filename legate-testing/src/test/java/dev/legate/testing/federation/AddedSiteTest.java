@@ -2,6 +2,7 @@ package dev.legate.testing.federation;
 
 import static dev.legate.testing.federation.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import dev.legate.cli.client.RestClient;
 import dev.legate.testing.benchmark.federation.TrackedBranch;
@@ -13,7 +14,6 @@ import dev.legate.testing.cluster.TestUser;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -91,23 +91,31 @@ class AddedSiteTest {
 
   @Test
   @Order(2)
-  void pushInACutIsRefusedAlthoughABranchHasTheSiteName(@TempDir Path directory) {
+  void pushInACutSucceedsAlthoughABranchHasTheSiteName(@TempDir Path directory) {
+    await()
+        .atMost(TestCluster.TIMEOUT)
+        .until(() ->
+            new TrackedBranch(cluster.admin(), withSiteNameBranch, "austin-provisional/topic")
+                .getOwner(austin)
+                .equals("austin"));
     cluster.awaitConvergence();
     StockGit git =
         StockGit.clone(directory, austin.remoteUrl(cluster.admin(), withSiteNameBranch))
             .withTimeout(Duration.ofMinutes(1));
     cluster.cutLinkAndAwaitDetection();
     try {
-      for (String option : List.of("redirect.dismiss", "redirect")) {
-        assertThat(
-                git.tryRun("push", "-o", option, "origin", "HEAD:refs/heads/frankfurt/x").stderr())
-            .contains("[remote rejected]", "the branch austin is renamed or deleted")
-            .doesNotContain("outcome unknown");
-      }
+      assertThat(git.run("push", "origin", "HEAD:refs/heads/topic").stderr())
+          .contains("austin-provisional/topic");
+      assertThat(git.tryRun("push", "origin", "HEAD:refs/heads/frankfurt/x").stderr())
+          .contains("[remote rejected]", "austin-provisional/frankfurt/x")
+          .doesNotContain("outcome unknown");
     } finally {
       cluster.healLink();
     }
     cluster.awaitConvergence();
+    assertThat(git.listRemoteRefs("origin"))
+        .containsKey("refs/heads/topic")
+        .doesNotContainKey("refs/heads/austin-provisional/topic");
   }
 
   @Test

@@ -46,11 +46,20 @@ class DelegationTest {
     for (String name : names) {
       git.run("push", "origin", "HEAD:refs/heads/" + name);
       assertThat(
-              git.tryRun("push", primaryUrl, "HEAD:refs/heads/" + name, "HEAD:refs/heads/other")
+              git.tryRun(
+                      "push",
+                      "-o",
+                      "exclusive",
+                      primaryUrl,
+                      "HEAD:refs/heads/" + name,
+                      "HEAD:refs/heads/other")
                   .stderr())
           .contains("rejected", "bangalore");
     }
-    assertThat(git.tryRun("push", primaryUrl, "HEAD:refs/heads/users").isSuccessful()).isFalse();
+    assertThat(
+            git.tryRun("push", "-o", "exclusive", primaryUrl, "HEAD:refs/heads/users")
+                .isSuccessful())
+        .isFalse();
     assertThat(git.listRemoteRefs(primaryUrl)).containsKey("refs/heads/other");
 
     cluster.healLink();
@@ -79,7 +88,7 @@ class DelegationTest {
           .filter(entry ->
               entry
                   .getValue()
-                  .tryPush(entry.getKey(), TrackedBranch.SMALL_PUSH_BYTES)
+                  .tryPush(entry.getKey(), TrackedBranch.SMALL_PUSH_BYTES, "exclusive")
                   .isAcknowledged())
           .forEachOrdered(entry -> created.add(entry.getValue()));
     }
@@ -90,13 +99,18 @@ class DelegationTest {
   }
 
   @Test
-  void anotherSiteCanUseTheNamesWhileConnected() {
+  void anotherSiteCanUseTheNamesDuringACut() {
     learnNames(untouched);
-    for (String name : names) {
-      TrackedBranch branch = new TrackedBranch(jonas, untouched, name);
-      branch.push(frankfurt);
-      branch.verifyContent(frankfurt);
-    }
+    cluster.cutLinkAndAwaitDetection();
+    List<TrackedBranch> branches =
+        names.stream().map(name -> new TrackedBranch(jonas, untouched, name)).toList();
+
+    branches.forEach(branch -> branch.push(frankfurt));
+
+    cluster.healLink();
+    cluster.awaitConvergence();
+    branches.forEach(branch -> branch.verifyContent(bangalore));
+    assertThat(bangalore.api(jonas).get(untouched.legateApiPath("/aliases"))).isEmpty();
   }
 
   @Test

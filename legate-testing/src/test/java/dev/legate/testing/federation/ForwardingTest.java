@@ -45,7 +45,7 @@ class ForwardingTest {
 
   @Test
   void forwardedCreationBringsTheLeaseBack() {
-    branch.push(bangalore);
+    branch.push(bangalore, "exclusive");
     branch.push(bangalore);
 
     assertThat(branch.readHistory(bangalore).findValuesAsText("site"))
@@ -79,7 +79,8 @@ class ForwardingTest {
     assertThat(nested.getOwner(frankfurt)).isEqualTo("bangalore");
 
     branch.push(frankfurt);
-
+    cluster.awaitConvergence();
+    branch.verifyContent(bangalore);
     assertThat(branch.getOwner(frankfurt)).isEqualTo("frankfurt");
     waitUntil("the lease's return", () -> nested.getOwner(frankfurt).equals("bangalore"));
   }
@@ -161,6 +162,7 @@ class ForwardingTest {
         .requireSuccess();
 
     pinned.push(bangalore);
+    cluster.awaitConvergence();
 
     assertThat(
             bangalore.runCli(user, "lease", "explain", project.fullName(), "release/next").output())

@@ -45,7 +45,7 @@ class TwoReplicaPushTest {
   }
 
   @Test
-  void redirectsWhileTheOwnerRecovers(@TempDir Path directory) {
+  void createsABranchWhileTheOwnerOfItsNameRecovers(@TempDir Path directory) {
     cluster.awaitConvergence();
     StockGit git = StockGit.clone(directory.resolve("work"), bangalore.remoteUrl(user, project));
     Path backup = directory.resolve("backup.zip");
@@ -60,8 +60,10 @@ class TwoReplicaPushTest {
     cluster.startNode(cluster.primary().node(0));
     waitUntil("connection", () -> getStatus(bangalore).at("/peers/0/connected").asBoolean());
 
-    assertThat(git.run("push", "-o", "redirect", "origin", "main:frankfurt/x").stderr())
-        .contains("-> bangalore/frankfurt/x");
+    git.run("push", "origin", "main:topic");
+
+    assertThat(git.listRemoteRefs("origin"))
+        .containsKeys("refs/heads/topic", "refs/heads/bangalore/topic");
     assertThat(getStatus(cluster.primary()).path("recovering").asBoolean()).isTrue();
   }
 

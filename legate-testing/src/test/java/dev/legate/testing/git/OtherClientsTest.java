@@ -49,6 +49,34 @@ class OtherClientsTest {
     checkClient(new JGitClient(protocolVersion));
   }
 
+  @Test
+  void libgit2UsesAProvisionalBranchUnderItsName() throws Exception {
+    checkProvisionalBranch(new Libgit2Client());
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"0", "2"})
+  void jgitUsesAProvisionalBranchUnderItsName(String protocolVersion) throws Exception {
+    checkProvisionalBranch(new JGitClient(protocolVersion));
+  }
+
+  private void checkProvisionalBranch(Client client) throws Exception {
+    pushCommits(1);
+    client.cloneProject(0);
+    cluster.cutLinkAndAwaitDetection();
+
+    for (String content : List.of("first", "second")) {
+      String commitId = clone.commitFile("file", content, "Change");
+      client.pushRefs("refs/heads/main:refs/heads/topic", List.of());
+      assertThat(origin.listRemoteRefs(url)).containsEntry("refs/heads/bangalore/topic", commitId);
+    }
+    origin.commitFile("file", "third", "Rewrite");
+    origin.run("push", "--force", "origin", "main:topic");
+    client.fetchRefs(0);
+
+    assertThat(clone.resolveRevision("origin/topic")).isEqualTo(origin.resolveRevision("main"));
+  }
+
   private void checkClient(Client client) throws Exception {
     client.cloneProject(0);
     assertThat(clone.run("for-each-ref").stdout()).isEmpty();

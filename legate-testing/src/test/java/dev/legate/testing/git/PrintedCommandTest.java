@@ -22,6 +22,8 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** Pastes the commands that refusals and pages print into a shell. */
 class PrintedCommandTest {
+  private static final String ODD_NAME = "it's-$x";
+
   private final TestCluster cluster = TestCluster.shared();
   private final TestSite replica = cluster.replica();
   private final TestUser user = cluster.createUser("asha");
@@ -48,7 +50,10 @@ class PrintedCommandTest {
 
   @Test
   void refusalsDuringACutPrintCommandsThatPushTheRefusedCommit() {
-    git.run("push", cluster.primary().remoteUrl(user, project), "HEAD:refs/heads/frankfurt/login");
+    for (String branch :
+        List.of("frankfurt/login", "fix-logout", "feature/x", ODD_NAME, "taken", "tunnel")) {
+      git.run("push", cluster.primary().remoteUrl(user, project), "HEAD:refs/heads/" + branch);
+    }
     cluster.awaitConvergence();
     cluster.cutLinkAndAwaitDetection();
 
@@ -143,7 +148,7 @@ class PrintedCommandTest {
   }
 
   private void checkDetachedHead() {
-    String name = "it's-$x";
+    String name = ODD_NAME;
     git.run("branch", name, "main");
     git.run("switch", "--detach", "main");
     for (String content : List.of("first", "second")) {

@@ -62,7 +62,7 @@ class GhCommandTest {
     runScript(
         asha,
         """
-        git switch --create bangalore/readme
+        git switch --create readme
         echo Hello > README.md; git add .; git commit --message 'Add a readme'
         git push --set-upstream origin HEAD
         """);
@@ -74,12 +74,15 @@ class GhCommandTest {
     assertThat(runScript(ben, "gh pr list")).contains("Add a readme", "bangalore/readme", "OPEN");
     assertThat(runScript(ben, "gh pr status"))
         .containsSubsequence("Requesting a code review", "Add a readme");
+    // Only its creator knows the branch under its provisional name.
+    runScript(ben, "gh pr checkout bangalore/readme");
     assertThat(runScript(ben, "gh pr diff")).contains("+Hello");
     runScript(
         ben,
         "gh api repos/{owner}/{repo}/statuses/$(git rev-parse HEAD) -f state=success -f context=ci");
     assertThat(runScript(ben, "gh pr checks")).contains("ci\tpass");
     runScript(ben, "gh pr comment --body Thanks; gh pr review --approve");
+    runScript(asha, "git switch readme");
     assertThat(runScript(asha, "gh pr view"))
         .contains(ben.login() + " (Approved)", "additions:\t1");
     assertThat(runScript(asha, "gh pr view --comments")).contains("Thanks");
@@ -92,7 +95,7 @@ class GhCommandTest {
         .contains(asha.login());
     assertThat(runScript(asha, "gh repo view")).contains(fixture.project.fullName(), "Hello");
     assertThat(fixture.git.listRemoteRefs("origin"))
-        .doesNotContainKey("refs/heads/bangalore/readme");
+        .doesNotContainKeys("refs/heads/readme", "refs/heads/bangalore/readme");
   }
 
   @Test

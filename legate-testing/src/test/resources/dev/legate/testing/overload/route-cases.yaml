@@ -189,6 +189,8 @@
   accept: [json, diff, patch]
 - routes: /file-diff$
   query: path=README.md&base=$base&head=$lines
+- routes: ^DELETE .*/aliases$
+  query: name=topic
 - routes: /ref-history$|/leases/explain$
   query: ref=refs/heads/main&scope=refs/heads/main
 

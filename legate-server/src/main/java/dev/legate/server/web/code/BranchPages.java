@@ -1,6 +1,8 @@
 package dev.legate.server.web.code;
 
 import dev.legate.core.ProjectView;
+import dev.legate.core.alias.AliasView;
+import dev.legate.core.proto.BranchAlias;
 import dev.legate.core.proto.RefHistoryEntry;
 import dev.legate.core.proto.RefState;
 import dev.legate.core.proto.Review;
@@ -12,6 +14,7 @@ import dev.legate.server.browse.DivergenceCounter;
 import dev.legate.server.browse.DivergenceCounter.Divergence;
 import dev.legate.server.http.AccessRule;
 import dev.legate.server.http.RequestContext;
+import dev.legate.server.repository.AliasNotices;
 import dev.legate.server.repository.BranchService;
 import dev.legate.server.web.page.Form;
 import dev.legate.server.web.page.PageRenderer;
@@ -25,6 +28,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Predicate;
 import org.eclipse.jgit.lib.Constants;
@@ -44,6 +48,7 @@ public final class BranchPages {
       RefHistoryEntry lastUpdate,
       boolean isFinal,
       boolean isProtected,
+      boolean isProvisional,
       List<Review> reviews,
       List<Review> incomingReviews,
       Optional<Instant> commitTime,
@@ -71,6 +76,12 @@ public final class BranchPages {
             "/{owner}/{repo}/branches/delete",
             AccessRule.project(Permission.WRITE),
             this::deleteBranch);
+    routes
+        .routes()
+        .post(
+            "/{owner}/{repo}/branches/dismiss-alias",
+            AccessRule.project(Permission.WRITE),
+            this::dismissAlias);
     routes.get(
         "/tags",
         (request, view, repository) -> showRefs(request, view, repository, Constants.R_TAGS));
@@ -94,6 +105,12 @@ public final class BranchPages {
     pages.redirect(request, Urls.toProject(request.access().project()) + "/branches");
   }
 
+  private void dismissAlias(RequestContext request) {
+    branchService.dismissAlias(
+        request.access(), Form.fromBody(request).get("branch"), request.requestId());
+    pages.redirect(request, Urls.toProject(request.access().project()) + "/branches");
+  }
+
   private void showRefs(
       RequestContext request, ProjectView view, Repository repository, String prefix)
       throws IOException {
@@ -102,6 +119,7 @@ public final class BranchPages {
         view.refs().getObjectId(Constants.R_HEADS + request.access().project().getDefaultBranch());
     // No row keeps a commit message, which can have megabytes.
     request.task().getWorkingSet().assumeStreaming();
+    AliasView aliases = request.access().getAliases(view);
     List<RefRow> rows = new ArrayList<>();
     try (var counter = new DivergenceCounter(repository)) {
       for (RefState ref : refs.items()) {
@@ -111,7 +129,7 @@ public final class BranchPages {
             prefix.equals(Constants.R_HEADS) && !baseId.isEmpty() && commit.isPresent();
         rows.add(
             createRow(
-                view,
+                aliases,
                 ref,
                 commit,
                 isCompared
@@ -126,7 +144,9 @@ public final class BranchPages {
             "refs",
             Slice.of(request, rows, refs.hasNext()),
             "tags",
-            prefix.equals(Constants.R_TAGS)));
+            prefix.equals(Constants.R_TAGS),
+            "noticesByBranch",
+            describeFailedClaims(aliases)));
   }
 
   private void showOptions(RequestContext request, ProjectView view) {
@@ -150,7 +170,10 @@ public final class BranchPages {
                 .reversed()
                 .thenComparing(RefState::getName));
     int maxCount = Slice.getOffset(request) + Slice.SIZE + 1;
-    view.refs()
+    request
+        .access()
+        .getAliases(view)
+        .refs()
         .scan(
             prefix,
             ref -> {
@@ -166,25 +189,43 @@ public final class BranchPages {
   }
 
   private static RefRow createRow(
-      ProjectView view,
+      AliasView aliases,
       RefState ref,
       Optional<CommitInfo> commit,
       Optional<Divergence> divergence) {
-    String name = Repository.shortenRefName(ref.getName());
-    RefHistoryEntry update = view.refs().listHistory(ref.getName(), ref.getVersion(), 1).getFirst();
+    ProjectView view = aliases.view();
+    String storedRef =
+        aliases.findAlias(ref.getName()).map(BranchAlias::getStoredRef).orElse(ref.getName());
+    String storedName = Repository.shortenRefName(storedRef);
+    RefHistoryEntry update = view.refs().listHistory(storedRef, ref.getVersion(), 1).getFirst();
     return new RefRow(
-        name,
-        view.leases().getOwner(ref.getName()),
+        Repository.shortenRefName(ref.getName()),
+        view.leases().getOwner(storedRef),
         update,
         view.isFinal(update.getSite(), update.getSequence()),
-        view.isProtected(ref.getName()),
-        ref.getName().startsWith(Constants.R_HEADS)
-            ? new ReviewView(view).listOpenBySource(name)
+        view.isProtected(storedRef),
+        AliasView.findByStoredRef(view, storedRef)
+            .filter(alias -> alias.getState() == BranchAlias.State.PROVISIONAL)
+            .isPresent(),
+        storedRef.startsWith(Constants.R_HEADS)
+            ? new ReviewView(view).listOpenBySource(storedName)
             : List.of(),
-        ref.getName().startsWith(Constants.R_HEADS) && !view.isProtected(ref.getName())
-            ? new ReviewView(view).listOpenByTarget(name)
+        storedRef.startsWith(Constants.R_HEADS) && !view.isProtected(storedRef)
+            ? new ReviewView(view).listOpenByTarget(storedName)
             : List.of(),
         commit.map(info -> info.committer().time()),
         divergence);
+  }
+
+  private static Map<String, String> describeFailedClaims(AliasView aliases) {
+    Map<String, String> noticesByBranch = new TreeMap<>();
+    aliases.listAliases().values().stream()
+        .filter(alias -> alias.getState() != BranchAlias.State.PROVISIONAL)
+        .limit(Slice.SIZE)
+        .forEach(alias ->
+            noticesByBranch.put(
+                Repository.shortenRefName(alias.getName()),
+                AliasNotices.describeAlias(aliases.view(), alias)));
+    return noticesByBranch;
   }
 }

@@ -1,20 +1,21 @@
 package dev.legate.server.web.code;
 
 import dev.legate.cluster.ProjectHandle;
-import dev.legate.cluster.SiteLog;
 import dev.legate.core.ProjectView;
+import dev.legate.federation.Federation;
 import dev.legate.server.auth.Permission;
 import dev.legate.server.browse.HistoryTimeoutException;
 import dev.legate.server.http.AccessRule;
 import dev.legate.server.http.HttpError;
 import dev.legate.server.http.RequestContext;
 import dev.legate.server.http.Routes;
+import dev.legate.server.repository.BranchReads;
 import dev.legate.storage.LegateRepository;
 import java.io.IOException;
 import org.eclipse.jgit.lib.Repository;
 
 /** Registers pages that read one snapshot of a project. */
-public record CodeRoutes(Routes routes, SiteLog cluster) {
+public record CodeRoutes(Routes routes, Federation federation) {
   interface Handler {
     void handle(RequestContext request, ProjectView view, Repository repository) throws IOException;
   }
@@ -25,11 +26,11 @@ public record CodeRoutes(Routes routes, SiteLog cluster) {
         "/{owner}/{repo}" + path,
         AccessRule.project(Permission.READ),
         request -> {
-          try (ProjectHandle project = cluster.read(request.access().projectId());
+          try (ProjectHandle project = BranchReads.readProject(federation, request);
               Repository repository =
                   new LegateRepository(
                       project.objects(),
-                      project.view(),
+                      request.access().getAliases(project.view()),
                       request.access().project().getDefaultBranch())) {
             handler.handle(request, project.view(), repository);
           } catch (HistoryTimeoutException e) {

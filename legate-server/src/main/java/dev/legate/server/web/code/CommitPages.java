@@ -1,6 +1,7 @@
 package dev.legate.server.web.code;
 
 import dev.legate.core.ProjectView;
+import dev.legate.core.alias.AliasView;
 import dev.legate.core.proto.Project;
 import dev.legate.core.proto.Review;
 import dev.legate.core.review.ReviewView;
@@ -117,10 +118,13 @@ public final class CommitPages {
 
     Map<String, Object> parameters =
         new HashMap<>(Map.of("base", base, "head", head, "comparison", comparison));
-    parameters.put("reviewable", isBranch(view, base) && isBranch(view, head));
+    AliasView aliases = request.access().getAliases(view);
+    parameters.put(
+        "reviewable",
+        isBranch(view, aliases.resolveBranch(base)) && isBranch(view, aliases.resolveBranch(head)));
     new ReviewView(view)
-        .listOpenBySource(head).stream()
-            .filter(review -> review.getTargetBranch().equals(base))
+        .listOpenBySource(aliases.resolveBranch(head)).stream()
+            .filter(review -> review.getTargetBranch().equals(aliases.resolveBranch(base)))
             .findFirst()
             .ifPresent(review -> parameters.put("openReview", review));
     if (comparison.mergeBase() != null) {

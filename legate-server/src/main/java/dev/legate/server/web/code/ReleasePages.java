@@ -11,6 +11,7 @@ import dev.legate.server.http.AccessRule;
 import dev.legate.server.http.HttpError;
 import dev.legate.server.http.RequestContext;
 import dev.legate.server.lfs.LfsService;
+import dev.legate.server.repository.BranchReads;
 import dev.legate.server.web.page.Form;
 import dev.legate.server.web.page.PageRenderer;
 import dev.legate.server.web.page.Slice;
@@ -36,7 +37,7 @@ public record ReleasePages(PageRenderer pages) {
             "/{owner}/{repo}/releases/download/<asset>",
             AccessRule.project(Permission.READ),
             request -> {
-              try (ProjectHandle project = routes.cluster().read(request.access().projectId())) {
+              try (ProjectHandle project = BranchReads.readProject(routes.federation(), request)) {
                 sendAsset(request, project);
               }
             });

@@ -1,0 +1,43 @@
+package dev.legate.server.repository;
+
+import static dev.legate.core.ref.RefNames.shortenBranch;
+
+import dev.legate.core.ProjectView;
+import dev.legate.core.alias.NameAvailability;
+import dev.legate.core.proto.BranchAlias;
+import dev.legate.core.ref.RefView;
+
+/** Explains an alias to its user, in the output of a push, in the API and on the pages. */
+public final class AliasNotices {
+  private AliasNotices() {}
+
+  public static String describeAlias(ProjectView view, BranchAlias alias) {
+    String name = shortenBranch(alias.getName());
+    String stored = shortenBranch(alias.getStoredRef());
+    return switch (alias.getState()) {
+      case PROVISIONAL ->
+          "The name of your branch %s is provisional. Others see the branch as %s until the link returns."
+              .formatted(name, stored);
+      case UNCLAIMED ->
+          "Your branch %1$s could not get its name%2$s. It is saved as %3$s, and for you %1$s still means your branch."
+              .formatted(name, describeCause(view, alias), stored);
+      case DELETED, REMOVED, UNRECOGNIZED ->
+          "Your branch %s no longer exists, and could not get its name%s. That branch is hidden from you."
+              .formatted(name, describeCause(view, alias));
+    };
+  }
+
+  private static String describeCause(ProjectView view, BranchAlias alias) {
+    RefView refs = view.refs();
+    return refs.findOverlappingRef(alias.getName())
+        .flatMap(other ->
+            refs.findCreation(other.getName())
+                .map(creation ->
+                    ", because %s created %s"
+                        .formatted(creation.getUser(), shortenBranch(other.getName()))))
+        .orElse(
+            NameAvailability.isAvailable(view, alias.getName(), view.site())
+                ? ""
+                : ", because a protection rule reserves it");
+  }
+}
