@@ -5,6 +5,7 @@ import dev.legate.testing.benchmark.fault.FaultLoadBenchmark;
 import dev.legate.testing.benchmark.fault.FaultReport;
 import dev.legate.testing.benchmark.federation.BacklogBenchmark;
 import dev.legate.testing.benchmark.federation.BranchNameBenchmark;
+import dev.legate.testing.benchmark.federation.BranchRateBenchmark;
 import dev.legate.testing.benchmark.federation.DiskBenchmark;
 import dev.legate.testing.benchmark.federation.DrainBenchmark;
 import dev.legate.testing.benchmark.federation.HandoffBenchmark;
@@ -66,6 +67,7 @@ import picocli.CommandLine.ScopeType;
       HandoffBenchmark.class,
       NewBranchBenchmark.class,
       BranchNameBenchmark.class,
+      BranchRateBenchmark.class,
       CatalogBenchmark.class,
       ConsensusBenchmark.class,
       FailoverBenchmark.class,

@@ -1,9 +1,11 @@
 package dev.legate.testing.benchmark.federation;
 
+import com.google.common.base.Stopwatch;
 import com.google.common.collect.ImmutableMultiset;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Multisets;
-import dev.legate.core.ref.RefNames;
+import com.google.common.util.concurrent.Uninterruptibles;
+import dev.legate.testing.benchmark.Latencies;
 import dev.legate.testing.benchmark.Parallel;
 import dev.legate.testing.client.PushReport;
 import dev.legate.testing.cluster.TestCluster;
@@ -11,11 +13,13 @@ import dev.legate.testing.cluster.TestProject;
 import dev.legate.testing.cluster.TestSite;
 import dev.legate.testing.cluster.TestUser;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -29,15 +33,12 @@ import picocli.CommandLine.Parameters;
         "Real branch names during a cut. Months pass in minutes, so add --set federation.leases.minimumTenure=0s")
 public final class BranchNameBenchmark extends FederationBenchmark {
   private record Creation(TestSite site, String kind, TrackedBranch branch) {
-    PushReport push(String... options) {
-      return branch.tryPush(site, TrackedBranch.SMALL_PUSH_BYTES, options);
+    PushReport push(String option) {
+      return branch.tryPush(site, TrackedBranch.SMALL_PUSH_BYTES, option);
     }
 
-    /** Pushes a copy of the branch, because the requested name must stay without history. */
-    boolean tryRedirect() {
-      return new Creation(site, kind, branch.fork(RefNames.shortenBranch(branch.ref())))
-          .push("redirect")
-          .isAcknowledged();
+    boolean isOwnedLocally() {
+      return branch.getOwner(site).equals(site.name());
     }
   }
 
@@ -50,6 +51,19 @@ public final class BranchNameBenchmark extends FederationBenchmark {
   @Option(names = "--replica-only", description = "Puts all authors at the replica.")
   private boolean replicaOnly;
 
+  @Option(
+      names = "--options",
+      split = ",",
+      description = "The push options to use in turn while connected. \"plain\" has no effect.")
+  private List<String> pushOptions = List.of("plain");
+
+  @Option(
+      names = "--pause",
+      description = "The time between two branches of a repository, in which leases can move.")
+  private Duration pause = Duration.ofMillis(100);
+
+  private final Map<String, Latencies> connectedLatencies = new ConcurrentHashMap<>();
+
   @Override
   void runScenario(TestCluster cluster) {
     List<List<Creation>> remaining =
@@ -58,14 +72,15 @@ public final class BranchNameBenchmark extends FederationBenchmark {
     cluster.cutLinkAndAwaitDetection();
     Map<String, List<Boolean>> outcomesByGroup = new TreeMap<>();
     for (Creation creation : Iterables.concat(remaining)) {
-      boolean accepted = creation.push().isAcknowledged();
+      boolean local = creation.isOwnedLocally();
+      boolean accepted = creation.push("plain").isAcknowledged();
       Map.of(
-              creation.kind(),
+              creation.kind() + " accepted",
               accepted,
-              "all",
+              "all accepted",
               accepted,
-              "all with the redirect",
-              accepted || creation.tryRedirect())
+              "all without a claim",
+              local)
           .forEach((kind, outcome) ->
               outcomesByGroup
                   .computeIfAbsent(kind + " at " + creation.site().name(), _ -> new ArrayList<>())
@@ -73,12 +88,23 @@ public final class BranchNameBenchmark extends FederationBenchmark {
     }
     outcomesByGroup.forEach((group, outcomes) ->
         report(
-            "%s, %% of %d accepted".formatted(group, outcomes.size()),
+            "%s, %% of %d".formatted(group, outcomes.size()),
             100.0 * Collections.frequency(outcomes, true) / outcomes.size()));
     cluster.healLink();
     cluster.awaitConvergence();
-    TrackedBranch.verifyAll(
-        cluster, remaining.stream().flatMap(List::stream).map(Creation::branch).toList());
+    List<TrackedBranch> branches =
+        remaining.stream().flatMap(List::stream).map(Creation::branch).toList();
+    TrackedBranch.verifyAll(cluster, branches);
+    for (TestSite site : cluster.sites()) {
+      report(
+          "% with their name at " + site.name(),
+          TrackedBranch.computeNamedPercent(site, cluster.admin(), branches));
+    }
+    new TreeMap<>(connectedLatencies)
+        .forEach((group, latencies) -> {
+          report("connected, " + group + ", count", latencies.getCount());
+          report("connected, " + group, latencies);
+        });
   }
 
   /** Creates nine tenths of a repository's branches, and returns the rest. */
@@ -105,7 +131,19 @@ public final class BranchNameBenchmark extends FederationBenchmark {
               site, branch.classifyName(), new TrackedBranch(users[rank], project, branch.name())));
     }
     int connectedCount = creations.size() * 9 / 10;
-    creations.subList(0, connectedCount).forEach(Creation::push);
+    for (int index = 0; index < connectedCount; index++) {
+      Creation creation = creations.get(index);
+      String option = pushOptions.get(index % pushOptions.size());
+      String group = creation.isOwnedLocally() ? "own name" : "other site's name, " + option;
+      Stopwatch stopwatch = Stopwatch.createStarted();
+      // The replay deletes no branch, so a name below an earlier one is refused.
+      if (creation.push(option).isAcknowledged()) {
+        connectedLatencies
+            .computeIfAbsent(group, _ -> new Latencies())
+            .recordLatency(stopwatch.elapsed());
+      }
+      Uninterruptibles.sleepUninterruptibly(pause);
+    }
     return creations.subList(connectedCount, creations.size());
   }
 }

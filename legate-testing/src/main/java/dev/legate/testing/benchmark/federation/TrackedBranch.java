@@ -22,6 +22,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -160,6 +161,34 @@ public final class TrackedBranch {
           cluster.sites().forEach(branches.get(index)::verifyContent);
           return index;
         });
+  }
+
+  /**
+   * Returns the share of the pushed {@code branches} that {@code reader} finds under their names.
+   */
+  static double computeNamedPercent(
+      Endpoint endpoint, TestUser reader, List<TrackedBranch> branches) {
+    List<TrackedBranch> pushed =
+        branches.stream().filter(branch -> !branch.acknowledgedIds.isEmpty()).toList();
+    Map<TestProject, Map<String, ObjectId>> refsByProject = new HashMap<>();
+    long namedCount = 0;
+    for (TrackedBranch branch : pushed) {
+      Map<String, ObjectId> refs =
+          refsByProject.computeIfAbsent(
+              branch.project, project -> listRefs(endpoint.smartHttp(reader, project)));
+      if (ObjectId.fromString(branch.acknowledgedIds.getLast()).equals(refs.get(branch.ref))) {
+        namedCount++;
+      }
+    }
+    return 100.0 * namedCount / pushed.size();
+  }
+
+  private static Map<String, ObjectId> listRefs(SmartHttpClient client) {
+    try {
+      return client.listRefs();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   public void moveLease(Endpoint endpoint, TestSite newOwner) {
