@@ -12,8 +12,16 @@ sealed interface Action {
   /** A second copy of the request with which Git pushed {@code change}. */
   record CopyPush(RefChange change) implements Action {}
 
-  /** The creation of a unique {@code ref}, which the site may save as {@code actualRef}. */
-  record PushWithRedirect(String ref, String commitId, String actualRef) implements Action {}
+  /** A plain push by {@code login} that creates {@code ref}, which may become provisional. */
+  record CreateBranch(String ref, String login, String commitId) implements Action {}
+
+  /** A push of {@code newId} to the branch that a {@link CreateBranch} of {@code oldId} made. */
+  record UpdateOwnBranch(String ref, String oldId, String newId) implements Action {}
+
+  /**
+   * A read of {@code ref} by the user and at the site of a {@link CreateBranch} of {@code firstId}.
+   */
+  record ReadOwnBranch(String ref, String firstId, String id) implements Action {}
 
   record ReadRef(String ref, String id) implements Action {}
 

@@ -1,10 +1,10 @@
 package dev.legate.testing.history;
 
 import dev.legate.testing.history.Action.Comment;
+import dev.legate.testing.history.Action.CreateBranch;
 import dev.legate.testing.history.Action.OpenReview;
 import dev.legate.testing.history.Action.Push;
 import dev.legate.testing.history.Action.PushRevision;
-import dev.legate.testing.history.Action.PushWithRedirect;
 import dev.legate.testing.history.Action.RepeatUpload;
 import dev.legate.testing.history.Action.ReportStatus;
 import dev.legate.testing.history.Action.Vote;
@@ -29,10 +29,6 @@ final class AvailabilityCheck extends Check {
     history.operations().stream()
         .filter(operation -> !operation.wasAcknowledged() && isLocalWrite(operation))
         .forEach(this::checkFailure);
-    // A push that was forwarded before the cut was noticed has an unknown outcome instead.
-    history.selectAll(PushWithRedirect.class).stream()
-        .filter(push -> push.wasRefused() && NEEDS_LINK.matcher(push.error()).find())
-        .forEach(push -> report(Promise.AUTONOMY, "A push was not redirected", push));
   }
 
   private void checkFailure(Operation<?> write) {
@@ -61,6 +57,8 @@ final class AvailabilityCheck extends Check {
       case Push push ->
           push.changes().stream()
               .allMatch(change -> isOwnedBySite(change.ref(), operation.site(), operation));
+      case CreateBranch creation ->
+          hasOwnScope(operation) && !mayKnowCompetitor(creation, operation);
       default -> false;
     };
   }
@@ -68,5 +66,22 @@ final class AvailabilityCheck extends Check {
   private boolean isOwnedBySite(String ref, String site, Operation<?> write) {
     return LeaseMoves.covers("refs/heads/" + site, ref)
         && moves.streamUnrefusedMoves(write.project(), ref).allMatch(write::endedBefore);
+  }
+
+  private boolean hasOwnScope(Operation<?> write) {
+    return moves
+        .streamUnrefusedMoves(write.project(), "refs/heads/" + write.site())
+        .noneMatch(move -> LeaseMoves.covers(move.action().scope(), "refs/heads/" + write.site()));
+  }
+
+  /** A name that exists is for its owner to refuse. */
+  private boolean mayKnowCompetitor(CreateBranch creation, Operation<?> write) {
+    return history.selectAll(CreateBranch.class).stream()
+        .anyMatch(other ->
+            !other.equals(write)
+                && other.project().equals(write.project())
+                && LeaseMoves.overlaps(other.action().ref(), creation.ref())
+                && !other.wasRefused()
+                && !write.endedBefore(other));
   }
 }

@@ -32,6 +32,9 @@ final class BranchClient {
   /** Branch names change at this interval, which bounds their histories and repeats creation. */
   private static final Duration GENERATION_INTERVAL = Duration.ofSeconds(30);
 
+  /** Gives each name one history. {@link NewBranchClient} covers provisional branches. */
+  private static final String EXCLUSIVE_OPTION = "exclusive";
+
   private static final int SMALL_FILE_BYTES = 1024;
 
   /** Too large for a Raft entry. The last also exceeds Git's buffer, so its request is chunked. */
@@ -176,7 +179,9 @@ final class BranchClient {
             () -> {
               boolean isAtomic = commands.size() > 1;
               requireAcknowledged(
-                  session.smartHttp(user).push(commands, isAtomic, pack.build(), List.of()));
+                  session
+                      .smartHttp(user)
+                      .push(commands, isAtomic, pack.build(), List.of(EXCLUSIVE_OPTION)));
               return push;
             });
     readRef(project, commands.getFirst().ref());

@@ -14,6 +14,7 @@ final class HistoryChecker {
             new ConvergenceCheck(history),
             new RefWriteCheck(history),
             new RefReadCheck(history),
+            new NewBranchCheck(history),
             new ReviewCheck(history),
             new ProjectCheck(history),
             new WebhookCheck(history),

@@ -4,12 +4,8 @@ import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import dev.legate.testing.history.Action.CopyPush;
 import dev.legate.testing.history.Action.Push;
-import dev.legate.testing.history.Action.PushWithRedirect;
 import java.util.Collections;
 import java.util.List;
-import java.util.Map;
-import java.util.stream.Stream;
-import org.eclipse.jgit.lib.Repository;
 
 /** Final ref histories hold each acknowledged push once and in order, and no refused push. */
 final class RefWriteCheck extends Check {
@@ -28,7 +24,7 @@ final class RefWriteCheck extends Check {
       checkEffect(push);
     }
     history.selectAll(CopyPush.class).forEach(this::checkCopy);
-    history.selectAll(PushWithRedirect.class).forEach(this::checkRedirect);
+
     for (ProjectState state : history.listReferenceStates()) {
       for (String ref : state.histories().keySet()) {
         if (!ref.equals(Workspace.PROTECTED_REF)) {
@@ -71,23 +67,6 @@ final class RefWriteCheck extends Check {
         report(
             Promise.P1, "A copy of a push was acknowledged after its ref's deletion", copy, push);
       }
-    }
-  }
-
-  private void checkRedirect(Operation<PushWithRedirect> push) {
-    Map<String, String> refs = history.getReferenceState(push.project()).refs();
-    String requestedRef = push.action().ref();
-    String siteRef = "refs/heads/" + push.site() + "/" + Repository.shortenRefName(requestedRef);
-    List<String> createdRefs =
-        Stream.of(requestedRef, siteRef)
-            .filter(ref -> push.action().commitId().equals(refs.get(ref)))
-            .toList();
-    if (createdRefs.size() > 1) {
-      report(Promise.P1, "A push was applied more than once", push);
-    } else if (push.wasAcknowledged() && !createdRefs.contains(push.action().actualRef())) {
-      report(Promise.P1, "An acknowledged push was lost", push, createdRefs);
-    } else if (push.wasRefused() && !createdRefs.isEmpty()) {
-      report(Promise.P6, "A refused push took effect", push, createdRefs);
     }
   }
 

@@ -10,13 +10,11 @@ import dev.legate.testing.cluster.TestNode;
 import dev.legate.testing.cluster.TestProject;
 import dev.legate.testing.history.Action.Fetch;
 import dev.legate.testing.history.Action.Push;
-import dev.legate.testing.history.Action.PushWithRedirect;
 import dev.legate.testing.history.Action.ReadRef;
 import dev.legate.testing.history.ClientSession.NotAcknowledgedException;
 import java.net.URI;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -28,7 +26,6 @@ final class StockGitClient {
   /** Takes longer to cross the link than a client needs to clone. */
   private static final int LARGE_LFS_FILE_BYTES = 1 << 20;
 
-  private static final Pattern PUSHED_REF = Pattern.compile("HEAD:(\\S+)");
   private static final Pattern INCOMPLETE_PACK =
       Pattern.compile("did not send all necessary objects|unresolved delta|bad object");
 
@@ -64,24 +61,6 @@ final class StockGitClient {
             .cloneWithLfsObjects(project, ref);
       }
     }
-    LocalFiles.deleteRecursively(directory);
-  }
-
-  void pushWithRedirect() {
-    StockGit git = prepareEmptyDirectory();
-    git.run("init", "--template=");
-    String ref = branches.getSharedPrefix() + context.drawUniqueName();
-    String commitId = git.commitFile("data", context.drawBytes(64), "Start");
-    ClientSession session = openSession(context.drawProject());
-    session.execute(
-        new PushWithRedirect(ref, commitId, ""),
-        () -> {
-          ProcessResult result =
-              git.tryRun("push", "--porcelain", "-o", "redirect", getUrl(session), "HEAD:" + ref);
-          requireAcknowledged(result);
-          Matcher matcher = PUSHED_REF.matcher(result.stdout());
-          return new PushWithRedirect(ref, commitId, matcher.find() ? matcher.group(1) : "");
-        });
     LocalFiles.deleteRecursively(directory);
   }
 

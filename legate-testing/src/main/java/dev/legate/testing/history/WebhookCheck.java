@@ -40,7 +40,13 @@ final class WebhookCheck extends Check {
                 Promise.WEBHOOKS, "Events differ from a ref's history", hook, expected, delivered);
           }
         });
-    checkUnique(deliveries, Delivery::change, "An event had two delivery IDs");
+    // A restored site can repeat the updates of a provisional branch under its claimed name.
+    checkUnique(
+        deliveries.stream()
+            .filter(delivery -> !NewBranchClient.isOwnRef(delivery.change().ref()))
+            .toList(),
+        Delivery::change,
+        "An event had two delivery IDs");
   }
 
   private void checkUnique(

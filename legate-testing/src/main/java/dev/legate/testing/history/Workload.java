@@ -30,7 +30,7 @@ final class Workload {
     addStep(26, branches::pushOneRef);
     addStep(5, branches::pushAtomically);
     addStep(10, git::cloneAndPush);
-    addStep(3, git::pushWithRedirect);
+    addStep(6, new NewBranchClient(context, branches)::createAndUpdate);
     addStep(15, branches::fetchRef);
     addStep(6, branches::readRefHistory);
     addStep(4, leases::moveContendedScope);

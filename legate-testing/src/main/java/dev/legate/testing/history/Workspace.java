@@ -25,6 +25,7 @@ import java.util.concurrent.locks.ReentrantReadWriteLock;
 /**
  * The users and projects of a run. Every project's protected branch starts at {@code root}.
  *
+ * @param branchCreators the only users who have aliases, so the author sees the stored names
  * @param autoMergeProject has no hooks and no other writers, because an automatic merge is never
  *     acknowledged, and so may be lost with its site while the clients are paused
  * @param requestLock held for reading during each request, so that the write lock pauses all
@@ -35,6 +36,7 @@ record Workspace(
     ClusterClient cluster,
     TestUser author,
     TestUser reviewer,
+    List<TestUser> branchCreators,
     List<TestProject> projects,
     TestProject autoMergeProject,
     SyntheticCommit root,
@@ -54,6 +56,7 @@ record Workspace(
       throws IOException {
     TestUser author = cluster.createUser("author");
     TestUser reviewer = cluster.createUser("reviewer");
+    List<TestUser> branchCreators = List.of(cluster.createUser("asha"), cluster.createUser("ben"));
     Map<String, OpenSsh> sshClients = new HashMap<>();
     Map<String, WebForms> webForms = new HashMap<>();
     for (TestSite site : cluster.sites()) {
@@ -68,7 +71,9 @@ record Workspace(
         SyntheticCommit.createRoot(pack, "README", "History check\n".getBytes(UTF_8), "Start");
     List<TestProject> projects = new ArrayList<>();
     for (int index = 0; index < projectCount + 1; index++) {
-      TestProject project = cluster.createProject(author, reviewer);
+      TestProject project =
+          cluster.createProject(
+              author, reviewer, branchCreators.getFirst(), branchCreators.getLast());
       cluster
           .primary()
           .smartHttp(author, project)
@@ -91,6 +96,7 @@ record Workspace(
         cluster,
         author,
         reviewer,
+        branchCreators,
         projects.subList(0, projectCount),
         projects.getLast(),
         root,

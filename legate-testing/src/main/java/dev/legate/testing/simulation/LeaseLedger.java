@@ -66,12 +66,15 @@ final class LeaseLedger {
         boolean permanent =
             command.hasGrantLease()
                 || command.hasPush()
+                || command.hasClaimBranch()
+                || isCededPermanently(command, row)
                 || row.getSite().equals(record.getOrigin())
                 || (view.isPrimary() && !command.hasLendLease() && isPinnedToOwner(view, row));
         if (command.hasGrantLease()
             || command.hasProtect()
             || command.hasProtectDefaultBranch()
             || command.hasJoinSites()
+            || isCededPermanently(command, row)
             || row.getClaimed()
             || (view.isPrimary() && isPinnedToOwner(view, row))) {
           permanentScopes.add(row.getScope());
@@ -180,5 +183,15 @@ final class LeaseLedger {
         .findPin(row.getScope())
         .filter(pin -> pin.getScope().equals(row.getScope()) && pin.getSite().equals(row.getSite()))
         .isPresent();
+  }
+
+  /**
+   * A claim moves its own name, as the forwarded creation of a branch does. It only borrows other
+   * scopes.
+   */
+  private static boolean isCededPermanently(CommandOrBuilder command, Lease row) {
+    return command.getCedeNames().getNamesList().contains(row.getScope())
+        && row.getHomeSite().isEmpty()
+        && !row.getTemporary();
   }
 }

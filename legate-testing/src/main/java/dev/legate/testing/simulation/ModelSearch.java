@@ -51,6 +51,8 @@ public final class ModelSearch {
   private final List<Step> steps = new ArrayList<>();
   private final Set<HashCode> visitedStates = ConcurrentHashMap.newKeySet();
 
+  private ModelSearch() {}
+
   private ModelSearch(List<String> sites) {
     String primary = sites.getFirst();
     for (String site : sites) {
@@ -121,6 +123,57 @@ public final class ModelSearch {
     ModelSearch search = new ModelSearch(sites);
     search.addMergeSteps(sites, number);
     return search.searchFrom(installation, operationCount);
+  }
+
+  /**
+   * Searches the pushes of two users at each site, their claims, and what can interfere with these.
+   */
+  public static int searchWithProvisionalBranches(int siteCount, int operationCount) {
+    List<String> sites = Installation.SITE_NAMES.subList(0, siteCount);
+    ModelSearch search = new ModelSearch();
+    for (String site : sites) {
+      search.addProvisionalSteps(site);
+    }
+    String primary = sites.getFirst();
+    for (String replica : sites.subList(1, siteCount)) {
+      search.addLinkSteps(primary, replica);
+      search.addLinkSteps(replica, primary);
+      search.addCommand(
+          primary,
+          "grants all names to " + replica,
+          _ -> Commands.createGrant(Scopes.ALL_BRANCHES, replica));
+    }
+    search.addCommand(primary, "protects a", _ -> Commands.createProtect("a"));
+    return search.searchFrom(Installation.create(siteCount), operationCount);
+  }
+
+  private void addProvisionalSteps(String siteName) {
+    int firstUserId = 2 + 2 * Installation.SITE_NAMES.indexOf(siteName);
+    for (String name : REF_NAMES) {
+      addUserPush(siteName, firstUserId, name, /* deletes= */ false);
+      addUserPush(siteName, firstUserId, name, /* deletes= */ true);
+    }
+    addUserPush(siteName, firstUserId + 1, REF_NAMES.getFirst(), /* deletes= */ false);
+    steps.add(
+        new Step(
+            siteName + " advances its claims",
+            0,
+            (installation, _) ->
+                SimulatedClaims.advanceClaims(installation, installation.getSite(siteName))));
+  }
+
+  private void addUserPush(String siteName, int userId, String name, boolean deletes) {
+    addCommand(
+        siteName,
+        "%s %s for user %d".formatted(deletes ? "deletes" : "pushes", name, userId),
+        installation -> {
+          SimulatedSite site = installation.getSite(siteName);
+          String newId = deletes ? "" : Commands.formatObjectId(deriveNonce(site));
+          Command.Builder push =
+              SimulatedClaims.createPush(installation, site, userId, name, newId);
+          SimulatedClaims.checkCreationIsLocal(site, push);
+          return push;
+        });
   }
 
   private int searchFrom(Installation installation, int operationCount) {
@@ -314,9 +367,11 @@ public final class ModelSearch {
         () -> {
           Installation installation = state.installation().copy();
           Promises.checkSafety(installation, REF_NAMES);
+          SimulatedClaims.checkAliases(installation);
           checkIdempotence(installation.copy(), state.requests());
           if (quiescent) {
             installation.runUntilIdle();
+            SimulatedClaims.finishClaims(installation);
             Promises.checkConvergence(installation);
           }
           return true;

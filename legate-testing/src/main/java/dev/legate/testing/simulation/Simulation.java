@@ -6,6 +6,7 @@ import dev.legate.core.proto.ApplyEarly;
 import dev.legate.core.proto.Command;
 import dev.legate.core.proto.HandoffPolicy;
 import dev.legate.core.proto.TrimLog;
+import dev.legate.core.ref.RefNames;
 import dev.legate.core.request.RepeatableIds;
 import dev.legate.federation.stream.Receiver;
 import java.util.ArrayList;
@@ -29,6 +30,12 @@ public final class Simulation {
     LATE_JOIN
   }
 
+  private enum Mode {
+    PLAIN,
+    SETTINGS_CHANGES,
+    PROVISIONAL_BRANCHES
+  }
+
   private static final int STEP_COUNT = 1000;
   private static final int MAX_DRAIN_STEP_COUNT = 1000;
   private static final int MEAN_STEPS_PER_MOVE = 300;
@@ -47,6 +54,7 @@ public final class Simulation {
   private final Random moveRandom;
 
   private final boolean changesSettings;
+  private final boolean createsProvisionalBranches;
   private final List<String> refNames;
   private final Disaster disaster;
   private final Installation installation;
@@ -66,8 +74,9 @@ public final class Simulation {
   private long timeMillis;
   private int restoreCount;
 
-  private Simulation(long seed, boolean changesSettings) {
-    this.changesSettings = changesSettings;
+  private Simulation(long seed, Mode mode) {
+    changesSettings = mode == Mode.SETTINGS_CHANGES;
+    createsProvisionalBranches = mode == Mode.PROVISIONAL_BRANCHES;
     refNames = changesSettings ? Workload.REF_NAMES_WITH_QUEUE : Workload.REF_NAMES;
     // Consecutive seeds would otherwise start with nearly equal draws.
     random = new Random(new SplittableRandom(seed).nextLong());
@@ -99,7 +108,7 @@ public final class Simulation {
    * @throws Violation naming the seed and the step at which a promise was broken
    */
   public static int run(long seed) {
-    return simulate(seed, /* changesSettings= */ false).installation.ledger().getRecords().size();
+    return simulate(seed, Mode.PLAIN).installation.ledger().getRecords().size();
   }
 
   /**
@@ -107,29 +116,34 @@ public final class Simulation {
    * branch in and around the delegated scope.
    */
   public static int runWithSettingsChanges(long seed) {
-    return simulate(seed, /* changesSettings= */ true).installation.ledger().getRecords().size();
+    return simulate(seed, Mode.SETTINGS_CHANGES).installation.ledger().getRecords().size();
+  }
+
+  /**
+   * Like {@link #run}, with pushes that can become provisional. Returns the count of those that
+   * did.
+   */
+  public static int runWithProvisionalBranches(long seed) {
+    return SimulatedClaims.listCreatedAliases(
+            simulate(seed, Mode.PROVISIONAL_BRANCHES).installation)
+        .size();
   }
 
   /** Runs one seed, and returns for each site a hash of every command and result, in order. */
   static List<Integer> hashTraces(long seed) {
-    return simulate(seed, /* changesSettings= */ false).installation.sites().stream()
+    return simulate(seed, Mode.PLAIN).installation.sites().stream()
         .map(SimulatedSite::traceHash)
         .toList();
   }
 
-  private static Simulation simulate(long seed, boolean changesSettings) {
-    Simulation simulation = new Simulation(seed, changesSettings);
+  private static Simulation simulate(long seed, Mode mode) {
+    Simulation simulation = new Simulation(seed, mode);
     try {
       simulation.runSteps();
     } catch (Violation | RuntimeException e) {
       throw new Violation(
-          "seed=%d, changesSettings=%b, step=%d, disaster=%s: %s"
-              .formatted(
-                  seed,
-                  changesSettings,
-                  simulation.timeMillis,
-                  simulation.disaster,
-                  e.getMessage()),
+          "seed=%d, mode=%s, step=%d, disaster=%s: %s"
+              .formatted(seed, mode, simulation.timeMillis, simulation.disaster, e.getMessage()),
           e);
     }
     return simulation;
@@ -148,10 +162,13 @@ public final class Simulation {
       installation.sites().forEach(this::moveProjectIfDue);
       if (installation.recordCount() != recordCount) {
         Promises.checkSafety(installation, Workload.REF_NAMES);
+        SimulatedClaims.checkAliases(installation);
       }
     }
     drainReplicators();
     installation.runUntilIdle();
+    SimulatedClaims.finishClaims(installation);
+    SimulatedClaims.checkAliases(installation);
     Promises.checkSafety(installation, Workload.REF_NAMES);
     Promises.checkConvergence(installation);
   }
@@ -234,8 +251,9 @@ public final class Simulation {
             .map(SimulatedSite::name)
             .toList();
     Command command =
-        workload
-            .createUserCommand(site.view(), unreachableSites)
+        (createsProvisionalBranches && random.nextInt(4) > 0
+                ? createBranchCommand(site)
+                : workload.createUserCommand(site.view(), unreachableSites))
             .setRequestId(
                 timeMillis % 2 == 0
                     ? RepeatableIds.deriveId("key-" + timeMillis)
@@ -246,6 +264,24 @@ public final class Simulation {
         new SimulatedRequest(installation, network, site, command, handoffMode);
     requests.add(request);
     request.startAttempt();
+  }
+
+  /** Returns a step of a claim, or a push that can start one. */
+  private Command.Builder createBranchCommand(SimulatedSite site) {
+    List<Command.Builder> claims = SimulatedClaims.planCommands(site);
+    if (!claims.isEmpty() && random.nextBoolean()) {
+      return workload.choose(claims);
+    }
+    String newId =
+        random.nextInt(3) == 0 ? "" : Commands.formatObjectId(Integer.MAX_VALUE + timeMillis);
+    String name = workload.choose(refNames.stream().filter(RefNames::isBranch).toList());
+    Command.Builder push =
+        SimulatedClaims.createPush(installation, site, 2 + random.nextInt(3), name, newId);
+    if (!newId.isEmpty() && random.nextInt(4) == 0) {
+      Commands.requestReview(push.getPushBuilder().getUpdatesBuilder(0), "");
+    }
+    SimulatedClaims.checkCreationIsLocal(site, push);
+    return push;
   }
 
   private SimulatedStream getStream(SimulatedNetwork.Route route) {

@@ -31,6 +31,7 @@ public final class SimulationCommand {
             writeCount.add(
                 Simulation.run(seed)
                     + Simulation.runWithSettingsChanges(seed)
+                    + Simulation.runWithProvisionalBranches(seed)
                     + RepeatSimulation.run(seed));
           } catch (Violation e) {
             failureCount.increment();
@@ -51,11 +52,17 @@ public final class SimulationCommand {
       @Option(names = "--sites", defaultValue = "2", description = "2 or 3") int siteCount,
       @Option(names = "--operations", defaultValue = "4") int operationCount,
       @Option(names = "--merge", description = "Start with a review, and add the steps of a merge.")
-          boolean merge) {
+          boolean merge,
+      @Option(
+              names = "--provisional",
+              description = "Search provisional branches and their claims instead.")
+          boolean provisional) {
     int stateCount =
-        merge
-            ? ModelSearch.searchWithReview(siteCount, operationCount)
-            : ModelSearch.search(siteCount, operationCount);
+        provisional
+            ? ModelSearch.searchWithProvisionalBranches(siteCount, operationCount)
+            : merge
+                ? ModelSearch.searchWithReview(siteCount, operationCount)
+                : ModelSearch.search(siteCount, operationCount);
     System.out.printf("%d states, no violation%n", stateCount);
   }
 }

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.legate.testing.history.Action.Comment;
 import dev.legate.testing.history.Action.CopyPush;
+import dev.legate.testing.history.Action.CreateBranch;
 import dev.legate.testing.history.Action.CreateProject;
 import dev.legate.testing.history.Action.Fetch;
 import dev.legate.testing.history.Action.Merge;
@@ -14,8 +15,8 @@ import dev.legate.testing.history.Action.MoveLease;
 import dev.legate.testing.history.Action.OpenReview;
 import dev.legate.testing.history.Action.Push;
 import dev.legate.testing.history.Action.PushRevision;
-import dev.legate.testing.history.Action.PushWithRedirect;
 import dev.legate.testing.history.Action.ReadComments;
+import dev.legate.testing.history.Action.ReadOwnBranch;
 import dev.legate.testing.history.Action.ReadRef;
 import dev.legate.testing.history.Action.ReadRefHistory;
 import dev.legate.testing.history.Action.ReadReview;
@@ -438,22 +439,35 @@ class HistoryCheckerTest {
   }
 
   @Test
-  void detectsRedirectedPushThatAlsoCreatedRequestedName() {
-    String actualRef = "refs/heads/bangalore/topic";
-    history.acknowledge(REPLICA, new PushWithRedirect(REF, "a", actualRef));
-    pushAndApply(REPLICA, new RefChange(actualRef, ABSENT, "a"));
-    assertViolations();
+  void detectsNewBranchThatKeepsItsStoredNameOrHasBoth() {
+    history.acknowledge(REPLICA, new CreateBranch(REF, "asha", "a"));
+    assertViolations("P1: An acknowledged push was lost");
+
+    pushAndApply(REPLICA, new RefChange("refs/heads/bangalore/topic", ABSENT, "a"));
+    assertViolations("RECOVERY: A new branch did not get its free name");
 
     pushAndApply(PRIMARY, CREATE_A);
     assertViolations("P1: A push was applied more than once");
   }
 
   @Test
-  void detectsRefusalInPlaceOfRedirect() {
-    history.add(
-        REPLICA, new PushWithRedirect(REF, "a", ""), Outcome.REFUSED, "frankfurt is disconnected");
+  void detectsNameThatShowsItsCreatorTheCollidingBranch() {
+    history.acknowledge(REPLICA, new CreateBranch(REF, "asha", "a"));
+    pushAndApply(REPLICA, new RefChange("refs/heads/bangalore/topic", ABSENT, "a"));
+    pushAndApply(PRIMARY, CREATE_D);
+    history.acknowledge(REPLICA, new ReadOwnBranch(REF, "a", "a"));
+    assertViolations();
 
-    assertViolations("AUTONOMY: A push was not redirected");
+    history.acknowledge(REPLICA, new ReadOwnBranch(REF, "a", "d"));
+    assertViolations("P4: A name did not show its creator's last push");
+  }
+
+  @Test
+  void detectsNewBranchThatFailsForLackOfTheLink() {
+    history.add(
+        REPLICA, new CreateBranch(REF, "asha", "a"), Outcome.REFUSED, "frankfurt is disconnected");
+
+    assertViolations("AUTONOMY: A local write failed for lack of the link");
   }
 
   @Test

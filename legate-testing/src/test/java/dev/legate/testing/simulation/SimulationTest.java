@@ -71,4 +71,20 @@ class SimulationTest {
   void keepsPromisesInAllShortSchedulesOfThreeSites() {
     assertThat(ModelSearch.search(3, 2)).isGreaterThan(1000);
   }
+
+  @Test
+  void keepsPromisesWithProvisionalBranches() {
+    assertThat(
+            LongStream.range(0, 200)
+                .parallel()
+                .mapToInt(Simulation::runWithProvisionalBranches)
+                .sum())
+        .isGreaterThan(500);
+  }
+
+  @Test
+  void keepsPromisesInAllShortSchedulesOfClaims() {
+    assertThat(ModelSearch.searchWithProvisionalBranches(2, 2)).isGreaterThan(1000);
+    assertThat(ModelSearch.searchWithProvisionalBranches(3, 2)).isGreaterThan(1000);
+  }
 }
