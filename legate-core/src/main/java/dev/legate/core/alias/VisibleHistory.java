@@ -23,9 +23,10 @@ public record VisibleHistory(AliasView aliases, String name) {
   public List<RefHistoryEntry> listUpdates(long offset, int limit) {
     return isStoredAsShown()
         ? aliases.view().refs().listHistory(name, offset + 1, limit)
-        : Streams.mapWithIndex(
+        : Streams.zip(
                 streamUpdates(),
-                (update, index) -> update.toBuilder().setVersion(index + 1).build())
+                Stream.iterate(1L, version -> version + 1),
+                VisibleHistory::withVersion)
             .skip(offset)
             .limit(limit)
             .toList();
@@ -64,5 +65,9 @@ public record VisibleHistory(AliasView aliases, String name) {
         .takeWhile(update ->
             update.getVersion() == firstVersion
                 || !(update.getClaim() || update.getOldId().isEmpty()));
+  }
+
+  private static RefHistoryEntry withVersion(RefHistoryEntry update, long version) {
+    return update.toBuilder().setVersion(version).build();
   }
 }
