@@ -79,7 +79,10 @@ public final class ReviewUploads {
           .addCommits(UploadedCommits.readTip(reader, newId));
     }
     if (upload.getCreate()
-        || !new ReviewView(view).listOpenBySource(RefNames.shortenBranch(refName)).isEmpty()) {
+        || !new ReviewView(view)
+            .listOpenBySource(
+                access.getAliases(view).resolveBranch(RefNames.shortenBranch(refName)))
+            .isEmpty()) {
       addFacts(access, view, reader, refName, newId, upload);
     }
     return Optional.of(upload.build())
