@@ -85,6 +85,7 @@
               @template.ui.form(page = page, action = page.projectUrl() + "/branches/delete", layout = "row", requiredSite = ref.owner(), content = @`
                 <input type="hidden" name="branch" value="${ref.name()}">
                 <input type="hidden" name="sha" value="${ref.lastUpdate().getNewId()}">
+                <input type="hidden" name="shown_reviews" value="${ref.formatReviewNumbers()}">
                 <p class="grow">Delete <span class="ref">${ref.name()}</span>${ref.reviews().isEmpty() ? "" : " and close its reviews"}?
                   @if(!ref.incomingReviews().isEmpty())
                     It is the target of ${formatCount(ref.incomingReviews().size(), "open review")}, such as <a href="${Urls.toReview(project, ref.incomingReviews().getFirst().getNumber())}">#${ref.incomingReviews().getFirst().getNumber()}</a>.

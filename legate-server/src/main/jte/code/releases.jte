@@ -1,3 +1,4 @@
+@import dev.legate.core.ProjectView
 @import dev.legate.core.proto.Release
 @import dev.legate.core.proto.ReleaseAsset
 @import dev.legate.core.release.ReleaseAssets
@@ -11,6 +12,7 @@
 @param Page page
 @param Slice<Release> releases
 @param ReleaseAssets assets
+@param ProjectView project
 @template.layout.project(page = page, title = "Releases", tab = "branches", content = @`
   <div class="stack">
     <h1>Releases</h1>
@@ -21,12 +23,14 @@
         <div class="muted small">
           ${release.getDraft() ? "Draft" : release.getPrerelease() ? "Prerelease" : "Release"} of <code>${release.getTagName()}</code>
           by ${release.getAuthor().getLogin()} · @template.ui.time(Instant.ofEpochMilli(release.getCreated().getTimeMillis()))
+          @template.ui.lastWrite(page, project, release.getCreated(), release.getUpdated())
         </div>
         <div class="markdown">${Markdown.renderComment(release.getBody(), page.projectUrl(), List.of())}</div>
         @for(ReleaseAsset asset : assets.streamAssets(release.getId()).toList())
           <div>
             <a href="${page.projectUrl()}/releases/download/${tag}/${Urls.encodePath(assets.getUniqueName(asset))}?id=${asset.getId()}" download>${asset.getLabel().isBlank() ? assets.getUniqueName(asset) : asset.getLabel()}</a>
             <span class="muted small">${Formats.formatBytes(asset.getSize())}</span>
+            @template.ui.lastWrite(page, project, asset.getCreated(), asset.getUpdated())
           </div>
         @endfor
       </section>

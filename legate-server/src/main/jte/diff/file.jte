@@ -10,7 +10,7 @@
 !{FileDiff diff = file.diff();}
 !{FileChange change = diff.change();}
 !{boolean collapsed = file.isViewed() && file.lazy();}
-<section id="${file.id()}" class="card file ${collapsed ? "collapsed" : ""}" data-commentable="${file.source().overlay().isReview()}" data-path="${diff.path()}" data-source="${file.fragmentUrl()}">
+<section id="${file.id()}" class="card file ${collapsed ? "collapsed" : ""}" data-commentable="${file.source().overlay().isReview()}" data-path="${diff.path()}" data-source="${file.fragmentUrl()}" data-threads-version="${file.getThreadsVersion()}">
   <div class="card-header">
     <button type="button" class="link-button" data-toggle-file aria-label="Show or hide the file" aria-expanded="${String.valueOf(!collapsed)}">@template.ui.icon("chevron")</button>
     <div class="row grow">
@@ -33,9 +33,7 @@
       @if(diff.againstBase())
         <span class="badge warning" title="The new revision does not keep all that the target changed in this file.">compared with the base</span>
       @endif
-      @if(file.lazy() && file.hasAnnotations())
-        <span class="badge accent">has comments</span>
-      @endif
+      <span class="badge accent" data-has-threads hidden="${!file.lazy() || file.getThreadsVersion().isEmpty()}">has comments</span>
       @if(!diff.edits().isEmpty())
         @template.diff.lineCounts(diff.additions(), diff.deletions())
       @endif

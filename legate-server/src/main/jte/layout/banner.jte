@@ -7,12 +7,20 @@
       <p class="banner warning">
         <strong>@template.ui.icon("warning") The link to ${peer.site()} went down @template.ui.time(peer.since()).</strong>
         @if(peer.site().equals(page.primary()))
-          You can still push, open reviews, comment, and vote on reviews that ${page.site()} owns. Your work is saved here and marked pending.
+          You can still push, open reviews, comment, vote, and change labels and reviewers. Your work is saved here and marked pending.
           Merges to protected branches and most settings need the link.
         @else
-          Its latest work is not here yet. You can comment on the reviews that it owns, but not update, vote on or merge them.
+          Its latest work is not here yet. You can comment on, vote on and label the reviews that it owns, but not update or merge them.
+          ${page.mergesWhileDisconnected() ? "Other merges may miss its votes and statuses." : "All merges to protected branches, also of reviews at " + page.site() + ", wait for the link."}
         @endif
       </p>
     @endif
   @endfor
+  @if(!page.site().equals(page.primary()) && page.isReachable(page.primary()) && !page.formatUnreachableSites().isEmpty())
+    <p class="banner warning">
+      <strong>@template.ui.icon("warning") Not connected to ${page.formatUnreachableSites().replace(" ", ", ")}.</strong>
+      Reviews and branches that are owned there cannot be updated or merged.
+      ${page.mergesWhileDisconnected() ? "" : "All merges to protected branches wait for the link."}
+    </p>
+  @endif
 </div>

@@ -22,8 +22,8 @@
         <p class="notice warning">The same change was also uploaded as <a href="${Urls.toReview(page.access().project(), duplicate.getNumber())}">#${duplicate.getNumber()}</a>, which is ${Reviews.formatState(duplicate)}.</p>
       @endfor
       @template.review.description(page, context)
-      @template.ui.pager(conversation.timeline(), "activity")
-      <div id="timeline" class="timeline stack" data-review-url="${context.url()}">
+      <div id="timeline-pager" class="transparent" data-follows-review>@template.ui.pager(conversation.timeline(), "activity")</div>
+      <div id="timeline" class="timeline stack" data-review-url="${context.url()}" data-follows-review>
         @for(TimelineItem item : conversation.timeline().items())
           @if(item instanceof EventView event)
             @template.review.event(page, context, event)

@@ -9,7 +9,7 @@
 <div class="event">
   <span class="event-icon ${view.mark().tone()}">@template.ui.icon(view.mark().icon())</span>
   <p class="grow">
-    <strong>${event.getActor().getLogin().isEmpty() ? "Legate" : event.getActor().getLogin()}</strong> ${view.mark().text()}
+    <strong>${view.getActorName()}</strong> ${view.mark().text()}
     @if(event.getKind() == ReviewEvent.Kind.MERGED)
       <a href="${page.projectUrl()}/commit/${event.getDetail()}">${view.subject()}</a>
     @elseif(event.getKind() == ReviewEvent.Kind.REVISION_ADDED)

@@ -20,7 +20,7 @@
   @if(selection.to() < context.currentRevision())
     <p class="notice warning">This is not the latest revision. <a href="${context.getFilesUrl(selection.to(), context.currentRevision())}">See what changed since</a>.</p>
   @endif
-  <div id="unsent-comments" class="transparent"></div>
+  <div id="unsent-comments" class="transparent" data-thread-versions-url="${context.url()}/thread-versions?to=${selection.to()}"></div>
   @template.diff.view(page = page, diff = diff, actions = @`@template.review.publish(page, context, selection.to())`, selector = @`
     <form class="row" action="${context.url()}/files" autocomplete="off" data-submit-on-change>
       <select name="from" aria-label="Old side">

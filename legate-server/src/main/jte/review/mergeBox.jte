@@ -1,7 +1,6 @@
 @import static dev.legate.server.web.page.Formats.formatConstant
 @import static dev.legate.server.web.page.Formats.formatCount
 @import dev.legate.core.proto.AutoMerge
-@import dev.legate.core.proto.CommitStatus
 @import dev.legate.core.proto.Review
 @import dev.legate.core.proto.ReviewUser
 @import dev.legate.core.review.MergeBlocker
@@ -9,7 +8,6 @@
 @import dev.legate.server.auth.Permission
 @import dev.legate.server.merge.MergeCheck
 @import dev.legate.server.web.page.Page
-@import dev.legate.server.web.page.Urls
 @import dev.legate.server.web.review.Mark
 @import dev.legate.server.web.review.MergeView
 @import dev.legate.server.web.review.ReviewContext
@@ -28,6 +26,10 @@
     @if(check == null)
       <li>${state.text()} by ${review.getClosedBy().getLogin()} @template.review.stamp(page, context, review.getClosed())</li>
     @else
+      !{String failure = context.findAutoMergeFailure().orElse("");}
+      @if(!failure.isEmpty())
+        <li id="auto-merge-failure"><span class="toned danger">@template.ui.icon("cross")</span><span class="grow">Merge when ready failed: ${failure}.</span></li>
+      @endif
       @for(MergeBlocker blocker : check.blockers())
         <li><span class="toned warning">@template.ui.icon("warning")</span><span class="grow">${MergeView.describeBlocker(blocker, !context.reviews().listAutoMerges(review).isEmpty())}</span></li>
       @endfor
@@ -38,21 +40,12 @@
         </li>
       @endif
     @endif
-    !{var statuses = context.listStatuses(Reviews.getHeadId(review));}
-    @for(CommitStatus status : statuses.items())
-      !{Mark result = Mark.of(status);}
-      <li>
-        <span class="toned ${result.tone()}">@template.ui.icon(result.icon())</span>
-        <span class="grow"><strong>${status.getContext()}</strong> ${result.text()}${check != null && check.rule().getMergeQueue() ? " on revision " + context.currentRevision() : ""} <span class="muted">${status.getDescription().isEmpty() ? "" : "· " + status.getDescription()}</span></span>
-        @template.review.stamp(page, context, status.getCreated())
-        @if(Urls.isHttpUrl(status.getTargetUrl()))
-          <a href="${status.getTargetUrl()}" rel="nofollow">Details</a>
-        @endif
-      </li>
-    @endfor
-    @if(statuses.hasNext())
-      <li class="muted">The REST API lists the other statuses.</li>
+    !{String queuedId = context.findQueuedCommitId().orElse("");}
+    @if(!queuedId.isEmpty())
+      @template.review.statuses(page, context, queuedId, " in the merge queue")
     @endif
+    !{String qualifier = check != null && check.rule().getMergeQueue() ? " on revision " + context.currentRevision() + " alone" : "";}
+    @template.review.statuses(page, context, Reviews.getHeadId(review), qualifier)
     @if(!unresolved.isEmpty())
       <li><span class="muted">@template.ui.icon("comment")</span><a href="#thread-${unresolved.getFirst()}">${formatCount(unresolved.size(), "unresolved thread")}</a></li>
     @endif

@@ -12,7 +12,7 @@
 @param Slice<Revision> revisions
 @param Slice<CommitInfo> commits
 @template.review.layout(page = page, context = context, tab = "revisions", content = @`
-  <ul class="card item-list" hidden="${revisions.items().isEmpty()}">
+  <ul id="revisions" data-follows-review class="card item-list" hidden="${revisions.items().isEmpty()}">
     @for(Revision revision : revisions.items())
       !{int number = revision.getNumber();}
       <li>

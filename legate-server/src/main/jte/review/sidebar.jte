@@ -13,10 +13,10 @@
 !{Review review = context.review();}
 !{String editUrl = context.url() + "/edit";}
 !{boolean editable = context.mayEdit() && Reviews.isOpen(review);}
-<div class="sidebar stack">
-  <datalist id="users" data-options="${page.projectUrl()}/user-options"></datalist>
+<datalist id="users" data-options="${page.projectUrl()}/user-options"></datalist>
+<div id="sidebar" class="sidebar stack" data-follows-review>
   @if(!conversation.stack().isEmpty())
-    <section class="stack tight">
+    <section id="stack" class="stack tight">
       @template.review.stack(context, conversation.stack())
     </section>
   @endif
@@ -35,11 +35,11 @@
     @endif
   </section>
   @if(Reviews.isOpen(review))
-    <section class="stack tight">
+    <section id="attention" class="stack tight">
       <h2 class="caption">Waiting for</h2>
       @for(Attention attention : context.reviews().listAttention(context.number()))
         !{String login = attention.getUser().getLogin();}
-        @template.ui.form(page = page, action = context.url() + "/attention", layout = "row", content = @`
+        @template.ui.form(page = page, id = "attention-" + attention.getUser().getId(), action = context.url() + "/attention", layout = "row", content = @`
           @template.ui.avatar(login)
           <span class="grow"><strong>${login}</strong> <span class="muted small">· ${attention.getReason()}</span></span>
           @if(editable || context.isCurrentUser(attention.getUser()))
@@ -88,7 +88,7 @@
     @endfor
   </section>
   @if(context.mayEdit() && review.getState() != Review.State.MERGED)
-    <section class="stack tight">
+    <section id="state-actions" class="stack tight">
       @template.ui.unreachable(page, context.owner(), "Changing the state of this review")
       @template.ui.form(page = page, action = editUrl, layout = "row", requiredSite = context.owner(), content = @`
         @if(Reviews.isOpen(review))

@@ -1,4 +1,5 @@
 @import static dev.legate.server.web.page.Formats.abbreviateId
+@import static dev.legate.server.web.page.Formats.formatCount
 @import dev.legate.core.proto.Review
 @import dev.legate.core.review.Reviews
 @import dev.legate.server.web.page.Page
@@ -15,6 +16,9 @@
   <span class="ref">${review.getSourceBranch().isEmpty() ? abbreviateId(Reviews.getHeadId(review)) : review.getSourceBranch()}</span>
   into
   <a class="ref" href="${Urls.toPath(page.access().project(), "tree", review.getTargetBranch(), "")}">${review.getTargetBranch()}</a>
+  @if(context.countComments() > 0)
+    <span id="comment-count">· ${formatCount(context.countComments(), "comment")}</span>
+  @endif
   <span>· owned by <span class="site">${context.owner()}</span></span>
   @template.ui.finality(page, context.isFinal(review.getUpdated()), review.getUpdated().getSequence())
 </div>

@@ -16,7 +16,8 @@
 @param boolean withExcerpt
 !{CommentAnchor anchor = thread.anchor();}
 !{String url = context.getThreadUrl(thread);}
-<details id="${thread.elementId()}" class="card thread" open="${!thread.resolved() || !thread.drafts().isEmpty()}">
+!{boolean isOpen = !thread.resolved() || !thread.drafts().isEmpty();}
+<details id="${thread.elementId()}" class="card thread" open="${isOpen}" data-open="${isOpen}">
   <summary class="card-header">
     @if(withExcerpt)
       <code class="file-path">${anchor.getPath()}</code>

@@ -9,5 +9,5 @@
 @param Slice<Comment> comments
 @template.review.layout(page = page, context = context, tab = "thread", actions = @`@template.review.publish(page, context, context.currentRevision())`, content = @`
   @template.ui.pager(comments, "comments")
-  <div id="${thread.regionId()}" data-region>@template.review.thread(page, context, thread, comments.items(), true)</div>
+  <div id="${thread.regionId()}" data-region data-follows-review>@template.review.thread(page, context, thread, comments.items(), true)</div>
 `)

@@ -73,7 +73,7 @@ export function clearSelection() {
  * @param {HTMLElement} cell
  * @param {"old" | "new"} side
  */
-function getOrCreateRegion(cell, side) {
+export function getOrCreateRegion(cell, side) {
   const id = `${getFile(cell).id}-${side}-${cell.dataset[side]}`;
   const existing = document.getElementById(id);
   if (existing) {

@@ -17,9 +17,11 @@ export function getFile(element) {
 }
 
 /** @param {Element} element */
-function isInViewport(element) {
+export function isInViewport(element) {
   const { top, bottom } = element.getBoundingClientRect();
-  return top < innerHeight && bottom > 0;
+  // The toolbar is sticky, and covers what scrolls below it.
+  const toolbarBottom = findElement(".diff-toolbar")?.getBoundingClientRect().bottom ?? 0;
+  return top < innerHeight && bottom > Math.max(0, toolbarBottom);
 }
 
 /** @param {HTMLElement} body the placeholder of a file's lines */
@@ -35,8 +37,10 @@ async function loadFile(body) {
     const top = anchor?.getBoundingClientRect().top ?? 0;
     const region = findElement(":scope > .annotation:not(:has(.thread))", getFile(body));
     region?.prepend(...findElements(".file > .annotation > *", fragment));
+    getFile(body).dataset.threadsVersion = findElement(".file", fragment)?.dataset.threadsVersion;
     body.replaceWith(requireType(fragment.querySelector(".file-body"), HTMLElement));
     scrollBy(0, (anchor?.getBoundingClientRect().top ?? 0) - top);
+    document.dispatchEvent(new Event("file-loaded"));
   });
 }
 

@@ -2,6 +2,7 @@
 
 import { clearSelection, commentOnSelection, selectLine } from "./comments.js";
 import { closeMenus } from "./controls.js";
+import { isInViewport } from "./diff.js";
 import { delegateEvent, findElement, findElements, requireType } from "./dom.js";
 
 // One cell for each row: the new side of a split row, or the old side if it has no other.
@@ -77,9 +78,15 @@ function extendSelection(direction) {
   }
 }
 
-/** @param {string} selector */
+/**
+ * Acts on the cursor's file, or on the first one on screen if the user has scrolled away from that.
+ * @param {string} selector
+ */
 function clickInCurrentFile(selector) {
-  (findElement(`.file.current ${selector}`) ?? findElement(`.file ${selector}`))?.click();
+  const file = [...findElements(".file.current"), ...findElements(".file")].find(isInViewport);
+  if (file) {
+    findElement(selector, file)?.click();
+  }
 }
 
 function showHelp() {

@@ -121,8 +121,13 @@ function hasTypedSecret(form) {
 }
 
 /** @param {HTMLFormElement} form */
+export function hasUnsentText(form) {
+  return listFields(form).some(isChanged) || hasTypedSecret(form);
+}
+
+/** @param {HTMLFormElement} form */
 function showUnsavedState(form) {
-  const unsaved = listFields(form).some(isChanged) || hasTypedSecret(form);
+  const unsaved = hasUnsentText(form);
   findElements("[data-unsaved]", form).forEach((notice) => (notice.hidden = !unsaved));
   findElements("[data-requires-saved]", form).forEach((button) =>
     button.toggleAttribute("disabled", unsaved),

@@ -43,6 +43,13 @@ public final class ReviewFeed {
     return tables.listRange(ENTRIES, Key.of(position + 1), Key.EMPTY, ScanOrder.ASCENDING, limit);
   }
 
+  /** Returns a position that grows with every change of the review, also by a snapshot. */
+  public static long getPosition(Tables project, int number) {
+    return Math.max(
+        project.find(POSITIONS, Key.of(number)).orElse(0L),
+        project.find(POSITIONS, Key.of(0)).orElse(0L));
+  }
+
   /** Announces a project whose reviews were replaced without records, as by a snapshot. */
   public static void appendProject(MutableTables project) {
     append(project, 0);

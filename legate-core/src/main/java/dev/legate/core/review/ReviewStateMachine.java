@@ -100,6 +100,7 @@ public final class ReviewStateMachine {
     if (!update.getRenamedTo().isEmpty()) {
       BranchReviews.renameBranch(context, branch, RefNames.shortenBranch(update.getRenamedTo()));
     } else if (update.getNewId().isEmpty()) {
+      ShownReviews.requireNoOthers(context.view(), branch, update.getReviewUpload());
       BranchReviews.closeAll(context, branch);
     } else {
       BranchReviews.advance(context, branch, update.getNewId(), update.getReviewUpload());

@@ -1,5 +1,6 @@
 package dev.legate.server.node;
 
+import dev.legate.federation.FederationConfig;
 import dev.legate.cluster.ClusterNode;
 import dev.legate.federation.Federation;
 import dev.legate.server.audit.AuditLog;
@@ -60,6 +61,7 @@ final class WebModule implements AutoCloseable {
   WebModule(
       ClusterNode cluster,
       Federation federation,
+      FederationConfig federationConfig,
       DiffService diffs,
       Scheduler scheduler,
       Clock clock) {
@@ -67,7 +69,7 @@ final class WebModule implements AutoCloseable {
     this.federation = federation;
     this.diffs = diffs;
     this.clock = clock;
-    pages = new PageRenderer(federation, assets);
+    pages = new PageRenderer(federation, federationConfig, assets);
     presenter = new DiffPresenter(diffs, pages);
     history = new StatusHistory(federation, scheduler, clock);
   }

@@ -26,16 +26,19 @@ import org.eclipse.jgit.lib.ObjectId;
 
 /** Renames and deletes branches. Each is a push, so the rules for pushes apply to it. */
 public record BranchService(Federation federation) {
-  /** Refuses if the branch is no longer at {@code expectedId}. */
-  public void deleteBranch(ProjectAccess access, String name, String expectedId, String requestId) {
+  /**
+   * Refuses if the branch is no longer at {@code expectedId}, or has an open review that is not
+   * among {@code shownNumbers}.
+   */
+  public void deleteBranch(
+      ProjectAccess access, String name, String expectedId, List<Integer> shownNumbers, String requestId) {
     if (!RefFormat.isObjectId(expectedId)) {
       throw new RefusedException(Code.INVALID, "\"%s\" is not a commit ID".formatted(expectedId));
     }
-    new RefWriter(federation)
-        .updateRef(
-            access,
-            requestId,
-            RefUpdate.newBuilder().setName(RefNames.BRANCH_PREFIX + name).setOldId(expectedId),
+    RefUpdate.Builder deletion =
+        RefUpdate.newBuilder().setName(RefNames.BRANCH_PREFIX + name).setOldId(expectedId);
+    deletion.getReviewUploadBuilder().getShownReviewsBuilder().addAllNumbers(shownNumbers);
+    new RefWriter(federation).updateRef(access, requestId, deletion,
             ObjectPayload.getDefaultInstance());
   }
 

@@ -41,6 +41,30 @@ class BranchPageTest extends ReviewBrowserBase {
   }
 
   @Test
+  void deletesBranchOnlyWithTheDisplayedReviews() {
+    StockGit git = review.project().git();
+    git.run("push", "origin", "HEAD:refs/heads/frankfurt/shared");
+    Page page = review.openProjectPage("/branches?q=shared");
+    ProjectFixture project = review.project();
+    project
+        .cluster()
+        .primary()
+        .api(project.reviewer())
+        .post(review.getApiPath("/pulls"), Map.of("head", "frankfurt/shared", "base", "main", "title", "New"));
+
+    page.locator("summary:text-is('Delete')").click();
+    Chromium.findButton(page, "Delete branch").click();
+
+    assertThat(page.locator("[role=alert]").innerText())
+        .contains("open review", project.reviewer().login());
+    project.cluster().awaitConvergence();
+    page.reload();
+    page.locator("summary:text-is('Delete')").click();
+    submitForm(page, "Delete branch");
+    assertThat(git.listRemoteRefs("origin")).doesNotContainKey("refs/heads/frankfurt/shared");
+  }
+
+  @Test
   void deletesBranchOnlyAtTheDisplayedCommit() {
     StockGit git = review.project().git();
     Page page = review.openProjectPage("/branches?q=change");

@@ -9,6 +9,7 @@ import com.microsoft.playwright.BrowserType;
 import com.microsoft.playwright.Locator;
 import com.microsoft.playwright.Page;
 import com.microsoft.playwright.Playwright;
+import com.microsoft.playwright.Route;
 import com.microsoft.playwright.assertions.PlaywrightAssertions;
 import com.microsoft.playwright.options.AriaRole;
 import dev.legate.testing.cluster.Endpoint;
@@ -33,6 +34,7 @@ final class Chromium implements BeforeAllCallback, AfterEachCallback, AfterAllCa
   private final List<String> questions = new ArrayList<>();
   private Playwright playwright;
   private Browser browser;
+  private boolean liveUpdatesDisabled;
 
   @Override
   public void beforeAll(ExtensionContext context) {
@@ -64,6 +66,7 @@ final class Chromium implements BeforeAllCallback, AfterEachCallback, AfterAllCa
     List<String> reported = List.copyOf(errors);
     errors.clear();
     questions.clear();
+    liveUpdatesDisabled = false;
     assertThat(reported).isEmpty();
   }
 
@@ -78,6 +81,9 @@ final class Chromium implements BeforeAllCallback, AfterEachCallback, AfterAllCa
         browser
             .newContext(new Browser.NewContextOptions().setBaseURL(site.url().toString()))
             .newPage();
+    if (liveUpdatesDisabled) {
+      page.route("**/change-token", Route::abort);
+    }
     page.setDefaultTimeout(TIMEOUT_MILLIS);
     page.onDialog(dialog -> {
       questions.add(dialog.message());
@@ -93,6 +99,11 @@ final class Chromium implements BeforeAllCallback, AfterEachCallback, AfterAllCa
     fillField(page, "Access token", user.token());
     submitForm(page, "Sign in");
     return page;
+  }
+
+  /** Keeps the reviews that this test opens next as they are just before they notice a change. */
+  void disableLiveUpdates() {
+    liveUpdatesDisabled = true;
   }
 
   /** Returns the text of the confirmations so far, all of which were accepted. */

@@ -1,5 +1,7 @@
 package dev.legate.testing.web;
 
+import java.util.Map;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.microsoft.playwright.Page;
 import dev.legate.cli.client.RestClient;
 import java.nio.file.Path;
@@ -34,6 +36,24 @@ record ReviewPageFixture(Chromium chromium, ProjectFixture project, int number, 
 
   RestClient api() {
     return project.cluster().replica().api(project.author());
+  }
+
+  RestClient reviewerApi() {
+    return project.cluster().replica().api(project.reviewer());
+  }
+
+  /** Starts a thread as the reviewer, and returns its ID. */
+  @CanIgnoreReturnValue
+  long startThread(String path, int line, String body) {
+    return reviewerApi()
+        .post(getApiPath("/pulls/%d/comments"), Map.of("path", path, "line", line, "body", body))
+        .path("id")
+        .asLong();
+  }
+
+  void addRevision(String path, String content) {
+    project.git().commitFile(path, content, "Change " + path);
+    project.git().run("push", "origin", "HEAD:bangalore/change");
   }
 
   /** Returns a path of the project's API. {@code %d} in {@code suffix} is the review's number. */

@@ -53,6 +53,7 @@ class StaleFormTest extends ReviewBrowserBase {
 
   @Test
   void reportsNewerEditOfComment() {
+    chromium.disableLiveUpdates();
     JsonNode comment =
         review.api().post(review.getApiPath("/issues/%d/comments"), Map.of("body", "First"));
     Page page = review.openPage("");

@@ -27,6 +27,7 @@ class UnseenReplyTest extends ReviewBrowserBase {
                 Map.of("path", "lines.txt", "line", 1, "body", "Why?"))
             .path("id")
             .asLong();
+    chromium.disableLiveUpdates();
     page = review.openPage("/files");
     assertThat(page.locator(".thread")).containsText("Why?");
   }

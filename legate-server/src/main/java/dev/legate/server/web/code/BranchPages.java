@@ -1,5 +1,7 @@
 package dev.legate.server.web.code;
 
+import java.util.stream.Stream;
+import java.util.stream.Collectors;
 import dev.legate.core.ProjectView;
 import dev.legate.core.alias.AliasView;
 import dev.legate.core.proto.BranchAlias;
@@ -52,7 +54,14 @@ public final class BranchPages {
       List<Review> reviews,
       List<Review> incomingReviews,
       Optional<Instant> commitTime,
-      Optional<Divergence> divergence) {}
+      Optional<Divergence> divergence) {
+    /** Returns the numbers of the reviews that a deletion affects, separated by commas. */
+    public String formatReviewNumbers() {
+      return Stream.concat(reviews.stream(), incomingReviews.stream())
+          .map(review -> Integer.toString(review.getNumber()))
+          .collect(Collectors.joining(","));
+    }
+  }
 
   public BranchPages(BranchService branchService, BrowseService browse, PageRenderer pages) {
     this.browse = browse;
@@ -101,7 +110,7 @@ public final class BranchPages {
   private void deleteBranch(RequestContext request) {
     Form form = Form.fromBody(request);
     branchService.deleteBranch(
-        request.access(), form.get("branch"), form.get("sha"), request.requestId());
+        request.access(), form.get("branch"), form.get("sha"), form.getIntList("shown_reviews"), request.requestId());
     pages.redirect(request, Urls.toProject(request.access().project()) + "/branches");
   }
 

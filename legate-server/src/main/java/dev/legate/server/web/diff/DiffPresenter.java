@@ -30,6 +30,7 @@ public final class DiffPresenter {
   private static final int EAGER_ROW_COUNT = 1200;
   private static final int CHARACTERS_PER_ROW = 400;
   private static final int MAX_CHANGED_ROWS_PER_FILE = 1000;
+  private static final int THREAD_CONTEXT_ROW_COUNT = 3;
 
   private final DiffService diffs;
   private final PageRenderer pages;
@@ -94,10 +95,11 @@ public final class DiffPresenter {
     }
     TextDiff text = diffs.readText(reader, file);
     int gapEnd = Math.min(query.getInt("gap_end"), text.rowCount());
-    int start = Math.min(query.getInt("start"), gapEnd);
+    Hunk requested = readRequestedRows(query, text);
+    int start = Math.min(requested.startRow(), gapEnd);
     int end =
         Math.clamp(
-            query.getInt("end"), start, Math.min(gapEnd, start + Gap.MAX_EXPANSION_ROW_COUNT));
+            requested.endRow(), start, Math.min(gapEnd, start + Gap.MAX_EXPANSION_ROW_COUNT));
     List<DiffBlock> blocks =
         createBlocks(
             text,
@@ -116,6 +118,18 @@ public final class DiffPresenter {
                 false,
                 blocks,
                 source.overlay().annotationLoader().apply(file.path()))));
+  }
+
+  /** Returns the rows around {@code line} of {@code side}, or else from {@code start} to {@code end}. */
+  private static Hunk readRequestedRows(Form query, TextDiff text) {
+    if (!query.has("line")) {
+      return new Hunk(query.getInt("start"), query.getInt("end"));
+    }
+    int line = query.getInt("line");
+    int row = query.get("side").equals("old") ? text.findOldRow(line) : text.findNewRow(line);
+    return new Hunk(
+        Math.max(query.getInt("gap_start"), row - THREAD_CONTEXT_ROW_COUNT),
+        row + 1 + THREAD_CONTEXT_ROW_COUNT);
   }
 
   private FileView loadFile(ObjectReader reader, DiffSource source, FileDiff file, boolean split)

@@ -44,8 +44,9 @@ public record FileView(
     return source.overlay().viewedPaths().contains(diff.path());
   }
 
-  public boolean hasAnnotations() {
-    return source.overlay().annotatedPaths().contains(diff.path());
+  /** Returns a hash of the file's threads, or "" if it has none. */
+  public String getThreadsVersion() {
+    return source.overlay().threadVersions().getOrDefault(diff.path(), "");
   }
 
   public @Nullable Content findFileAnnotation() {

@@ -91,12 +91,17 @@ public final class Form {
 
   /** Returns an integer that is not negative, or 0 for an empty field. */
   public int getInt(String name) {
-    return (int) parseNumber(name, Integer.MAX_VALUE);
+    return (int) parseNumber(name, getTrimmed(name), Integer.MAX_VALUE);
+  }
+
+  /** Returns the integers of a field that separates them with commas. */
+  public List<Integer> getIntList(String name) {
+    return getList(name).stream().map(item -> (int) parseNumber(name, item, Integer.MAX_VALUE)).toList();
   }
 
   /** Returns an integer that is not negative, or 0 for an empty field. */
   public long getLong(String name) {
-    return parseNumber(name, Long.MAX_VALUE);
+    return parseNumber(name, getTrimmed(name), Long.MAX_VALUE);
   }
 
   /** Returns the one of {@code choices} that the field names, or the first for an empty field. */
@@ -110,8 +115,7 @@ public final class Form {
                 "field %s is \"%s\"; expected one of %s".formatted(name, value, choices)));
   }
 
-  private long parseNumber(String name, long maxValue) {
-    String value = getTrimmed(name);
+  private static long parseNumber(String name, String value, long maxValue) {
     Long number = Longs.tryParse(value.isEmpty() ? "0" : value);
     if (number == null || number < 0 || number > maxValue) {
       throw HttpError.invalid(

@@ -12,9 +12,11 @@ import java.util.Objects;
 public final class Page {
   private final RequestContext request;
   private final Federation federation;
+  private final boolean mergesWhileDisconnected;
   private final StaticAssets assets;
 
-  Page(RequestContext request, Federation federation, StaticAssets assets) {
+  Page(RequestContext request, Federation federation, boolean mergesWhileDisconnected, StaticAssets assets) {
+    this.mergesWhileDisconnected = mergesWhileDisconnected;
     this.request = request;
     this.federation = federation;
     this.assets = assets;
@@ -75,6 +77,10 @@ public final class Page {
 
   public List<PeerState> peers() {
     return federation.peers();
+  }
+
+  public boolean mergesWhileDisconnected() {
+    return mergesWhileDisconnected;
   }
 
   public boolean isReachable(String site) {

@@ -1,5 +1,6 @@
 package dev.legate.server.web.page;
 
+import dev.legate.federation.FederationConfig;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.legate.federation.Federation;
@@ -28,9 +29,11 @@ public final class PageRenderer {
 
   private final TemplateEngine engine = TemplateEngine.createPrecompiled(ContentType.Html);
   private final Federation federation;
+  private final FederationConfig config;
   private final StaticAssets assets;
 
-  public PageRenderer(Federation federation, StaticAssets assets) {
+  public PageRenderer(Federation federation, FederationConfig config, StaticAssets assets) {
+    this.config = config;
     this.federation = federation;
     this.assets = assets;
   }
@@ -48,7 +51,7 @@ public final class PageRenderer {
   /** Returns {@code template} as a value that another template can embed. */
   public Content createContent(RequestContext request, String template, Map<String, ?> parameters) {
     Map<String, Object> allParameters = new HashMap<>(parameters);
-    allParameters.put("page", new Page(request, federation, assets));
+    allParameters.put("page", new Page(request, federation, config.mergeWhileDisconnected(), assets));
     return output -> engine.render(template + ".jte", allParameters, output);
   }
 

@@ -1,5 +1,9 @@
 package dev.legate.server.web.review;
 
+import java.util.Set;
+import dev.legate.core.proto.Comment;
+import java.util.regex.Pattern;
+import java.util.HashSet;
 import static dev.legate.server.web.review.ReviewContext.getNumber;
 
 import dev.legate.core.proto.CommentAnchor;
@@ -31,6 +35,8 @@ import java.util.Optional;
 public final class CommentActions {
   private static final List<Verdict> VERDICTS =
       List.of(Verdict.NO_VERDICT, Verdict.APPROVE, Verdict.REQUEST_CHANGES);
+
+  private static final Pattern TEXT_TARGET = Pattern.compile("(threads|comments|drafts)/\\d+");
 
   private final ReviewStore store;
   private final CommentService comments;
@@ -65,6 +71,10 @@ public final class CommentActions {
         "/drafts/discard",
         request -> drafts.discardDraft(request.access(), getNumber(request), request.requestId()));
     actions.post("/drafts/publish", this::publishDraft);
+    routes.get(
+        ReviewContext.PATH + "/orphaned-text",
+        ReviewContext.RULE,
+        ReviewContext.createHandler(store, this::showOrphanedText));
     routes.post(
         "/{owner}/{repo}/preview", AccessRule.projectMetadata(Permission.READ), this::showPreview);
   }
@@ -184,6 +194,21 @@ public final class CommentActions {
   private void deleteDraft(RequestContext request) {
     drafts.deleteComment(
         request.access(), getNumber(request), request.pathParamAsLong("id"), request.requestId());
+  }
+
+  /** Renders a form for each {@code target}, such as {@code threads/7}, that no longer exists. */
+  private void showOrphanedText(RequestContext request, ReviewContext context) {
+    Set<String> existing = new HashSet<>();
+    for (Comment header : context.reviews().listCommentHeaders(context.number())) {
+      existing.add("comments/" + header.getId());
+      existing.add("threads/" + header.getThreadId());
+    }
+    context.draft().getCommentsList().forEach(draft -> existing.add("drafts/" + draft.getDraftId()));
+    List<String> targets =
+        Form.fromQuery(request).getAll("target").stream()
+            .filter(target -> TEXT_TARGET.matcher(target).matches() && !existing.contains(target))
+            .toList();
+    pages.render(request, "review/orphanedText", Map.of("context", context, "targets", targets));
   }
 
   private void showPreview(RequestContext request) {

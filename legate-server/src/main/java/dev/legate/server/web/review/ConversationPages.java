@@ -1,5 +1,6 @@
 package dev.legate.server.web.review;
 
+import com.fasterxml.jackson.databind.node.TextNode;
 import static dev.legate.server.web.review.ReviewContext.PATH;
 import static dev.legate.server.web.review.ReviewContext.RULE;
 
@@ -46,6 +47,11 @@ public final class ConversationPages {
     routes.get(PATH, RULE, ReviewContext.createHandler(store, this::showConversation));
     routes.get(PATH + "/commits", RULE, ReviewContext.createHandler(store, this::showRevisions));
     routes.get(PATH + "/updates", RULE, ReviewContext.createHandler(store, this::showUpdates));
+    routes.get(
+        PATH + "/change-token",
+        RULE,
+        ReviewContext.createHandler(
+            store, (request, context) -> request.respond(TextNode.valueOf(ChangeTokens.hashReview(context)))));
     routes.get(PATH + "/merge-box", RULE, ReviewContext.createHandler(store, this::showMergeBox));
     routes.get(PATH + "/threads/{id}", RULE, ReviewContext.createHandler(store, this::showThread));
     routes.get(

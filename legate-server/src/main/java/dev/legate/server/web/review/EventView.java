@@ -15,6 +15,17 @@ public record EventView(ReviewEvent event, Mark mark, String subject) implements
     return MARKUP_WEIGHT / 2L + subject.length();
   }
 
+  public String getActorName() {
+    return isCanceledByServer(event) || event.getActor().getLogin().isEmpty()
+        ? "Legate"
+        : event.getActor().getLogin();
+  }
+
+  /** The server cancels a request on behalf of its user, and only the server gives a reason. */
+  private static boolean isCanceledByServer(ReviewEvent event) {
+    return event.getKind() == ReviewEvent.Kind.AUTO_MERGE_CANCELED && !event.getDetail().isEmpty();
+  }
+
   static EventView of(ReviewEvent event) {
     Mark mark =
         switch (event.getKind()) {
@@ -40,10 +51,13 @@ public record EventView(ReviewEvent event, Mark mark, String subject) implements
                   "info",
                   "asked to merge revision " + event.getRevision() + " when ready");
           case AUTO_MERGE_CANCELED ->
-              new Mark(
-                  "cross",
-                  "neutral",
-                  "canceled merge when ready" + (event.getDetail().isEmpty() ? "" : ":"));
+              isCanceledByServer(event)
+                  ? new Mark(
+                      "cross",
+                      "danger",
+                      "canceled the request of %s to merge when ready:"
+                          .formatted(event.getActor().getLogin()))
+                  : new Mark("cross", "neutral", "canceled merge when ready");
           case REVISION_PURGED -> new Mark("branch", "neutral", "purged revision");
           case BRANCH_RENAMED -> new Mark("branch", "neutral", "renamed the branch");
           case SOURCE_DELETED -> new Mark("branch", "neutral", "deleted the branch");

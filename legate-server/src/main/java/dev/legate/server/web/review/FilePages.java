@@ -1,5 +1,7 @@
 package dev.legate.server.web.review;
 
+import dev.legate.server.http.Json;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import static dev.legate.server.web.review.ReviewContext.PATH;
 import static dev.legate.server.web.review.ReviewContext.RULE;
 
@@ -58,6 +60,8 @@ public final class FilePages {
   public void registerRoutes(Routes routes) {
     routes.get(PATH + "/files", RULE, ReviewContext.createHandler(store, this::showFiles));
     routes.get(PATH + "/file-diff", RULE, ReviewContext.createHandler(store, this::showFile));
+    routes.get(
+        PATH + "/thread-versions", RULE, ReviewContext.createHandler(store, this::listThreadVersions));
     routes.post(PATH + "/viewed", RULE, ReviewContext.createHandler(store, this::setViewed));
   }
 
@@ -86,6 +90,15 @@ public final class FilePages {
         request, context.snapshot().reader(), createSource(request, context, selection));
   }
 
+  private void listThreadVersions(RequestContext request, ReviewContext context) {
+    int revision = RevisionSelection.parse(context, Form.fromQuery(request)).to();
+    ObjectNode versions = Json.object();
+    threads
+        .loadThreadsByPath(context, revision)
+        .forEach((path, fileThreads) -> versions.put(path, ChangeTokens.hashThreads(fileThreads)));
+    request.respond(versions);
+  }
+
   private void setViewed(RequestContext request, ReviewContext context) throws IOException {
     Form form = Form.fromBody(request);
     RevisionSelection selection = RevisionSelection.parse(context, Form.fromQuery(request));
@@ -110,7 +123,7 @@ public final class FilePages {
         context.url() + "/files" + query,
         context.url() + "/file-diff" + query,
         new DiffOverlay(
-            threadsByPath.keySet(),
+            Maps.transformValues(threadsByPath, ChangeTokens::hashThreads),
             path ->
                 createAnnotations(
                     request,

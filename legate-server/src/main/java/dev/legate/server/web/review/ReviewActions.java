@@ -1,5 +1,6 @@
 package dev.legate.server.web.review;
 
+import dev.legate.server.http.HttpError;
 import static dev.legate.server.web.review.ReviewContext.getNumber;
 
 import dev.legate.core.proto.MergeMethod;
@@ -62,7 +63,7 @@ public final class ReviewActions {
             merges.updateHead(
                 request.access(),
                 getNumber(request),
-                parseMergeOptions(request),
+                readOptions(request),
                 request.requestId()));
     actions.post("/merge-stack", this::mergeStack);
     actions.post(
@@ -165,6 +166,16 @@ public final class ReviewActions {
   }
 
   private static MergeOptions parseMergeOptions(RequestContext request) {
+    MergeOptions options = readOptions(request);
+    if (options.getMethod() == MergeMethod.REBASE
+        && !(options.getCommitTitle() + options.getCommitMessage()).isBlank()) {
+      throw HttpError.invalid(
+          "a rebase keeps the message of each commit; choose another method, or clear the commit title and message");
+    }
+    return options;
+  }
+
+  private static MergeOptions readOptions(RequestContext request) {
     Form form = Form.fromBody(request);
     return MergeOptions.newBuilder()
         .setMethod(form.getChoice("merge_method", MERGE_METHODS))

@@ -1,5 +1,10 @@
 package dev.legate.server.web.review;
 
+import java.util.Optional;
+import dev.legate.core.proto.MergeQueueEntry;
+import dev.legate.core.proto.ReviewEvent;
+import dev.legate.core.mergequeue.MergeQueueView;
+import dev.legate.core.proto.ReviewActivity;
 import dev.legate.core.proto.CommitStatus;
 import dev.legate.core.proto.Review;
 import dev.legate.core.proto.ReviewDraft;
@@ -31,6 +36,7 @@ public record ReviewContext(
   static final AccessRule RULE = AccessRule.project(Permission.READ);
 
   private static final int MAX_STATUS_COUNT = 100;
+  private static final int MAX_SCANNED_EVENT_COUNT = 200;
 
   interface Handler {
     void handle(RequestContext request, ReviewContext context) throws IOException;
@@ -101,6 +107,30 @@ public record ReviewContext(
             .limit(MAX_STATUS_COUNT)
             .toList();
     return new Slice<>(first, 1, first.size() < statuses.size(), url());
+  }
+
+  /** Returns the commit that the merge queue is testing for the review. */
+  public Optional<String> findQueuedCommitId() {
+    return new MergeQueueView(reviews())
+        .findEntry(review)
+        .map(MergeQueueEntry::getCommitId)
+        .filter(commitId -> !commitId.isEmpty());
+  }
+
+  /** Returns why the server canceled the latest request to merge this revision when ready. */
+  public Optional<String> findAutoMergeFailure() {
+    return reviews().listLatestEvents(number(), MAX_SCANNED_EVENT_COUNT).reversed().stream()
+        .filter(event ->
+            event.getKind() == ReviewEvent.Kind.AUTO_MERGE_ENABLED
+                || event.getKind() == ReviewEvent.Kind.AUTO_MERGE_CANCELED)
+        .findFirst()
+        .filter(event -> event.getRevision() == currentRevision() && !event.getDetail().isEmpty())
+        .map(ReviewEvent::getDetail);
+  }
+
+  public int countComments() {
+    ReviewActivity activity = reviews().getActivity(number());
+    return activity.getGeneralCommentCount() + activity.getInlineCommentCount();
   }
 
   public boolean isFinal(WriteStamp stamp) {
