@@ -28,7 +28,7 @@
     @else
       !{String failure = context.findAutoMergeFailure().orElse("");}
       @if(!failure.isEmpty())
-        <li id="auto-merge-failure"><span class="toned danger">@template.ui.icon("cross")</span><span class="grow">Merge when ready failed: ${failure}.</span></li>
+        <li id="auto-merge-failure"><span class="toned danger">@template.ui.icon("cross")</span><span class="grow">Merge when ready failed: ${failure}</span></li>
       @endif
       @for(MergeBlocker blocker : check.blockers())
         <li><span class="toned warning">@template.ui.icon("warning")</span><span class="grow">${MergeView.describeBlocker(blocker, !context.reviews().listAutoMerges(review).isEmpty())}</span></li>

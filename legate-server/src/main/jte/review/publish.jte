@@ -20,6 +20,7 @@
     @template.ui.form(page = page, action = context.url() + "/drafts/publish", layout = "stack tight", content = @`
       <h2>Review revision ${revision}</h2>
       <input type="hidden" name="revision" value="${revision}">
+      <input type="hidden" name="head" value="${context.reviews().getRevision(context.review(), revision).getHeadId()}">
       @if(mayVote && revision == context.currentRevision())
         <input type="hidden" name="target_tip" value="${context.snapshot().project().refs().getObjectId(Reviews.getTargetRef(context.review()))}">
       @endif

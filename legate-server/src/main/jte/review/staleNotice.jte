@@ -6,7 +6,7 @@
   @if(context.review().getVersion() != renderedVersion)
     <p class="notice info">
       This review has changed. It is ${Reviews.formatState(context.review())}, at revision ${context.currentRevision()}.
-      <a href="${context.url()}">Show the latest conversation</a>.
+      <a href="${context.url()}">Show its latest version</a>.
     </p>
   @endif
 </div>

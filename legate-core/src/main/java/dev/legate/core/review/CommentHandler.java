@@ -51,7 +51,7 @@ final class CommentHandler {
         && Drafts.getDraft(context.view(), review.getNumber(), actor.getId()).hasQueuedVote()) {
       throw Drafts.createConversionRefusal();
     }
-    publish(command, vote -> Votes.castVote(context, review, vote));
+    publish(command, vote -> ReviewRegisters.castVote(context, review, vote));
   }
 
   /** Passes the vote of {@code command}, if any, to {@code voteWriter}. */

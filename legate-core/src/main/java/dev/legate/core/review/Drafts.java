@@ -62,39 +62,6 @@ public final class Drafts {
     emitDraft(context, write.getNumber(), write.getUserId(), write.getDraft());
   }
 
-  /** Comments that were drafted after the vote stay private. */
-  static void convertQueuedVote(CommandContext context, Review review, ConvertQueuedVote command) {
-    int number = review.getNumber();
-    ReviewUser voter = Reviews.toUser(context.actor());
-    ReviewDraft draft = getDraft(context.view(), number, voter.getId());
-    if (!draft.hasQueuedVote()) {
-      return;
-    }
-    if (!command.getRefusal().isEmpty()) {
-      emitDraft(context, number, voter.getId(), draft.toBuilder().clearQueuedVote().build());
-      AttentionSet attention = new AttentionSet(context, number);
-      attention.add(
-          voter, "your queued vote was refused and stays your draft: " + command.getRefusal());
-      attention.emitChanges();
-      return;
-    }
-    Set<Long> queuedIds =
-        draft.getQueuedVote().getCommentsList().stream()
-            .map(NewComment::getDraftId)
-            .collect(Collectors.toSet());
-    PublishComments.Builder batch = draft.getQueuedVote().toBuilder().clearComments();
-    ReviewDraft.Builder remaining = ReviewDraft.newBuilder();
-    for (NewComment comment : draft.getCommentsList()) {
-      if (queuedIds.contains(comment.getDraftId())) {
-        batch.addComments(comment);
-      } else {
-        remaining.addComments(comment);
-      }
-    }
-    emitDraft(context, number, voter.getId(), remaining.build());
-    new CommentHandler(context, review)
-        .publish(batch.build(), vote -> LegacyVotes.emitQueuedVote(context, number, vote));
-  }
 
   static RefusedException createConversionRefusal() {
     return new RefusedException(
@@ -102,7 +69,7 @@ public final class Drafts {
         "the vote that you queued before the upgrade is being published; try again");
   }
 
-  private static void emitDraft(
+  static void emitDraft(
       CommandContext context, int number, long userId, ReviewDraft draft) {
     Key key = createKey(context.site(), number, userId);
     DraftChange.Builder change =

@@ -50,7 +50,7 @@ public final class LateVotes {
       return Optional.of("your vote arrived after the review was " + Reviews.formatState(review));
     }
     List<RegisterValue> values =
-        ReviewRegisters.listValues(view.project().tables(), review.getNumber());
+        RegisterRows.listValues(view.project().tables(), review.getNumber());
     // Records that overtake a backlog arrive together, so a later one may have ended the vote.
     if (vote.hasRevisionCreated() && !Votes.isLive(review, values, vote.getSummaryId())) {
       return Optional.empty();

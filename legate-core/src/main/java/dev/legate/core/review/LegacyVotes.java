@@ -26,7 +26,7 @@ import java.util.stream.Stream;
  */
 final class LegacyVotes {
   /** The logical time of a vote that format 4 queued, which precedes every known time. */
-  private static final long UNKNOWN_TIME = 1;
+  static final long UNKNOWN_TIME = 1;
 
   /** A dismissal has the time of the vote that it ends. */
   private static final Comparator<LatestVote> ORDER =
@@ -50,16 +50,6 @@ final class LegacyVotes {
         .toList();
   }
 
-  /** Writes a vote from a draft of format 4, whose order relative to other votes is unknown. */
-  static void emitQueuedVote(CommandContext context, int number, Vote vote) {
-    LatestVote.Builder latest =
-        LatestVote.newBuilder()
-            .setUserId(vote.getUser().getId())
-            .setLogicalTime(UNKNOWN_TIME)
-            .setQueued(vote.toBuilder().clearRevisionCreated());
-    ReviewEmitter.emit(context, number, ReviewChange.newBuilder().setLatestVote(latest));
-    LateVotes.notifyVoter(context, number, latest.getQueued());
-  }
 
   /** Returns {@code stored} with only the legacy votes that count, without {@code replacedIds}. */
   static Review selectVotes(Tables tables, Review stored, Set<Long> replacedIds) {

@@ -66,7 +66,7 @@ final class RegisterEditor {
   }
 
   /** Handles an edit for which {@link #needsLease} is false. */
-  static void editWithoutLease(CommandContext context, Review review, ReviewEdit edit) {
+  static ReviewResult.Outcome editWithoutLease(CommandContext context, Review review, ReviewEdit edit) {
     AttentionSet attention = new AttentionSet(context, review.getNumber());
     List<ReviewEvent.Builder> events = new ArrayList<>();
     RegisterEditor editor = new RegisterEditor(context, review.toBuilder(), attention, events);
@@ -74,47 +74,10 @@ final class RegisterEditor {
     editor.emitWrites();
     events.forEach(event -> ReviewEvents.emit(context, review.getNumber(), event));
     attention.emitChanges();
-    ReviewWriter.addResult(context, review)
-        .setOutcome(
-            events.isEmpty() ? ReviewResult.Outcome.UNCHANGED : ReviewResult.Outcome.UPDATED);
+    return events.isEmpty() ? ReviewResult.Outcome.UNCHANGED : ReviewResult.Outcome.UPDATED;
   }
 
-  /** Of a concurrent addition and removal, the addition wins. */
-  static void resolveLabels(Review.Builder review, List<RegisterValue> values) {
-    List<LabelState> states =
-        values.stream().filter(RegisterValue::hasLabel).map(RegisterValue::getLabel).toList();
-    Set<String> labels = createLabelSet(review.getLabelsList());
-    states.forEach(state -> labels.remove(state.getName()));
-    states.stream().filter(LabelState::getPresent).forEach(state -> labels.add(state.getName()));
-    review.clearLabels().addAllLabels(labels);
-  }
 
-  /** A request wins over a concurrent vote or removal. The review's votes must be resolved. */
-  static void resolveReviewers(Review.Builder review, List<RegisterValue> values) {
-    Map<Long, ReviewerState> states = new LinkedHashMap<>();
-    for (RegisterValue value : Iterables.filter(values, RegisterValue::hasReviewer)) {
-      states.merge(
-          value.getReviewer().getUser().getId(),
-          value.getReviewer(),
-          BinaryOperator.maxBy(Comparator.comparingInt(ReviewerState::getStateValue)));
-    }
-    Map<Long, ReviewUser> reviewers = new LinkedHashMap<>();
-    review.getReviewersList().forEach(user -> reviewers.put(user.getId(), user));
-    states.forEach((userId, state) -> {
-      if (state.getState() == State.REMOVED) {
-        reviewers.remove(userId);
-      } else if (state.getState() == State.REQUESTED || review.getState() != Review.State.MERGED) {
-        reviewers.putIfAbsent(userId, state.getUser());
-      }
-    });
-    review.clearReviewers().addAllReviewers(reviewers.values());
-    for (Vote.Builder vote : review.getVotesBuilderList()) {
-      ReviewerState state = states.get(vote.getUser().getId());
-      if (state != null) {
-        vote.setReviewRequested(state.getState() == State.REQUESTED);
-      }
-    }
-  }
 
   void applyEdit(ReviewEdit edit) {
     edit.getRemovedReviewersList().forEach(this::removeReviewer);
@@ -166,15 +129,15 @@ final class RegisterEditor {
     RegisterValue.Builder value = RegisterValue.newBuilder();
     value.getReviewerBuilder().setUser(user).setState(state);
     replaceValue(value);
-    resolveReviewers(review, List.of(value.build()));
+    RegisterRows.resolveReviewers(review, List.of(value.build()));
   }
 
   /** Also writes an added label that is present, which then outlasts a concurrent removal. */
   private void editLabels(ReviewEdit edit) {
     List<String> oldLabels = List.copyOf(review.getLabelsList());
-    Set<String> labels = createLabelSet(edit.getReplaceLabels() ? List.of() : oldLabels);
+    Set<String> labels = RegisterRows.createLabelSet(edit.getReplaceLabels() ? List.of() : oldLabels);
     edit.getRemovedLabelsList().forEach(label -> labels.remove(label.strip()));
-    Set<String> addedLabels = createLabelSet(List.of());
+    Set<String> addedLabels = RegisterRows.createLabelSet(List.of());
     for (String label : edit.getAddedLabelsList()) {
       ReviewLimits.checkNotBlank("label", label);
       ReviewLimits.checkLine("label", label, ReviewLimits.MAX_NAME_LENGTH);
@@ -238,13 +201,13 @@ final class RegisterEditor {
           ReviewLimits.MAX_REGISTER_VALUE_COUNT);
     }
     writes.add(write);
-    editedValues = ReviewRegisters.addWrite(values, write);
+    editedValues = RegisterRows.addWrite(values, write);
   }
 
   /** Reads the registers only for an edit of them. */
   private List<RegisterValue> listValues() {
     if (editedValues == null) {
-      editedValues = ReviewRegisters.listValues(context.view().tables(), review.getNumber());
+      editedValues = RegisterRows.listValues(context.view().tables(), review.getNumber());
     }
     return editedValues;
   }
@@ -255,9 +218,4 @@ final class RegisterEditor {
     return events.getLast();
   }
 
-  private static Set<String> createLabelSet(List<String> labels) {
-    Set<String> set = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
-    set.addAll(labels);
-    return set;
-  }
 }

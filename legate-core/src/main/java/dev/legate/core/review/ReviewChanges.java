@@ -87,7 +87,7 @@ public final class ReviewChanges {
               change.getAttention().getUser().getId(),
               change.getAttention(),
               Attention::getStamp);
-      case REGISTER_WRITE -> ReviewRegisters.applyWrite(tables, number, change.getRegisterWrite());
+      case REGISTER_WRITE -> RegisterRows.applyWrite(tables, number, change.getRegisterWrite());
       case LATEST_VOTE -> LegacyVotes.applyLatest(tables, number, change.getLatestVote());
       case STATUS -> applyStatus(change.getStatus());
       case RELEASE -> Releases.applyRelease(tables, change.getRelease());

@@ -1,5 +1,7 @@
 package dev.legate.core.review;
 
+import java.util.TreeSet;
+import dev.legate.core.proto.ReviewerState;
 import com.google.common.collect.Iterables;
 import dev.legate.core.CommandContext;
 import dev.legate.core.kv.Key;
@@ -20,25 +22,16 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
-/**
- * The multi-value registers of a review: one for each voter, label and reviewer.
- *
- * <p>Any site writes them. A write names the values that its site had, and replaces only those, so
- * concurrent values all stay until a later write has seen them. A site applies a record after those
- * that it read from, so every site reaches the same values without comparing clocks.
- */
+/** Writes the registers of a review, which {@link RegisterRows} stores. */
 public final class ReviewRegisters {
-  /** (number). */
-  private static final Table<RegisterValues> ROWS = Table.ofMessages(0x72, RegisterValues.parser());
-
   private ReviewRegisters() {}
 
   /** Repeats a write of a discarded history as a change of this site. */
   public static void adoptWrite(CommandContext context, int number, RegisterWrite write) {
     // A replaced value that this site lacks could reach other sites before or after this record.
     Set<WriteStamp> liveStamps =
-        listValues(context.view().tables(), number).stream()
-            .filter(value -> isSameRegister(value, write.getValue()))
+        RegisterRows.listValues(context.view().tables(), number).stream()
+            .filter(value -> RegisterRows.isSameRegister(value, write.getValue()))
             .map(RegisterValue::getStamp)
             .collect(Collectors.toSet());
     emitWrite(
@@ -60,28 +53,27 @@ public final class ReviewRegisters {
     emitWrite(context, number, createWrite(context, value, List.of()));
   }
 
-  static List<RegisterValue> listValues(Tables tables, int number) {
-    return tables.find(ROWS, Key.of(number)).map(RegisterValues::getValuesList).orElse(List.of());
-  }
 
-  /** Returns {@code stored} with the votes, labels and reviewers that its registers hold. */
-  static Review resolveReview(Tables tables, Review stored) {
-    List<RegisterValue> values = listValues(tables, stored.getNumber());
-    // A merged review keeps the votes of its merge.
-    Review review =
-        stored.getState() == Review.State.MERGED
-            ? stored
-            : LegacyVotes.selectVotes(tables, stored, Votes.listReplacedLegacyIds(values));
-    if (values.isEmpty()) {
-      return review;
+
+  /** Replaces the votes of the same user that this site has, and ends the request to that user. */
+  static void castVote(CommandContext context, Review review, Vote vote) {
+    Tables tables = context.view().tables();
+    int number = review.getNumber();
+    long voterId = vote.getUser().getId();
+    List<RegisterValue> values = RegisterRows.listValues(tables, number);
+    Set<Long> legacyIds = new TreeSet<>(LegacyVotes.listSummaryIds(tables, number, voterId));
+    legacyIds.addAll(
+        Votes.listReplacedLegacyIds(
+            values.stream().filter(value -> Votes.getVoterId(value) == voterId).toList()));
+    RegisterValue.Builder reviewer = RegisterValue.newBuilder();
+    reviewer.getReviewerBuilder().setUser(vote.getUser()).setState(ReviewerState.State.VOTED);
+    for (RegisterValue.Builder value :
+        List.of(
+            RegisterValue.newBuilder().setVote(vote).addAllReplacedLegacyIds(legacyIds),
+            reviewer)) {
+      emitWrite(
+          context, number, createWrite(context, value, values));
     }
-    Review.Builder resolved = review.toBuilder();
-    if (stored.getState() != Review.State.MERGED) {
-      resolved.clearVotes().addAllVotes(Votes.selectCounted(review.getVotesList(), values));
-    }
-    RegisterEditor.resolveLabels(resolved, values);
-    RegisterEditor.resolveReviewers(resolved, values);
-    return resolved.build();
   }
 
   /** Returns the write of {@code value} that replaces those of {@code seen} in its register. */
@@ -90,7 +82,7 @@ public final class ReviewRegisters {
     RegisterValue stamped = value.setStamp(WriteStamps.create(context)).build();
     RegisterWrite.Builder write = RegisterWrite.newBuilder().setValue(stamped);
     seen.stream()
-        .filter(other -> isSameRegister(other, stamped))
+        .filter(other -> RegisterRows.isSameRegister(other, stamped))
         .forEach(other -> write.addReplaced(other.getStamp()));
     return write.build();
   }
@@ -99,33 +91,6 @@ public final class ReviewRegisters {
     ReviewEmitter.emit(context, number, ReviewChange.newBuilder().setRegisterWrite(write));
   }
 
-  static void applyWrite(MutableTables tables, int number, RegisterWrite write) {
-    List<RegisterValue> values = addWrite(listValues(tables, number), write);
-    tables.put(ROWS, Key.of(number), RegisterValues.newBuilder().addAllValues(values).build());
-  }
 
-  /** Values with equal stamps come from one record, so the stable sort orders them alike. */
-  static List<RegisterValue> addWrite(List<RegisterValue> values, RegisterWrite write) {
-    return Stream.concat(
-            values.stream()
-                .filter(value ->
-                    !isSameRegister(value, write.getValue())
-                        || !write.getReplacedList().contains(value.getStamp())),
-            Stream.of(write.getValue()))
-        .sorted(Comparator.comparing(RegisterValue::getStamp, StampOrder.ASCENDING))
-        .toList();
-  }
 
-  private static boolean isSameRegister(RegisterValue first, RegisterValue second) {
-    return switch (first.getKindCase()) {
-      case VOTE, DISMISSAL -> Votes.getVoterId(first) == Votes.getVoterId(second);
-      case LABEL ->
-          second.hasLabel()
-              && first.getLabel().getName().equalsIgnoreCase(second.getLabel().getName());
-      case REVIEWER ->
-          second.hasReviewer()
-              && first.getReviewer().getUser().getId() == second.getReviewer().getUser().getId();
-      case KIND_NOT_SET -> false;
-    };
-  }
 }

@@ -61,7 +61,7 @@ public final class ReviewView {
   public Optional<Review> findReview(int number) {
     return tables
         .find(ReviewTables.REVIEWS, Key.of(number))
-        .map(stored -> ReviewRegisters.resolveReview(tables, stored));
+        .map(stored -> RegisterRows.resolveReview(tables, stored));
   }
 
   /** Returns the review, or refuses with {@code NOT_FOUND}. */

@@ -16,30 +16,10 @@ import java.util.TreeSet;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
-/** Casts votes, and decides which value of each voter's register counts. */
+/** Decides which value of each voter's register counts. */
 final class Votes {
   private Votes() {}
 
-  /** Replaces the votes of the same user that this site has, and ends the request to that user. */
-  static void castVote(CommandContext context, Review review, Vote vote) {
-    Tables tables = context.view().tables();
-    int number = review.getNumber();
-    long voterId = vote.getUser().getId();
-    List<RegisterValue> values = ReviewRegisters.listValues(tables, number);
-    Set<Long> legacyIds = new TreeSet<>(LegacyVotes.listSummaryIds(tables, number, voterId));
-    legacyIds.addAll(
-        listReplacedLegacyIds(
-            values.stream().filter(value -> getVoterId(value) == voterId).toList()));
-    RegisterValue.Builder reviewer = RegisterValue.newBuilder();
-    reviewer.getReviewerBuilder().setUser(vote.getUser()).setState(ReviewerState.State.VOTED);
-    for (RegisterValue.Builder value :
-        List.of(
-            RegisterValue.newBuilder().setVote(vote).addAllReplacedLegacyIds(legacyIds),
-            reviewer)) {
-      ReviewRegisters.emitWrite(
-          context, number, ReviewRegisters.createWrite(context, value, values));
-    }
-  }
 
   /**
    * Returns at most one vote of each user. Of concurrent votes a veto wins. Its dismissal does not

@@ -76,8 +76,7 @@ class ReviewStatementsTest extends ReviewBrowserBase {
 
     assertThat(page.locator(".banner:visible")).containsText("You can comment on, vote on and label");
     assertThat(page.locator(".banner:visible")).containsText("also of reviews at frankfurt, wait");
-    assertThat(page.locator("#merge-checks")).containsText("bangalore");
-    assertThat(page.locator("main")).not().containsText("retire");
+    
     fillField(page, "Add labels", "urgent");
     Chromium.awaitPageLoad(page, () -> page.keyboard().press("Enter"));
     page.locator("#review-menu").click();
@@ -85,6 +84,34 @@ class ReviewStatementsTest extends ReviewBrowserBase {
     submitForm(page, "Publish review");
     assertThat(page.locator("#labels .badge")).hasText("urgent");
     assertThat(page.locator("#reviewers")).containsText("requested changes to revision 1");
+  }
+
+  @Test
+  void tellsNoDeveloperToRetireSite() {
+    ProjectFixture project = review.project();
+    int number = project.pushReview(cluster.primary(), "frankfurt/change");
+    cluster.cutLinkAndAwaitDetection();
+
+    Page page =
+        chromium.openPage(cluster.primary(), project.author(), project.getPath("/pull/" + number));
+
+    assertThat(page.locator("#merge-checks")).containsText("votes at bangalore");
+    assertThat(page.locator("body")).not().containsText("retire");
+  }
+
+  @Test
+  void refusesVoteOnRevisionWhoseNumberHasAnotherCommit() {
+    Page page =
+        chromium.openPage(cluster.replica(), review.project().reviewer(), review.getPath(""));
+    // A page of a history that a rescue has replaced names another head.
+    page.locator("[name=head]").evaluate("input => input.value = '1'.repeat(40)");
+    page.locator("#review-menu").click();
+    findField(page, "Approve").check();
+
+    findButton(page, "Publish review").click();
+
+    assertThat(page.locator("[role=alert]")).containsText("no longer the commit");
+    Assertions.assertThat(review.api().get(review.getApiPath("/pulls/%d/reviews"))).isEmpty();
   }
 
   @Test

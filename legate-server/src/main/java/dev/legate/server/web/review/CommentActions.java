@@ -1,5 +1,8 @@
 package dev.legate.server.web.review;
 
+import dev.legate.core.proto.Refusal.Code;
+import dev.legate.core.RefusedException;
+import dev.legate.core.proto.Revision;
 import java.util.Set;
 import dev.legate.core.proto.Comment;
 import java.util.regex.Pattern;
@@ -70,7 +73,7 @@ public final class CommentActions {
     actions.post(
         "/drafts/discard",
         request -> drafts.discardDraft(request.access(), getNumber(request), request.requestId()));
-    actions.post("/drafts/publish", this::publishDraft);
+    actions.post("/drafts/publish", ReviewContext.createHandler(store, this::publishDraft));
     routes.get(
         ReviewContext.PATH + "/orphaned-text",
         ReviewContext.RULE,
@@ -137,8 +140,16 @@ public final class CommentActions {
         request.access(), getNumber(request), batch.build(), request.requestId());
   }
 
-  private void publishDraft(RequestContext request) {
+  private void publishDraft(RequestContext request, ReviewContext context) {
     Form form = Form.fromBody(request);
+    Revision revision = context.reviews().getRevision(context.review(), form.getInt("revision"));
+    // After a rescue, the number that the page showed can belong to another commit.
+    if (form.has("head") && !form.get("head").equals(revision.getHeadId())) {
+      throw new RefusedException(
+          Code.CONFLICT,
+          "revision %d is no longer the commit that this page shows; reload the page"
+              .formatted(revision.getNumber()));
+    }
     comments.publishDraft(
         request.access(),
         getNumber(request),
