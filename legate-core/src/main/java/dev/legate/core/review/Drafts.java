@@ -11,18 +11,11 @@ import dev.legate.core.kv.Key;
 import dev.legate.core.kv.Table;
 import dev.legate.core.kv.Tables;
 import dev.legate.core.proto.Change;
-import dev.legate.core.proto.ConvertQueuedVote;
 import dev.legate.core.proto.DraftChange;
-import dev.legate.core.proto.NewComment;
-import dev.legate.core.proto.PublishComments;
 import dev.legate.core.proto.Refusal.Code;
-import dev.legate.core.proto.Review;
 import dev.legate.core.proto.ReviewDraft;
-import dev.legate.core.proto.ReviewUser;
 import dev.legate.core.proto.WriteDraft;
 import java.util.Optional;
-import java.util.Set;
-import java.util.stream.Collectors;
 
 /**
  * Users' unpublished comments and votes. Each site shows only its own. They travel in records, so a
@@ -62,15 +55,13 @@ public final class Drafts {
     emitDraft(context, write.getNumber(), write.getUserId(), write.getDraft());
   }
 
-
   static RefusedException createConversionRefusal() {
     return new RefusedException(
         Code.UNAVAILABLE,
         "the vote that you queued before the upgrade is being published; try again");
   }
 
-  static void emitDraft(
-      CommandContext context, int number, long userId, ReviewDraft draft) {
+  static void emitDraft(CommandContext context, int number, long userId, ReviewDraft draft) {
     Key key = createKey(context.site(), number, userId);
     DraftChange.Builder change =
         computeChange(

@@ -1,6 +1,5 @@
 package dev.legate.core.review;
 
-import dev.legate.core.CommandContext;
 import dev.legate.core.kv.Key;
 import dev.legate.core.kv.MutableTables;
 import dev.legate.core.kv.ScanOrder;
@@ -8,7 +7,6 @@ import dev.legate.core.kv.Tables;
 import dev.legate.core.proto.Comment;
 import dev.legate.core.proto.LatestVote;
 import dev.legate.core.proto.Review;
-import dev.legate.core.proto.ReviewChange;
 import dev.legate.core.proto.Verdict;
 import dev.legate.core.proto.Vote;
 import dev.legate.core.proto.WriteStamp;
@@ -49,7 +47,6 @@ final class LegacyVotes {
         .map(Vote::getSummaryId)
         .toList();
   }
-
 
   /** Returns {@code stored} with only the legacy votes that count, without {@code replacedIds}. */
   static Review selectVotes(Tables tables, Review stored, Set<Long> replacedIds) {

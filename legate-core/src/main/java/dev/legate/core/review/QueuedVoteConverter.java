@@ -1,17 +1,18 @@
 package dev.legate.core.review;
 
-import java.util.stream.Collectors;
-import java.util.Set;
-import dev.legate.core.proto.Review;
+import dev.legate.core.CommandContext;
 import dev.legate.core.proto.ConvertQueuedVote;
-import dev.legate.core.proto.PublishComments;
 import dev.legate.core.proto.LatestVote;
 import dev.legate.core.proto.NewComment;
-import dev.legate.core.proto.ReviewDraft;
+import dev.legate.core.proto.PublishComments;
+import dev.legate.core.proto.Review;
 import dev.legate.core.proto.ReviewChange;
-import dev.legate.core.proto.Vote;
-import dev.legate.core.CommandContext;
+import dev.legate.core.proto.ReviewDraft;
 import dev.legate.core.proto.ReviewUser;
+import dev.legate.core.proto.Vote;
+import java.util.Set;
+import java.util.stream.Collectors;
+
 /** Publishes a vote that format 4 queued in its user's draft. */
 final class QueuedVoteConverter {
   private QueuedVoteConverter() {}
@@ -60,5 +61,4 @@ final class QueuedVoteConverter {
     ReviewEmitter.emit(context, number, ReviewChange.newBuilder().setLatestVote(latest));
     LateVotes.notifyVoter(context, number, latest.getQueued());
   }
-
 }

@@ -4,7 +4,6 @@ import com.google.common.collect.Iterables;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.legate.core.CommandContext;
 import dev.legate.core.RefusedException;
-import dev.legate.core.proto.LabelState;
 import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.proto.RegisterValue;
 import dev.legate.core.proto.RegisterWrite;
@@ -14,18 +13,12 @@ import dev.legate.core.proto.ReviewEvent;
 import dev.legate.core.proto.ReviewEvent.Kind;
 import dev.legate.core.proto.ReviewResult;
 import dev.legate.core.proto.ReviewUser;
-import dev.legate.core.proto.ReviewerState;
 import dev.legate.core.proto.ReviewerState.State;
 import dev.legate.core.proto.Vote;
 import java.util.ArrayList;
-import java.util.Comparator;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeSet;
-import java.util.function.BinaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Turns an edit of labels and reviewers, or a dismissal, into writes of a review's registers. */
@@ -66,7 +59,8 @@ final class RegisterEditor {
   }
 
   /** Handles an edit for which {@link #needsLease} is false. */
-  static ReviewResult.Outcome editWithoutLease(CommandContext context, Review review, ReviewEdit edit) {
+  static ReviewResult.Outcome editWithoutLease(
+      CommandContext context, Review review, ReviewEdit edit) {
     AttentionSet attention = new AttentionSet(context, review.getNumber());
     List<ReviewEvent.Builder> events = new ArrayList<>();
     RegisterEditor editor = new RegisterEditor(context, review.toBuilder(), attention, events);
@@ -76,8 +70,6 @@ final class RegisterEditor {
     attention.emitChanges();
     return events.isEmpty() ? ReviewResult.Outcome.UNCHANGED : ReviewResult.Outcome.UPDATED;
   }
-
-
 
   void applyEdit(ReviewEdit edit) {
     edit.getRemovedReviewersList().forEach(this::removeReviewer);
@@ -135,7 +127,8 @@ final class RegisterEditor {
   /** Also writes an added label that is present, which then outlasts a concurrent removal. */
   private void editLabels(ReviewEdit edit) {
     List<String> oldLabels = List.copyOf(review.getLabelsList());
-    Set<String> labels = RegisterRows.createLabelSet(edit.getReplaceLabels() ? List.of() : oldLabels);
+    Set<String> labels =
+        RegisterRows.createLabelSet(edit.getReplaceLabels() ? List.of() : oldLabels);
     edit.getRemovedLabelsList().forEach(label -> labels.remove(label.strip()));
     Set<String> addedLabels = RegisterRows.createLabelSet(List.of());
     for (String label : edit.getAddedLabelsList()) {
@@ -217,5 +210,4 @@ final class RegisterEditor {
     events.add(ReviewEvents.describe(review, kind, detail));
     return events.getLast();
   }
-
 }

@@ -1,27 +1,27 @@
 package dev.legate.core.review;
 
-import dev.legate.core.kv.Table;
-import dev.legate.core.proto.RegisterValues;
-import dev.legate.core.proto.ReviewerState;
+import com.google.common.collect.Iterables;
+import dev.legate.core.kv.Key;
 import dev.legate.core.kv.MutableTables;
-import java.util.Map;
+import dev.legate.core.kv.Table;
 import dev.legate.core.kv.Tables;
 import dev.legate.core.proto.LabelState;
-import com.google.common.collect.Iterables;
-import java.util.List;
-import java.util.function.BinaryOperator;
-import java.util.Comparator;
-import java.util.stream.Stream;
-import dev.legate.core.proto.ReviewUser;
-import java.util.Set;
-import dev.legate.core.kv.Key;
-import dev.legate.core.proto.RegisterWrite;
-import java.util.TreeSet;
-import java.util.LinkedHashMap;
 import dev.legate.core.proto.RegisterValue;
-import dev.legate.core.proto.Vote;
+import dev.legate.core.proto.RegisterValues;
+import dev.legate.core.proto.RegisterWrite;
 import dev.legate.core.proto.Review;
+import dev.legate.core.proto.ReviewUser;
+import dev.legate.core.proto.ReviewerState;
 import dev.legate.core.proto.ReviewerState.State;
+import dev.legate.core.proto.Vote;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.BinaryOperator;
+import java.util.stream.Stream;
 
 /**
  * The multi-value registers of a review: one for each voter, label and reviewer.
@@ -132,5 +132,4 @@ final class RegisterRows {
     set.addAll(labels);
     return set;
   }
-
 }

@@ -1,26 +1,20 @@
 package dev.legate.core.review;
 
-import java.util.TreeSet;
-import dev.legate.core.proto.ReviewerState;
 import com.google.common.collect.Iterables;
 import dev.legate.core.CommandContext;
-import dev.legate.core.kv.Key;
-import dev.legate.core.kv.MutableTables;
-import dev.legate.core.kv.Table;
 import dev.legate.core.kv.Tables;
 import dev.legate.core.proto.RegisterValue;
-import dev.legate.core.proto.RegisterValues;
 import dev.legate.core.proto.RegisterWrite;
 import dev.legate.core.proto.Review;
 import dev.legate.core.proto.ReviewChange;
+import dev.legate.core.proto.ReviewerState;
 import dev.legate.core.proto.Revision;
 import dev.legate.core.proto.Vote;
 import dev.legate.core.proto.WriteStamp;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 
 /** Writes the registers of a review, which {@link RegisterRows} stores. */
 public final class ReviewRegisters {
@@ -53,8 +47,6 @@ public final class ReviewRegisters {
     emitWrite(context, number, createWrite(context, value, List.of()));
   }
 
-
-
   /** Replaces the votes of the same user that this site has, and ends the request to that user. */
   static void castVote(CommandContext context, Review review, Vote vote) {
     Tables tables = context.view().tables();
@@ -71,8 +63,7 @@ public final class ReviewRegisters {
         List.of(
             RegisterValue.newBuilder().setVote(vote).addAllReplacedLegacyIds(legacyIds),
             reviewer)) {
-      emitWrite(
-          context, number, createWrite(context, value, values));
+      emitWrite(context, number, createWrite(context, value, values));
     }
   }
 
@@ -90,7 +81,4 @@ public final class ReviewRegisters {
   static void emitWrite(CommandContext context, int number, RegisterWrite write) {
     ReviewEmitter.emit(context, number, ReviewChange.newBuilder().setRegisterWrite(write));
   }
-
-
-
 }

@@ -46,7 +46,8 @@ public final class ReviewStateMachine {
         comments.get().publish(command.getPublish());
       }
       case CONVERT_QUEUED_VOTE ->
-          QueuedVoteConverter.convertQueuedVote(context, review.get(), command.getConvertQueuedVote());
+          QueuedVoteConverter.convertQueuedVote(
+              context, review.get(), command.getConvertQueuedVote());
       case EDIT_COMMENT -> comments.get().edit(command.getEditComment());
       case DELETE_COMMENT_ID -> comments.get().delete(command.getDeleteCommentId());
       case RESOLVE_THREAD -> comments.get().resolveThread(command.getResolveThread());
@@ -135,7 +136,8 @@ public final class ReviewStateMachine {
 
   private static void editReview(CommandContext context, Review review, ReviewEdit edit) {
     if (!RegisterEditor.needsLease(edit)) {
-      ReviewWriter.addResult(context, review).setOutcome(RegisterEditor.editWithoutLease(context, review, edit));
+      ReviewWriter.addResult(context, review)
+          .setOutcome(RegisterEditor.editWithoutLease(context, review, edit));
       return;
     }
     ReviewWriter writer = ReviewWriter.open(context, review);

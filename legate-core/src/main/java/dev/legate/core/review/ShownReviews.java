@@ -1,12 +1,13 @@
 package dev.legate.core.review;
 
+import com.google.common.collect.Iterables;
 import dev.legate.core.ProjectView;
+import dev.legate.core.RefusedException;
 import dev.legate.core.proto.Refusal.Code;
-import java.util.Set;
 import dev.legate.core.proto.Review;
 import dev.legate.core.proto.ReviewUpload;
-import dev.legate.core.RefusedException;
-import com.google.common.collect.Iterables;
+import java.util.Set;
+
 /** Keeps the deletion of a branch from affecting a review of which its user was not told. */
 final class ShownReviews {
   private ShownReviews() {}

@@ -1,10 +1,7 @@
 package dev.legate.core.review;
 
-import dev.legate.core.CommandContext;
-import dev.legate.core.kv.Tables;
 import dev.legate.core.proto.RegisterValue;
 import dev.legate.core.proto.Review;
-import dev.legate.core.proto.ReviewerState;
 import dev.legate.core.proto.Verdict;
 import dev.legate.core.proto.Vote;
 import java.util.ArrayList;
@@ -12,14 +9,12 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.TreeSet;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Decides which value of each voter's register counts. */
 final class Votes {
   private Votes() {}
-
 
   /**
    * Returns at most one vote of each user. Of concurrent votes a veto wins. Its dismissal does not

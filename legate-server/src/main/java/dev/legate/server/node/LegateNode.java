@@ -197,7 +197,9 @@ public final class LegateNode implements AutoCloseable {
                         scheduler,
                         meters,
                         clock)));
-    WebModule web = closeOnStop(new WebModule(cluster, federation, config.federation(), diffs, scheduler, clock));
+    WebModule web =
+        closeOnStop(
+            new WebModule(cluster, federation, config.federation(), diffs, scheduler, clock));
 
     BooleanSupplier readiness = () -> !stopping && cluster.isReady() && federation.isReadable();
     new HealthRoutes(readiness, meters).register(routes);

@@ -1,8 +1,8 @@
 package dev.legate.server.node;
 
-import dev.legate.federation.FederationConfig;
 import dev.legate.cluster.ClusterNode;
 import dev.legate.federation.Federation;
+import dev.legate.federation.FederationConfig;
 import dev.legate.server.audit.AuditLog;
 import dev.legate.server.browse.BrowseService;
 import dev.legate.server.catalog.CatalogModule;

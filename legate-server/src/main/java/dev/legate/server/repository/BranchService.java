@@ -31,15 +31,19 @@ public record BranchService(Federation federation) {
    * among {@code shownNumbers}.
    */
   public void deleteBranch(
-      ProjectAccess access, String name, String expectedId, List<Integer> shownNumbers, String requestId) {
+      ProjectAccess access,
+      String name,
+      String expectedId,
+      List<Integer> shownNumbers,
+      String requestId) {
     if (!RefFormat.isObjectId(expectedId)) {
       throw new RefusedException(Code.INVALID, "\"%s\" is not a commit ID".formatted(expectedId));
     }
     RefUpdate.Builder deletion =
         RefUpdate.newBuilder().setName(RefNames.BRANCH_PREFIX + name).setOldId(expectedId);
     deletion.getReviewUploadBuilder().getShownReviewsBuilder().addAllNumbers(shownNumbers);
-    new RefWriter(federation).updateRef(access, requestId, deletion,
-            ObjectPayload.getDefaultInstance());
+    new RefWriter(federation)
+        .updateRef(access, requestId, deletion, ObjectPayload.getDefaultInstance());
   }
 
   /** Makes {@code name} mean for the caller what it means for everybody else. */

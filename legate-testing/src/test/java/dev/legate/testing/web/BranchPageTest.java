@@ -50,7 +50,9 @@ class BranchPageTest extends ReviewBrowserBase {
         .cluster()
         .primary()
         .api(project.reviewer())
-        .post(review.getApiPath("/pulls"), Map.of("head", "frankfurt/shared", "base", "main", "title", "New"));
+        .post(
+            review.getApiPath("/pulls"),
+            Map.of("head", "frankfurt/shared", "base", "main", "title", "New"));
 
     page.locator("summary:text-is('Delete')").click();
     Chromium.findButton(page, "Delete branch").click();

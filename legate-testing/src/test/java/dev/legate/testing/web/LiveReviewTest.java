@@ -1,23 +1,21 @@
 package dev.legate.testing.web;
 
-import java.util.List;
-import java.util.Map;
-import org.junit.jupiter.params.provider.ValueSource;
-import java.util.stream.IntStream;
-import org.junit.jupiter.api.Test;
-import com.fasterxml.jackson.databind.JsonNode;
-import org.junit.jupiter.params.ParameterizedTest;
-import com.microsoft.playwright.Clock;
 import static com.microsoft.playwright.assertions.PlaywrightAssertions.assertThat;
 import static dev.legate.testing.web.Chromium.fillField;
 import static dev.legate.testing.web.Chromium.findButton;
 import static dev.legate.testing.web.Chromium.findField;
 import static dev.legate.testing.web.Chromium.findLineNumber;
 import static dev.legate.testing.web.Chromium.submitForm;
-import static dev.legate.testing.web.Chromium.triggerPoll;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import com.microsoft.playwright.Clock;
 import com.microsoft.playwright.Page;
-import org.assertj.core.api.Assertions;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** An open review shows what others write, and leaves alone what its user is typing. */
 class LiveReviewTest extends ReviewBrowserBase {
@@ -67,8 +65,11 @@ class LiveReviewTest extends ReviewBrowserBase {
     review
         .reviewerApi()
         .put(
-            review.project().project()
-                .legateApiPath("/reviews/%d/threads/%d/resolution".formatted(review.number(), threadId)),
+            review
+                .project()
+                .project()
+                .legateApiPath(
+                    "/reviews/%d/threads/%d/resolution".formatted(review.number(), threadId)),
             Map.of());
 
     assertThat(page.locator("#thread-" + threadId)).containsText("resolved · 2 comments");

@@ -1,10 +1,10 @@
 package dev.legate.testing.web;
 
-import java.util.Map;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.microsoft.playwright.Page;
 import dev.legate.cli.client.RestClient;
 import java.nio.file.Path;
+import java.util.Map;
 
 /** A review at the replica that adds {@code lines.txt}, with five lines. */
 record ReviewPageFixture(Chromium chromium, ProjectFixture project, int number, String headId) {

@@ -1,20 +1,19 @@
 package dev.legate.testing.web;
 
-import java.util.Map;
-import org.junit.jupiter.api.Test;
-import org.awaitility.Awaitility;
-import dev.legate.testing.cluster.TestCluster;
-import java.util.List;
 import static com.microsoft.playwright.assertions.PlaywrightAssertions.assertThat;
 import static dev.legate.testing.web.Chromium.fillField;
 import static dev.legate.testing.web.Chromium.findButton;
 import static dev.legate.testing.web.Chromium.findField;
-import static dev.legate.testing.web.Chromium.findLineNumber;
 import static dev.legate.testing.web.Chromium.submitForm;
 import static dev.legate.testing.web.Chromium.triggerPoll;
 
 import com.microsoft.playwright.Page;
+import dev.legate.testing.cluster.TestCluster;
+import java.util.List;
+import java.util.Map;
 import org.assertj.core.api.Assertions;
+import org.awaitility.Awaitility;
+import org.junit.jupiter.api.Test;
 
 /** The pages of a review say what happened, and do what they offer. */
 class ReviewStatementsTest extends ReviewBrowserBase {
@@ -74,9 +73,10 @@ class ReviewStatementsTest extends ReviewBrowserBase {
     Page page =
         chromium.openPage(cluster.primary(), review.project().reviewer(), review.getPath(""));
 
-    assertThat(page.locator(".banner:visible")).containsText("You can comment on, vote on and label");
+    assertThat(page.locator(".banner:visible"))
+        .containsText("You can comment on, vote on and label");
     assertThat(page.locator(".banner:visible")).containsText("also of reviews at frankfurt, wait");
-    
+
     fillField(page, "Add labels", "urgent");
     Chromium.awaitPageLoad(page, () -> page.keyboard().press("Enter"));
     page.locator("#review-menu").click();
@@ -120,7 +120,8 @@ class ReviewStatementsTest extends ReviewBrowserBase {
         .api()
         .put(
             review.getApiPath("/branches/main/protection"),
-            Map.of("merge_queue", true, "required_status_checks", Map.of("contexts", List.of("ci"))));
+            Map.of(
+                "merge_queue", true, "required_status_checks", Map.of("contexts", List.of("ci"))));
     reportStatus(review.headId(), "success");
     Page page = review.openPage("");
     submitForm(page, "Merge when ready");
@@ -128,7 +129,10 @@ class ReviewStatementsTest extends ReviewBrowserBase {
         Awaitility.await()
             .atMost(TestCluster.TIMEOUT)
             .until(
-                () -> review.api().get(review.getApiPath("/git/matching-refs/heads/gh-readonly-queue")),
+                () ->
+                    review
+                        .api()
+                        .get(review.getApiPath("/git/matching-refs/heads/gh-readonly-queue")),
                 refs -> !refs.isEmpty())
             .at("/0/object/sha")
             .asText();

@@ -1,7 +1,5 @@
 package dev.legate.server.web.code;
 
-import java.util.stream.Stream;
-import java.util.stream.Collectors;
 import dev.legate.core.ProjectView;
 import dev.legate.core.alias.AliasView;
 import dev.legate.core.proto.BranchAlias;
@@ -33,6 +31,8 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.eclipse.jgit.lib.Constants;
 import org.eclipse.jgit.lib.ObjectId;
 import org.eclipse.jgit.lib.Repository;
@@ -110,7 +110,11 @@ public final class BranchPages {
   private void deleteBranch(RequestContext request) {
     Form form = Form.fromBody(request);
     branchService.deleteBranch(
-        request.access(), form.get("branch"), form.get("sha"), form.getIntList("shown_reviews"), request.requestId());
+        request.access(),
+        form.get("branch"),
+        form.get("sha"),
+        form.getIntList("shown_reviews"),
+        request.requestId());
     pages.redirect(request, Urls.toProject(request.access().project()) + "/branches");
   }
 

@@ -58,7 +58,9 @@ public record ReleasePages(PageRenderer pages) {
     Slice<Release> page =
         Slice.of(request, releases.stream().limit(PAGE_SIZE).toList(), releases.size() > PAGE_SIZE);
     pages.render(
-        request, "code/releases", Map.of("releases", page, "assets", new ReleaseAssets(view), "project", view));
+        request,
+        "code/releases",
+        Map.of("releases", page, "assets", new ReleaseAssets(view), "project", view));
   }
 
   private static void sendAsset(RequestContext request, ProjectHandle project) throws IOException {

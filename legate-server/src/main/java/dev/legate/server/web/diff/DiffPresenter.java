@@ -120,7 +120,10 @@ public final class DiffPresenter {
                 source.overlay().annotationLoader().apply(file.path()))));
   }
 
-  /** Returns the rows around {@code line} of {@code side}, or else from {@code start} to {@code end}. */
+  /**
+   * Returns the rows around {@code line} of {@code side}, or else from {@code start} to {@code
+   * end}.
+   */
   private static Hunk readRequestedRows(Form query, TextDiff text) {
     if (!query.has("line")) {
       return new Hunk(query.getInt("start"), query.getInt("end"));

@@ -96,7 +96,9 @@ public final class Form {
 
   /** Returns the integers of a field that separates them with commas. */
   public List<Integer> getIntList(String name) {
-    return getList(name).stream().map(item -> (int) parseNumber(name, item, Integer.MAX_VALUE)).toList();
+    return getList(name).stream()
+        .map(item -> (int) parseNumber(name, item, Integer.MAX_VALUE))
+        .toList();
   }
 
   /** Returns an integer that is not negative, or 0 for an empty field. */

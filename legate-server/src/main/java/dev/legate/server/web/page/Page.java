@@ -15,7 +15,11 @@ public final class Page {
   private final boolean mergesWhileDisconnected;
   private final StaticAssets assets;
 
-  Page(RequestContext request, Federation federation, boolean mergesWhileDisconnected, StaticAssets assets) {
+  Page(
+      RequestContext request,
+      Federation federation,
+      boolean mergesWhileDisconnected,
+      StaticAssets assets) {
     this.mergesWhileDisconnected = mergesWhileDisconnected;
     this.request = request;
     this.federation = federation;

@@ -1,9 +1,9 @@
 package dev.legate.server.web.page;
 
-import dev.legate.federation.FederationConfig;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.legate.federation.Federation;
+import dev.legate.federation.FederationConfig;
 import dev.legate.server.http.HttpError;
 import dev.legate.server.http.RequestContext;
 import gg.jte.Content;
@@ -51,7 +51,8 @@ public final class PageRenderer {
   /** Returns {@code template} as a value that another template can embed. */
   public Content createContent(RequestContext request, String template, Map<String, ?> parameters) {
     Map<String, Object> allParameters = new HashMap<>(parameters);
-    allParameters.put("page", new Page(request, federation, config.mergeWhileDisconnected(), assets));
+    allParameters.put(
+        "page", new Page(request, federation, config.mergeWhileDisconnected(), assets));
     return output -> engine.render(template + ".jte", allParameters, output);
   }
 

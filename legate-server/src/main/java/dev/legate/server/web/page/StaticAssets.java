@@ -41,8 +41,8 @@ public final class StaticAssets {
           "js/live.js",
           "js/main.js",
           "js/patch.js",
-"js/shortcuts.js",
-"js/threads.js",
+          "js/shortcuts.js",
+          "js/threads.js",
           "js/unsent.js");
   private static final String HIGHLIGHTER_DIRECTORY =
       "/META-INF/resources/webjars/highlightjs/11.11.1/";

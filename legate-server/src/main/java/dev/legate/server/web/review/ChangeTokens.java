@@ -1,11 +1,12 @@
 package dev.legate.server.web.review;
 
-import dev.legate.core.review.ReviewFeed;
-import com.google.common.hash.Hashing;
-import java.util.stream.Stream;
-import java.util.List;
 import com.google.common.hash.Hasher;
+import com.google.common.hash.Hashing;
+import dev.legate.core.review.ReviewFeed;
 import dev.legate.core.review.Reviews;
+import java.util.List;
+import java.util.stream.Stream;
+
 /** Hashes what an open page displays, so that its script reloads a part only after a change. */
 public final class ChangeTokens {
   private ChangeTokens() {}
@@ -14,9 +15,11 @@ public final class ChangeTokens {
   public static String hashReview(ReviewContext context) {
     Hasher hasher =
         createHasher()
-            .putLong(ReviewFeed.getPosition(context.snapshot().project().tables(), context.number()))
+            .putLong(
+                ReviewFeed.getPosition(context.snapshot().project().tables(), context.number()))
             .putBytes(context.draft().toByteArray());
-    Stream.concat(Stream.of(Reviews.getHeadId(context.review())), context.findQueuedCommitId().stream())
+    Stream.concat(
+            Stream.of(Reviews.getHeadId(context.review())), context.findQueuedCommitId().stream())
         .flatMap(commitId -> context.reviews().listLatestStatuses(commitId).stream())
         .forEach(status -> hasher.putBytes(status.getCreated().toByteArray()));
     return hasher.hash().toString();

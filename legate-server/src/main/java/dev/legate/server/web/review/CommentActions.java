@@ -1,18 +1,15 @@
 package dev.legate.server.web.review;
 
-import dev.legate.core.proto.Refusal.Code;
-import dev.legate.core.RefusedException;
-import dev.legate.core.proto.Revision;
-import java.util.Set;
-import dev.legate.core.proto.Comment;
-import java.util.regex.Pattern;
-import java.util.HashSet;
 import static dev.legate.server.web.review.ReviewContext.getNumber;
 
+import dev.legate.core.RefusedException;
+import dev.legate.core.proto.Comment;
 import dev.legate.core.proto.CommentAnchor;
 import dev.legate.core.proto.NewComment;
 import dev.legate.core.proto.PublishComments;
+import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.proto.ReviewDraft;
+import dev.legate.core.proto.Revision;
 import dev.legate.core.proto.ThreadResolution;
 import dev.legate.core.proto.Verdict;
 import dev.legate.core.review.ReviewLimits;
@@ -30,9 +27,12 @@ import dev.legate.server.web.page.PageRenderer;
 import dev.legate.server.web.page.Urls;
 import gg.jte.Content;
 import java.io.IOException;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.regex.Pattern;
 
 /** The forms that write comments, drafts and votes. */
 public final class CommentActions {
@@ -214,7 +214,10 @@ public final class CommentActions {
       existing.add("comments/" + header.getId());
       existing.add("threads/" + header.getThreadId());
     }
-    context.draft().getCommentsList().forEach(draft -> existing.add("drafts/" + draft.getDraftId()));
+    context
+        .draft()
+        .getCommentsList()
+        .forEach(draft -> existing.add("drafts/" + draft.getDraftId()));
     List<String> targets =
         Form.fromQuery(request).getAll("target").stream()
             .filter(target -> TEXT_TARGET.matcher(target).matches() && !existing.contains(target))

@@ -1,9 +1,9 @@
 package dev.legate.server.web.review;
 
-import com.fasterxml.jackson.databind.node.TextNode;
 import static dev.legate.server.web.review.ReviewContext.PATH;
 import static dev.legate.server.web.review.ReviewContext.RULE;
 
+import com.fasterxml.jackson.databind.node.TextNode;
 import dev.legate.core.proto.Comment;
 import dev.legate.core.review.CommentThread;
 import dev.legate.core.review.Reviews;
@@ -51,7 +51,9 @@ public final class ConversationPages {
         PATH + "/change-token",
         RULE,
         ReviewContext.createHandler(
-            store, (request, context) -> request.respond(TextNode.valueOf(ChangeTokens.hashReview(context)))));
+            store,
+            (request, context) ->
+                request.respond(TextNode.valueOf(ChangeTokens.hashReview(context)))));
     routes.get(PATH + "/merge-box", RULE, ReviewContext.createHandler(store, this::showMergeBox));
     routes.get(PATH + "/threads/{id}", RULE, ReviewContext.createHandler(store, this::showThread));
     routes.get(

@@ -1,14 +1,14 @@
 package dev.legate.server.web.review;
 
-import dev.legate.server.http.Json;
-import com.fasterxml.jackson.databind.node.ObjectNode;
 import static dev.legate.server.web.review.ReviewContext.PATH;
 import static dev.legate.server.web.review.ReviewContext.RULE;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Maps;
 import dev.legate.server.diff.TreeDiff;
+import dev.legate.server.http.Json;
 import dev.legate.server.http.RequestContext;
 import dev.legate.server.http.Routes;
 import dev.legate.server.merge.MergeChecker;
@@ -61,7 +61,9 @@ public final class FilePages {
     routes.get(PATH + "/files", RULE, ReviewContext.createHandler(store, this::showFiles));
     routes.get(PATH + "/file-diff", RULE, ReviewContext.createHandler(store, this::showFile));
     routes.get(
-        PATH + "/thread-versions", RULE, ReviewContext.createHandler(store, this::listThreadVersions));
+        PATH + "/thread-versions",
+        RULE,
+        ReviewContext.createHandler(store, this::listThreadVersions));
     routes.post(PATH + "/viewed", RULE, ReviewContext.createHandler(store, this::setViewed));
   }
 

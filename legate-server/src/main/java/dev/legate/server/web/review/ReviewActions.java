@@ -1,12 +1,12 @@
 package dev.legate.server.web.review;
 
-import dev.legate.server.http.HttpError;
 import static dev.legate.server.web.review.ReviewContext.getNumber;
 
 import dev.legate.core.proto.MergeMethod;
 import dev.legate.core.proto.MergeOptions;
 import dev.legate.core.proto.Review;
 import dev.legate.core.proto.ReviewEdit;
+import dev.legate.server.http.HttpError;
 import dev.legate.server.http.RequestContext;
 import dev.legate.server.http.Routes;
 import dev.legate.server.merge.MergeService;
@@ -61,10 +61,7 @@ public final class ReviewActions {
         "/update-branch",
         request ->
             merges.updateHead(
-                request.access(),
-                getNumber(request),
-                readOptions(request),
-                request.requestId()));
+                request.access(), getNumber(request), readOptions(request), request.requestId()));
     actions.post("/merge-stack", this::mergeStack);
     actions.post(
         "/auto-merge",

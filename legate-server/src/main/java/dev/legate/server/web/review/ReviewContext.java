@@ -1,13 +1,12 @@
 package dev.legate.server.web.review;
 
-import java.util.Optional;
-import dev.legate.core.proto.MergeQueueEntry;
-import dev.legate.core.proto.ReviewEvent;
 import dev.legate.core.mergequeue.MergeQueueView;
-import dev.legate.core.proto.ReviewActivity;
 import dev.legate.core.proto.CommitStatus;
+import dev.legate.core.proto.MergeQueueEntry;
 import dev.legate.core.proto.Review;
+import dev.legate.core.proto.ReviewActivity;
 import dev.legate.core.proto.ReviewDraft;
+import dev.legate.core.proto.ReviewEvent;
 import dev.legate.core.proto.ReviewUser;
 import dev.legate.core.proto.WriteStamp;
 import dev.legate.core.review.Drafts;
@@ -26,6 +25,7 @@ import dev.legate.server.web.page.Urls;
 import java.io.IOException;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 
 /** One review in one snapshot, as one user sees it. Valid while the snapshot is open. */
 public record ReviewContext(
