@@ -1,5 +1,8 @@
 package dev.legate.core.rescue;
 
+import dev.legate.core.proto.BranchAlias;
+
+import dev.legate.core.alias.AliasView;
 import dev.legate.core.proto.ProvisionalChange;
 
 import static java.util.stream.Collectors.toSet;
@@ -109,7 +112,9 @@ case LFS_LOCK ->
               (change.getLfsLock().getReleased() ? "release of the LFS lock on " : "LFS lock on ")
                   + change.getLfsLock().getPath());
       case SITE -> convertSite(change.getSite(), work);
-      // The primary's history has its own owners and numbers.
+      // An alias goes with the creation of its branch, and ends with the deletion.
+case ALIAS -> {}
+// The primary's history has its own owners and numbers.
       case LEASE, LEASE_RECALLED, PIN, DELEGATION, NUMBERS -> {}
       // Orphans visits the embedded record, and the other changes of a rescue stand for themselves.
       case EARLY_RECORD, RESCUE_MARKER -> {}
@@ -124,6 +129,10 @@ case LFS_LOCK ->
   private void convertRef(RefChange change, Orphan.Builder work) {
     if (change.getNewId().isEmpty() || hasObject.test(change.getNewId())) {
       work.addRefChanges(change);
+AliasView.findByStoredRef(copy, change.getName())
+.filter(alias -> alias.getFirstVersion() == change.getVersion())
+.filter(alias -> alias.getState() != BranchAlias.State.DELETED)
+.ifPresent(work::addAliases);
     } else if (copy.refs().getObjectId(change.getName()).equals(change.getNewId())) {
       work.addUnappliedEdits(
           "update of %s to the missing commit %s".formatted(change.getName(), change.getNewId()));

@@ -1,5 +1,8 @@
 package dev.legate.core.rescue;
 
+import dev.legate.core.proto.Change;
+
+import dev.legate.core.alias.AliasView;
 import dev.legate.core.CommandContext;
 import dev.legate.core.ProjectView;
 import dev.legate.core.lease.ScopeQueries;
@@ -39,7 +42,12 @@ final class RefRescue {
     }
     if (rescue.isWritePermitted() && changes.stream().allMatch(this::isReplayable)) {
       changes.forEach(change -> Refs.update(context, change.toBuilder().clearRecreation()));
-      return true;
+// The primary owns these branches now, and so continues their claims.
+rescue.orphan().getAliasesList().stream()
+.filter(alias -> changes.stream().anyMatch(change -> change.getName().equals(alias.getStoredRef())))
+.filter(alias -> AliasView.findByStoredRef(view, alias.getStoredRef()).isEmpty())
+.forEach(alias -> context.emit(Change.newBuilder().setAlias(alias)));
+return true;
     }
     changes.forEach(this::saveChange);
     return false;

@@ -13,21 +13,14 @@ import dev.legate.core.kv.Key;
 import dev.legate.core.kv.Table;
 import dev.legate.core.kv.Tables;
 import dev.legate.core.proto.Change;
-import dev.legate.core.proto.ConvertQueuedVote;
 import dev.legate.core.proto.DraftChange;
 import dev.legate.core.proto.ProjectRecordOrBuilder;
-import dev.legate.core.proto.NewComment;
-import dev.legate.core.proto.PublishComments;
 import dev.legate.core.proto.Refusal.Code;
-import dev.legate.core.proto.Review;
 import dev.legate.core.proto.ReviewDraft;
-import dev.legate.core.proto.ReviewUser;
 import dev.legate.core.proto.WriteDraft;
 import java.nio.ByteBuffer;
 import java.util.Optional;
 import java.util.function.BiConsumer;
-import java.util.Set;
-import java.util.stream.Collectors;
 
 /**
  * Users' unpublished comments and votes. Each site shows only its own. They travel in records, so a
@@ -67,48 +60,13 @@ public final class Drafts {
     emitDraft(context, write.getNumber(), write.getUserId(), write.getDraft());
   }
 
-  /** Comments that were drafted after the vote stay private. */
-  static void convertQueuedVote(CommandContext context, Review review, ConvertQueuedVote command) {
-    int number = review.getNumber();
-    ReviewUser voter = Reviews.toUser(context.actor());
-    ReviewDraft draft = getDraft(context.view(), number, voter.getId());
-    if (!draft.hasQueuedVote()) {
-      return;
-    }
-    if (!command.getRefusal().isEmpty()) {
-      emitDraft(context, number, voter.getId(), draft.toBuilder().clearQueuedVote().build());
-      AttentionSet attention = new AttentionSet(context, number);
-      attention.add(
-          voter, "your queued vote was refused and stays your draft: " + command.getRefusal());
-      attention.emitChanges();
-      return;
-    }
-    Set<Long> queuedIds =
-        draft.getQueuedVote().getCommentsList().stream()
-            .map(NewComment::getDraftId)
-            .collect(Collectors.toSet());
-    PublishComments.Builder batch = draft.getQueuedVote().toBuilder().clearComments();
-    ReviewDraft.Builder remaining = ReviewDraft.newBuilder();
-    for (NewComment comment : draft.getCommentsList()) {
-      if (queuedIds.contains(comment.getDraftId())) {
-        batch.addComments(comment);
-      } else {
-        remaining.addComments(comment);
-      }
-    }
-    emitDraft(context, number, voter.getId(), remaining.build());
-    new CommentHandler(context, review)
-        .publish(batch.build(), vote -> LegacyVotes.emitQueuedVote(context, number, vote));
-  }
-
   static RefusedException createConversionRefusal() {
     return new RefusedException(
         Code.UNAVAILABLE,
         "the vote that you queued before the upgrade is being published; try again");
   }
 
-  private static void emitDraft(
-      CommandContext context, int number, long userId, ReviewDraft draft) {
+  static void emitDraft(CommandContext context, int number, long userId, ReviewDraft draft) {
     Key key = createKey(context.site(), number, userId);
     DraftChange.Builder change =
         computeChange(

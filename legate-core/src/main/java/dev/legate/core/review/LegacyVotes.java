@@ -1,6 +1,5 @@
 package dev.legate.core.review;
 
-import dev.legate.core.CommandContext;
 import dev.legate.core.kv.Key;
 import dev.legate.core.kv.MutableTables;
 import dev.legate.core.kv.ScanOrder;
@@ -8,7 +7,6 @@ import dev.legate.core.kv.Tables;
 import dev.legate.core.proto.Comment;
 import dev.legate.core.proto.LatestVote;
 import dev.legate.core.proto.Review;
-import dev.legate.core.proto.ReviewChange;
 import dev.legate.core.proto.Verdict;
 import dev.legate.core.proto.Vote;
 import dev.legate.core.proto.WriteStamp;
@@ -26,7 +24,7 @@ import java.util.stream.Stream;
  */
 final class LegacyVotes {
   /** The logical time of a vote that format 4 queued, which precedes every known time. */
-  private static final long UNKNOWN_TIME = 1;
+  static final long UNKNOWN_TIME = 1;
 
   /** A dismissal has the time of the vote that it ends. */
   private static final Comparator<LatestVote> ORDER =
@@ -48,17 +46,6 @@ final class LegacyVotes {
                 .map(LatestVote::getQueued))
         .map(Vote::getSummaryId)
         .toList();
-  }
-
-  /** Writes a vote from a draft of format 4, whose order relative to other votes is unknown. */
-  static void emitQueuedVote(CommandContext context, int number, Vote vote) {
-    LatestVote.Builder latest =
-        LatestVote.newBuilder()
-            .setUserId(vote.getUser().getId())
-            .setLogicalTime(UNKNOWN_TIME)
-            .setQueued(vote.toBuilder().clearRevisionCreated());
-    ReviewEmitter.emit(context, number, ReviewChange.newBuilder().setLatestVote(latest));
-    LateVotes.notifyVoter(context, number, latest.getQueued());
   }
 
   /** Returns {@code stored} with only the legacy votes that count, without {@code replacedIds}. */

@@ -136,7 +136,7 @@ for (ThreadResolution row : copy.tables().list(ReviewTables.RESOLUTIONS, Key.of(
 
   /** Rebuilds the update of each record from its events. Each has the review's last text. */
   private static void forEachUpdate(ReviewView view, Review last, Consumer<Row> visitor) {
-List<WriteStamp> registerStamps = Lists.transform(ReviewRegisters.listValues(view.project().tables(), last.getNumber()), RegisterValue::getStamp);
+List<WriteStamp> registerStamps = Lists.transform(RegisterRows.listValues(view.project().tables(), last.getNumber()), RegisterValue::getStamp);
     view.streamEvents(last.getNumber())
         .collect(groupingBy(ReviewEvent::getStamp, LinkedHashMap::new, toList()))
         .forEach((stamp, events) -> {
@@ -166,13 +166,13 @@ Review.Builder review =
  * summary, and the primary ignores the stamps that are not in the register.
  */
 private static void forEachRegisterWrite(ReviewView view, int number, Consumer<Row> visitor) {
-List<RegisterValue> values = ReviewRegisters.listValues(view.project().tables(), number);
+List<RegisterValue> values = RegisterRows.listValues(view.project().tables(), number);
 Map<WriteStamp, ReviewUser> writers = new LinkedHashMap<>();
 view.streamEvents(number).filter(event -> RegisterRescue.EVENTS.contains(event.getKind())).forEach(event -> writers.put(event.getStamp(), event.getActor()));
 view.listAllCommentHeaders(number).stream().filter(header -> header.getVerdict() != Verdict.NO_VERDICT).forEach(header -> writers.put(header.getCreated(), header.getAuthor()));
 for (RegisterValue value : values) {
 Set<WriteStamp> replaced = new LinkedHashSet<>(value.hasDismissal() ? Set.of() : writers.keySet());
-values.stream().filter(other -> ReviewRegisters.isSameRegister(value, other)).forEach(other -> replaced.remove(other.getStamp()));
+values.stream().filter(other -> RegisterRows.isSameRegister(value, other)).forEach(other -> replaced.remove(other.getStamp()));
 RegisterWrite.Builder write = RegisterWrite.newBuilder().setValue(value).addAllReplaced(replaced);
 visitor.accept(new Row(newChange(number).setRegisterWrite(write).build(), value.getStamp(), writers.getOrDefault(value.getStamp(), ReviewUser.getDefaultInstance())));
 }

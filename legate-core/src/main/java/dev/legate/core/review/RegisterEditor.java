@@ -4,7 +4,6 @@ import com.google.common.collect.Iterables;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.legate.core.CommandContext;
 import dev.legate.core.RefusedException;
-import dev.legate.core.proto.LabelState;
 import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.proto.RegisterValue;
 import dev.legate.core.proto.RegisterWrite;
@@ -14,18 +13,12 @@ import dev.legate.core.proto.ReviewEvent;
 import dev.legate.core.proto.ReviewEvent.Kind;
 import dev.legate.core.proto.ReviewResult;
 import dev.legate.core.proto.ReviewUser;
-import dev.legate.core.proto.ReviewerState;
 import dev.legate.core.proto.ReviewerState.State;
 import dev.legate.core.proto.Vote;
 import java.util.ArrayList;
-import java.util.Comparator;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeSet;
-import java.util.function.BinaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Turns an edit of labels and reviewers, or a dismissal, into writes of a review's registers. */
@@ -66,7 +59,8 @@ final class RegisterEditor {
   }
 
   /** Handles an edit for which {@link #needsLease} is false. */
-  static void editWithoutLease(CommandContext context, Review review, ReviewEdit edit) {
+  static ReviewResult.Outcome editWithoutLease(
+      CommandContext context, Review review, ReviewEdit edit) {
     AttentionSet attention = new AttentionSet(context, review.getNumber());
     List<ReviewEvent.Builder> events = new ArrayList<>();
     RegisterEditor editor = new RegisterEditor(context, review.toBuilder(), attention, events);
@@ -74,46 +68,7 @@ final class RegisterEditor {
     editor.emitWrites();
     events.forEach(event -> ReviewEvents.emit(context, review.getNumber(), event));
     attention.emitChanges();
-    ReviewWriter.addResult(context, review)
-        .setOutcome(
-            events.isEmpty() ? ReviewResult.Outcome.UNCHANGED : ReviewResult.Outcome.UPDATED);
-  }
-
-  /** Of a concurrent addition and removal, the addition wins. */
-  static void resolveLabels(Review.Builder review, List<RegisterValue> values) {
-    List<LabelState> states =
-        values.stream().filter(RegisterValue::hasLabel).map(RegisterValue::getLabel).toList();
-    Set<String> labels = createLabelSet(review.getLabelsList());
-    states.forEach(state -> labels.remove(state.getName()));
-    states.stream().filter(LabelState::getPresent).forEach(state -> labels.add(state.getName()));
-    review.clearLabels().addAllLabels(labels);
-  }
-
-  /** A request wins over a concurrent vote or removal. The review's votes must be resolved. */
-  static void resolveReviewers(Review.Builder review, List<RegisterValue> values) {
-    Map<Long, ReviewerState> states = new LinkedHashMap<>();
-    for (RegisterValue value : Iterables.filter(values, RegisterValue::hasReviewer)) {
-      states.merge(
-          value.getReviewer().getUser().getId(),
-          value.getReviewer(),
-          BinaryOperator.maxBy(Comparator.comparingInt(ReviewerState::getStateValue)));
-    }
-    Map<Long, ReviewUser> reviewers = new LinkedHashMap<>();
-    review.getReviewersList().forEach(user -> reviewers.put(user.getId(), user));
-    states.forEach((userId, state) -> {
-      if (state.getState() == State.REMOVED) {
-        reviewers.remove(userId);
-      } else if (state.getState() == State.REQUESTED || review.getState() != Review.State.MERGED) {
-        reviewers.putIfAbsent(userId, state.getUser());
-      }
-    });
-    review.clearReviewers().addAllReviewers(reviewers.values());
-    for (Vote.Builder vote : review.getVotesBuilderList()) {
-      ReviewerState state = states.get(vote.getUser().getId());
-      if (state != null) {
-        vote.setReviewRequested(state.getState() == State.REQUESTED);
-      }
-    }
+    return events.isEmpty() ? ReviewResult.Outcome.UNCHANGED : ReviewResult.Outcome.UPDATED;
   }
 
   void applyEdit(ReviewEdit edit) {
@@ -166,15 +121,16 @@ final class RegisterEditor {
     RegisterValue.Builder value = RegisterValue.newBuilder();
     value.getReviewerBuilder().setUser(user).setState(state);
     replaceValue(value);
-    resolveReviewers(review, List.of(value.build()));
+    RegisterRows.resolveReviewers(review, List.of(value.build()));
   }
 
   /** Also writes an added label that is present, which then outlasts a concurrent removal. */
   private void editLabels(ReviewEdit edit) {
     List<String> oldLabels = List.copyOf(review.getLabelsList());
-    Set<String> labels = createLabelSet(edit.getReplaceLabels() ? List.of() : oldLabels);
+    Set<String> labels =
+        RegisterRows.createLabelSet(edit.getReplaceLabels() ? List.of() : oldLabels);
     edit.getRemovedLabelsList().forEach(label -> labels.remove(label.strip()));
-    Set<String> addedLabels = createLabelSet(List.of());
+    Set<String> addedLabels = RegisterRows.createLabelSet(List.of());
     for (String label : edit.getAddedLabelsList()) {
       ReviewLimits.checkNotBlank("label", label);
       ReviewLimits.checkLine("label", label, ReviewLimits.MAX_NAME_LENGTH);
@@ -238,13 +194,13 @@ final class RegisterEditor {
           ReviewLimits.MAX_REGISTER_VALUE_COUNT);
     }
     writes.add(write);
-    editedValues = ReviewRegisters.addWrite(values, write);
+    editedValues = RegisterRows.addWrite(values, write);
   }
 
   /** Reads the registers only for an edit of them. */
   private List<RegisterValue> listValues() {
     if (editedValues == null) {
-      editedValues = ReviewRegisters.listValues(context.view().tables(), review.getNumber());
+      editedValues = RegisterRows.listValues(context.view().tables(), review.getNumber());
     }
     return editedValues;
   }
@@ -253,11 +209,5 @@ final class RegisterEditor {
   private ReviewEvent.Builder addEvent(Kind kind, String detail) {
     events.add(ReviewEvents.describe(review, kind, detail));
     return events.getLast();
-  }
-
-  private static Set<String> createLabelSet(List<String> labels) {
-    Set<String> set = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
-    set.addAll(labels);
-    return set;
   }
 }

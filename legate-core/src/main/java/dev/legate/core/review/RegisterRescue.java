@@ -58,7 +58,7 @@ final class RegisterRescue {
             .formatted(review.getNumber(), Hashing.sha256().hashBytes(value.toByteArray()));
     if (!(belongsToVote || rescue.isWritePermitted())
         || RescueMarkers.contains(context.view(), markerId)
-        || ReviewRegisters.listValues(context.view().tables(), review.getNumber())
+        || RegisterRows.listValues(context.view().tables(), review.getNumber())
             .contains(value)) {
       return;
     }

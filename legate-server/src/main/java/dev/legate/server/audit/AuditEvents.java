@@ -85,7 +85,7 @@ final class AuditEvents {
           Stream.of(createEvent("site.rescue").put("orphan", change.getRescueMarker().getId()));
       case REVIEW -> describeReview(change.getReview());
       // An early record has an entry of its own.
-      case NUMBERS, DRAFT, LFS_OBJECT, EARLY_RECORD, KIND_NOT_SET -> Stream.empty();
+      case ALIAS, NUMBERS, DRAFT, LFS_OBJECT, EARLY_RECORD, KIND_NOT_SET -> Stream.empty();
     };
   }
 

@@ -2,6 +2,7 @@ package dev.legate.server.node;
 
 import dev.legate.cluster.ClusterNode;
 import dev.legate.federation.Federation;
+import dev.legate.federation.FederationConfig;
 import dev.legate.server.audit.AuditLog;
 import dev.legate.server.browse.BrowseService;
 import dev.legate.server.catalog.CatalogModule;
@@ -60,6 +61,7 @@ final class WebModule implements AutoCloseable {
   WebModule(
       ClusterNode cluster,
       Federation federation,
+      FederationConfig federationConfig,
       DiffService diffs,
       Scheduler scheduler,
       Clock clock) {
@@ -67,7 +69,7 @@ final class WebModule implements AutoCloseable {
     this.federation = federation;
     this.diffs = diffs;
     this.clock = clock;
-    pages = new PageRenderer(federation, assets);
+    pages = new PageRenderer(federation, federationConfig, assets);
     presenter = new DiffPresenter(diffs, pages);
     history = new StatusHistory(federation, scheduler, clock);
   }
@@ -82,7 +84,7 @@ final class WebModule implements AutoCloseable {
     assets.registerRoutes(allRoutes);
     Routes routes = allRoutes.forPages(pages::renderError);
     registerCatalogPages(routes, catalog);
-    registerCodePages(new CodeRoutes(routes, cluster));
+    registerCodePages(new CodeRoutes(routes, federation));
     registerReviewPages(routes, reviews);
     new SearchPages(reviews.search(), rescueNotices, pages).registerRoutes(routes);
     new ReplicationState(cluster, pages).registerRoutes(routes);
@@ -119,7 +121,7 @@ final class WebModule implements AutoCloseable {
     BrowseService browse = new BrowseService();
     new TreePages(browse, pages).registerRoutes(routes);
     new CommitPages(browse, diffs, presenter, pages).registerRoutes(routes);
-    new BranchPages(new BranchService(cluster, federation), browse, pages).registerRoutes(routes);
+    new BranchPages(new BranchService(federation), browse, pages).registerRoutes(routes);
     new ReleasePages(pages).registerRoutes(routes);
     new CodeSearchPages(browse, pages).registerRoutes(routes);
   }

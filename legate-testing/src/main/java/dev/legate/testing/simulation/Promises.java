@@ -163,13 +163,16 @@ final class Promises {
     if (!installation.hasFailedOver()) {
       installation.reconcileProject(installation.primary());
       installation.runUntilIdle();
-      checkSafety(installation, refNames);
-      checkConvergence(installation);
+SimulatedClaims.finishClaims(installation);
+SimulatedClaims.checkAliases(installation);
+checkSafety(installation, refNames);
+checkConvergence(installation);
     }
     if (installation.hasFailedOver()
         || installation.sites().stream().anyMatch(installation::isRetired)) {
       SimulatedOperator.withHealthyLinks(installation).recoverAllSites();
-      installation.runUntilIdle();
+installation.runUntilIdle();
+SimulatedClaims.finishClaims(installation);
       checkSafety(installation, refNames);
       Violation.check(
           installation.sites().stream().noneMatch(installation::isRetired),

@@ -32,6 +32,7 @@ public final class SimulationCommand {
                 Simulation.run(seed)
                     + Simulation.runWithSettingsChanges(seed)
                     + Simulation.runWithFailovers(seed)
+                    + Simulation.runWithProvisionalBranches(seed)
                     + RepeatSimulation.run(seed));
           } catch (Violation e) {
             failureCount.increment();
@@ -54,10 +55,14 @@ public final class SimulationCommand {
       @Option(names = "--merge", description = "Start with a review, and add the steps of a merge.")
           boolean merge,
       @Option(names = "--failovers", description = "Search promotions, rejoins and restores.")
-          boolean failovers) {
+          boolean failovers,
+      @Option(
+              names = "--provisional",
+              description = "Search provisional branches and their claims instead.")
+          boolean provisional) {
     int stateCount =
-        failovers
-            ? ModelSearch.searchFailovers(siteCount, operationCount)
+failovers ? ModelSearch.searchFailovers(siteCount, operationCount) : provisional
+            ? ModelSearch.searchWithProvisionalBranches(siteCount, operationCount)
             : merge
                 ? ModelSearch.searchWithReview(siteCount, operationCount)
                 : ModelSearch.search(siteCount, operationCount);

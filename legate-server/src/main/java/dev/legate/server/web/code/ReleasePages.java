@@ -11,6 +11,7 @@ import dev.legate.server.http.AccessRule;
 import dev.legate.server.http.HttpError;
 import dev.legate.server.http.RequestContext;
 import dev.legate.server.lfs.LfsService;
+import dev.legate.server.repository.BranchReads;
 import dev.legate.server.web.page.Form;
 import dev.legate.server.web.page.PageRenderer;
 import dev.legate.server.web.page.Slice;
@@ -36,7 +37,7 @@ public record ReleasePages(PageRenderer pages) {
             "/{owner}/{repo}/releases/download/<asset>",
             AccessRule.project(Permission.READ),
             request -> {
-              try (ProjectHandle project = routes.cluster().read(request.access().projectId())) {
+              try (ProjectHandle project = BranchReads.readProject(routes.federation(), request)) {
                 sendAsset(request, project);
               }
             });
@@ -57,7 +58,9 @@ public record ReleasePages(PageRenderer pages) {
     Slice<Release> page =
         Slice.of(request, releases.stream().limit(PAGE_SIZE).toList(), releases.size() > PAGE_SIZE);
     pages.render(
-        request, "code/releases", Map.of("releases", page, "assets", new ReleaseAssets(view)));
+        request,
+        "code/releases",
+        Map.of("releases", page, "assets", new ReleaseAssets(view), "project", view));
   }
 
   private static void sendAsset(RequestContext request, ProjectHandle project) throws IOException {

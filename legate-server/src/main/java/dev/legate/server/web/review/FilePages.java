@@ -3,10 +3,12 @@ package dev.legate.server.web.review;
 import static dev.legate.server.web.review.ReviewContext.PATH;
 import static dev.legate.server.web.review.ReviewContext.RULE;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Maps;
 import dev.legate.server.diff.TreeDiff;
+import dev.legate.server.http.Json;
 import dev.legate.server.http.RequestContext;
 import dev.legate.server.http.Routes;
 import dev.legate.server.merge.MergeChecker;
@@ -58,6 +60,10 @@ public final class FilePages {
   public void registerRoutes(Routes routes) {
     routes.get(PATH + "/files", RULE, ReviewContext.createHandler(store, this::showFiles));
     routes.get(PATH + "/file-diff", RULE, ReviewContext.createHandler(store, this::showFile));
+    routes.get(
+        PATH + "/thread-versions",
+        RULE,
+        ReviewContext.createHandler(store, this::listThreadVersions));
     routes.post(PATH + "/viewed", RULE, ReviewContext.createHandler(store, this::setViewed));
   }
 
@@ -86,6 +92,15 @@ public final class FilePages {
         request, context.snapshot().reader(), createSource(request, context, selection));
   }
 
+  private void listThreadVersions(RequestContext request, ReviewContext context) {
+    int revision = RevisionSelection.parse(context, Form.fromQuery(request)).to();
+    ObjectNode versions = Json.object();
+    threads
+        .loadThreadsByPath(context, revision)
+        .forEach((path, fileThreads) -> versions.put(path, ChangeTokens.hashThreads(fileThreads)));
+    request.respond(versions);
+  }
+
   private void setViewed(RequestContext request, ReviewContext context) throws IOException {
     Form form = Form.fromBody(request);
     RevisionSelection selection = RevisionSelection.parse(context, Form.fromQuery(request));
@@ -110,7 +125,7 @@ public final class FilePages {
         context.url() + "/files" + query,
         context.url() + "/file-diff" + query,
         new DiffOverlay(
-            threadsByPath.keySet(),
+            Maps.transformValues(threadsByPath, ChangeTokens::hashThreads),
             path ->
                 createAnnotations(
                     request,

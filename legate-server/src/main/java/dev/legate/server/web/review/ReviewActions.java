@@ -6,6 +6,7 @@ import dev.legate.core.proto.MergeMethod;
 import dev.legate.core.proto.MergeOptions;
 import dev.legate.core.proto.Review;
 import dev.legate.core.proto.ReviewEdit;
+import dev.legate.server.http.HttpError;
 import dev.legate.server.http.RequestContext;
 import dev.legate.server.http.Routes;
 import dev.legate.server.merge.MergeService;
@@ -60,10 +61,7 @@ public final class ReviewActions {
         "/update-branch",
         request ->
             merges.updateHead(
-                request.access(),
-                getNumber(request),
-                parseMergeOptions(request),
-                request.requestId()));
+                request.access(), getNumber(request), readOptions(request), request.requestId()));
     actions.post("/merge-stack", this::mergeStack);
     actions.post(
         "/auto-merge",
@@ -165,6 +163,16 @@ public final class ReviewActions {
   }
 
   private static MergeOptions parseMergeOptions(RequestContext request) {
+    MergeOptions options = readOptions(request);
+    if (options.getMethod() == MergeMethod.REBASE
+        && !(options.getCommitTitle() + options.getCommitMessage()).isBlank()) {
+      throw HttpError.invalid(
+          "a rebase keeps the message of each commit; choose another method, or clear the commit title and message");
+    }
+    return options;
+  }
+
+  private static MergeOptions readOptions(RequestContext request) {
     Form form = Form.fromBody(request);
     return MergeOptions.newBuilder()
         .setMethod(form.getChoice("merge_method", MERGE_METHODS))
