@@ -157,6 +157,9 @@ final class CommandHandlers {
     context.emit(
         Change.newBuilder()
             .setSetting(
-                SiteSetting.newBuilder().setKey(mutation.getKey()).setValue(mutation.getValue()).setLogicalTime(context.logicalTime())));
+                SiteSetting.newBuilder()
+                    .setKey(mutation.getKey())
+                    .setValue(mutation.getValue())
+                    .setLogicalTime(context.logicalTime())));
   }
 }

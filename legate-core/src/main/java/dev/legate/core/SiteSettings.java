@@ -1,10 +1,10 @@
 package dev.legate.core;
 
-import dev.legate.core.proto.Change;
 import com.google.common.base.Splitter;
 import com.google.protobuf.ByteString;
 import dev.legate.core.kv.Key;
 import dev.legate.core.kv.Table;
+import dev.legate.core.proto.Change;
 import dev.legate.core.proto.ProjectRecordOrBuilder;
 import dev.legate.core.proto.SiteSetting;
 import dev.legate.core.proto.SiteState;

@@ -15,11 +15,13 @@ import dev.legate.cluster.proto.Topology;
 import dev.legate.cluster.topology.PlacementPlanner;
 import dev.legate.cluster.topology.SiteTopology;
 import dev.legate.cluster.witness.DiskIdentities;
+import dev.legate.core.ProjectView;
 import dev.legate.storage.NodeStore;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.List;
 import java.util.concurrent.Semaphore;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /**
@@ -32,9 +34,11 @@ public final class BackupRestorer {
   /**
    * Restores the shards that belong on this node in a site made of the nodes in {@code settings}.
    *
+   * @param catalogCheck can refuse the backup before the large shards are read
    * @return the IDs of the restored shards
    */
-  public static List<Integer> restore(Backup backup, NodeSettings settings, NodeStore store)
+  public static List<Integer> restore(
+      Backup backup, NodeSettings settings, NodeStore store, Consumer<ProjectView> catalogCheck)
       throws IOException {
     checkArgument(
         backup.manifest().getSite().equals(settings.site()),
@@ -42,6 +46,7 @@ public final class BackupRestorer {
         settings.site());
     OfflineNode node = new OfflineNode(settings, store);
     importShard(backup, store, SiteCluster.METADATA_SHARD_ID);
+    catalogCheck.accept(node.readCatalog());
     Topology previous = node.readTopology();
     DiskIdentity identity = DiskIdentities.read(node.readCatalog());
     Topology topology = planTopology(backup, previous, settings);
@@ -78,11 +83,6 @@ public final class BackupRestorer {
           .createRestored(backup.manifest().getBackupId(), node.getAppliedPosition(shard.getId()));
     }
     return shardIds;
-  }
-
-  /** Returns whether the restored site had written to a witness before its backup. */
-  public static boolean wasWitnessed(NodeSettings settings, NodeStore store) throws IOException {
-    return DiskIdentities.read(new OfflineNode(settings, store).readCatalog()).getWitnessed();
   }
 
   private static void importShard(Backup backup, NodeStore store, int shardId) throws IOException {

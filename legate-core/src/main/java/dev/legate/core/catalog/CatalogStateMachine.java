@@ -8,8 +8,8 @@ import dev.legate.core.ProjectView;
 import dev.legate.core.RefusedException;
 import dev.legate.core.proto.CatalogChange;
 import dev.legate.core.proto.CatalogCommand;
-import dev.legate.core.proto.Project;
 import dev.legate.core.proto.CatalogCommand.KindCase;
+import dev.legate.core.proto.Project;
 import dev.legate.core.proto.Refusal.Code;
 import java.util.List;
 

@@ -1,8 +1,7 @@
 package dev.legate.core.catalog;
 
-import dev.legate.core.ProjectView;
-
 import dev.legate.core.ChangeContext;
+import dev.legate.core.ProjectView;
 import dev.legate.core.kv.Key;
 import dev.legate.core.kv.Tables;
 import dev.legate.core.proto.CatalogChange;
@@ -30,10 +29,10 @@ public final class ProvisionalCredentials {
   }
 
   public static List<CredentialId> listWithdrawn(ProjectView catalog) {
-return catalog.tables().list(ProvisionalView.WITHDRAWN, Key.EMPTY);
-}
+    return catalog.tables().list(ProvisionalView.WITHDRAWN, Key.EMPTY);
+  }
 
-public static void apply(ChangeContext context, ProvisionalChange change) {
+  public static void apply(ChangeContext context, ProvisionalChange change) {
     boolean present = !change.getRemoved();
     if (!present) {
       context.checkFromPrimary("the end of a provisional credential");

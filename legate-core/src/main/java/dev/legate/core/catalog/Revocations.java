@@ -1,7 +1,5 @@
 package dev.legate.core.catalog;
 
-import dev.legate.core.stream.Streams;
-
 import dev.legate.core.ChangeContext;
 import dev.legate.core.kv.Key;
 import dev.legate.core.proto.Account;
@@ -14,6 +12,7 @@ import dev.legate.core.proto.ProjectRecordOrBuilder;
 import dev.legate.core.proto.Revocation;
 import dev.legate.core.proto.SshKey;
 import dev.legate.core.proto.UpdateAccount;
+import dev.legate.core.stream.Streams;
 import java.util.Optional;
 
 /** Recognizes the catalog's changes that reduce access, and stores a row for each. */

@@ -1,7 +1,5 @@
 package dev.legate.core.rescue;
 
-import dev.legate.core.proto.ProvisionalCredential;
-
 import static java.util.stream.Collectors.joining;
 
 import com.google.common.base.Ascii;
@@ -11,6 +9,7 @@ import dev.legate.core.catalog.CatalogView;
 import dev.legate.core.proto.Account;
 import dev.legate.core.proto.CatalogChange;
 import dev.legate.core.proto.Membership;
+import dev.legate.core.proto.ProvisionalCredential;
 import dev.legate.core.proto.RescueNotice;
 import java.util.Optional;
 
@@ -49,18 +48,27 @@ final class CatalogEdits {
                       Ascii.toLowerCase(change.getGrant().getRole().name()),
                       getName(catalog, change.getGrant().getGranteeId()),
                       getName(catalog, change.getGrant().getProjectId())));
-      case FORMER_NAME -> Optional.of("release of the former name %s/%s".formatted(change.getFormerName().getOwnerLogin(), change.getFormerName().getName()));
-case RESCUE_NOTICE -> describeNotice(change);
+      case FORMER_NAME ->
+          Optional.of(
+              "release of the former name %s/%s"
+                  .formatted(
+                      change.getFormerName().getOwnerLogin(), change.getFormerName().getName()));
+      case RESCUE_NOTICE -> describeNotice(change);
       case ENTITY_NOT_SET -> Optional.of("a catalog change of an unknown kind");
     };
   }
 
   static Optional<String> describeCredential(CatalogView catalog, ProvisionalCredential issued) {
-CatalogChange.Builder change = CatalogChange.newBuilder();
-return describeEdit(catalog, (issued.hasToken() ? change.setToken(issued.getToken()) : change.setSshKey(issued.getSshKey())).build());
-}
+    CatalogChange.Builder change = CatalogChange.newBuilder();
+    return describeEdit(
+        catalog,
+        (issued.hasToken()
+                ? change.setToken(issued.getToken())
+                : change.setSshKey(issued.getSshKey()))
+            .build());
+  }
 
-private static String describeMembership(CatalogView catalog, Membership member) {
+  private static String describeMembership(CatalogView catalog, Membership member) {
     return "%s as %s of %s"
         .formatted(
             getName(catalog, member.getUserId()),

@@ -1,10 +1,9 @@
 package dev.legate.core.rescue;
 
-import dev.legate.core.proto.CredentialId;
-
 import dev.legate.core.catalog.CatalogView;
 import dev.legate.core.proto.Account;
 import dev.legate.core.proto.CatalogChange;
+import dev.legate.core.proto.CredentialId;
 import dev.legate.core.proto.Grant;
 import dev.legate.core.proto.LostRevocation;
 import dev.legate.core.proto.LostRevocation.Kind;
@@ -74,10 +73,12 @@ final class LostRevocations {
   }
 
   LostRevocation describeWithdrawal(CredentialId id) {
-return create(Kind.WITHDRAWAL, CatalogChange.getDefaultInstance(), id.getUserId()).setWithdrawn(id).build();
-}
+    return create(Kind.WITHDRAWAL, CatalogChange.getDefaultInstance(), id.getUserId())
+        .setWithdrawn(id)
+        .build();
+  }
 
-/** Lists what the stored {@code row} of {@code subjectId} stands for, without its record. */
+  /** Lists what the stored {@code row} of {@code subjectId} stands for, without its record. */
   List<LostRevocation> listForRow(long subjectId, Revocation row) {
     return describeRow(subjectId, row).map(LostRevocation.Builder::build).toList();
   }

@@ -1,16 +1,13 @@
 package dev.legate.core.rescue;
 
-import dev.legate.core.proto.BranchAlias;
-
-import dev.legate.core.alias.AliasView;
-import dev.legate.core.proto.ProvisionalChange;
-
 import static java.util.stream.Collectors.toSet;
 
 import dev.legate.core.ProjectView;
 import dev.legate.core.RefusedException;
 import dev.legate.core.SiteSettings;
+import dev.legate.core.alias.AliasView;
 import dev.legate.core.catalog.CatalogView;
+import dev.legate.core.proto.BranchAlias;
 import dev.legate.core.proto.CatalogChange;
 import dev.legate.core.proto.Change;
 import dev.legate.core.proto.DraftChange;
@@ -22,6 +19,7 @@ import dev.legate.core.proto.Project;
 import dev.legate.core.proto.ProjectRecord;
 import dev.legate.core.proto.ProtectionChange;
 import dev.legate.core.proto.ProtectionRule;
+import dev.legate.core.proto.ProvisionalChange;
 import dev.legate.core.proto.RefChange;
 import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.proto.ReviewChange;
@@ -107,14 +105,14 @@ final class OrphanConverter {
       case PROTECTION -> convertProtection(record, change.getProtection(), parts);
       case CATALOG -> convertCatalog(record, change.getCatalog(), parts);
       case PROVISIONAL_CREDENTIAL -> convertCredential(change.getProvisionalCredential(), parts);
-case LFS_LOCK ->
+      case LFS_LOCK ->
           work.addUnappliedEdits(
               (change.getLfsLock().getReleased() ? "release of the LFS lock on " : "LFS lock on ")
                   + change.getLfsLock().getPath());
       case SITE -> convertSite(change.getSite(), work);
       // An alias goes with the creation of its branch, and ends with the deletion.
-case ALIAS -> {}
-// The primary's history has its own owners and numbers.
+      case ALIAS -> {}
+      // The primary's history has its own owners and numbers.
       case LEASE, LEASE_RECALLED, PIN, DELEGATION, NUMBERS -> {}
       // Orphans visits the embedded record, and the other changes of a rescue stand for themselves.
       case EARLY_RECORD, RESCUE_MARKER -> {}
@@ -129,10 +127,10 @@ case ALIAS -> {}
   private void convertRef(RefChange change, Orphan.Builder work) {
     if (change.getNewId().isEmpty() || hasObject.test(change.getNewId())) {
       work.addRefChanges(change);
-AliasView.findByStoredRef(copy, change.getName())
-.filter(alias -> alias.getFirstVersion() == change.getVersion())
-.filter(alias -> alias.getState() != BranchAlias.State.DELETED)
-.ifPresent(work::addAliases);
+      AliasView.findByStoredRef(copy, change.getName())
+          .filter(alias -> alias.getFirstVersion() == change.getVersion())
+          .filter(alias -> alias.getState() != BranchAlias.State.DELETED)
+          .ifPresent(work::addAliases);
     } else if (copy.refs().getObjectId(change.getName()).equals(change.getNewId())) {
       work.addUnappliedEdits(
           "update of %s to the missing commit %s".formatted(change.getName(), change.getNewId()));
@@ -246,16 +244,21 @@ AliasView.findByStoredRef(copy, change.getName())
   }
 
   /** The primary's removal of a row comes with the catalog change that makes it final. */
-private void convertCredential(ProvisionalChange change, Parts parts) {
-if (change.getRemoved()) { return; }
-if (change.hasWithdrawn()) {
-parts.restrictions().addRevocations(new LostRevocations(catalog).describeWithdrawal(change.getWithdrawn()));
-} else {
-CatalogEdits.describeCredential(catalog, change.getIssued()).ifPresent(parts.work()::addUnappliedEdits);
-}
-}
+  private void convertCredential(ProvisionalChange change, Parts parts) {
+    if (change.getRemoved()) {
+      return;
+    }
+    if (change.hasWithdrawn()) {
+      parts
+          .restrictions()
+          .addRevocations(new LostRevocations(catalog).describeWithdrawal(change.getWithdrawn()));
+    } else {
+      CatalogEdits.describeCredential(catalog, change.getIssued())
+          .ifPresent(parts.work()::addUnappliedEdits);
+    }
+  }
 
-OrphanSetting describeSetting(SiteSetting setting) {
+  OrphanSetting describeSetting(SiteSetting setting) {
     return OrphanSetting.newBuilder()
         .setSetting(setting)
         .setEntityCreatedAtMillis(

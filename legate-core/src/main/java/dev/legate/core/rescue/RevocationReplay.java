@@ -47,7 +47,7 @@ final class RevocationReplay {
       case REMOVAL -> removeEntity(entity);
       case UNKNOWN_CREDENTIAL -> removeMissingCredentials(lost);
       case WITHDRAWAL -> removeCredential(lost.getWithdrawn());
-case SUSPENSION -> updateUser(newUpdate(entity.getAccount()).setSuspended(true));
+      case SUSPENSION -> updateUser(newUpdate(entity.getAccount()).setSuspended(true));
       case DEMOTION -> updateUser(newUpdate(entity.getAccount()).setSiteAdmin(false));
       case MEMBER_ROLE -> reduceMemberRole(entity.getAccount());
       case MEMBERSHIP -> reduceMembership(lost);
@@ -74,11 +74,15 @@ case SUSPENSION -> updateUser(newUpdate(entity.getAccount()).setSuspended(true))
   }
 
   private void removeCredential(CredentialId id) {
-catalog.listTokens(id.getUserId()).stream().filter(token -> token.getId() == id.getId()).forEach(this::deleteToken);
-catalog.listSshKeys(id.getUserId()).stream().filter(key -> key.getId() == id.getId()).forEach(this::deleteKey);
-}
+    catalog.listTokens(id.getUserId()).stream()
+        .filter(token -> token.getId() == id.getId())
+        .forEach(this::deleteToken);
+    catalog.listSshKeys(id.getUserId()).stream()
+        .filter(key -> key.getId() == id.getId())
+        .forEach(this::deleteKey);
+  }
 
-/** A credential from after the revocation cannot be the revoked one. */
+  /** A credential from after the revocation cannot be the revoked one. */
   private void removeMissingCredentials(LostRevocation lost) {
     BiPredicate<Long, Long> isRevoked =
         (id, createdAtMillis) ->

@@ -1,14 +1,11 @@
 package dev.legate.core.review;
 
-import dev.legate.core.proto.Orphan;
-import dev.legate.core.proto.OrphanReviewChange;
-import java.util.stream.Stream;
-
 import dev.legate.core.CommandContext;
 import dev.legate.core.proto.Comment;
 import dev.legate.core.proto.CommentAnchor;
-import dev.legate.core.proto.LatestVote;
+import dev.legate.core.proto.Orphan;
 import dev.legate.core.proto.OrphanReview;
+import dev.legate.core.proto.OrphanReviewChange;
 import dev.legate.core.proto.Review;
 import dev.legate.core.proto.ReviewChange;
 import dev.legate.core.proto.Revision;
@@ -17,6 +14,7 @@ import dev.legate.core.proto.Vote;
 import dev.legate.core.rescue.RescueContext;
 import dev.legate.core.rescue.RescueMarkers;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /** Keeps an orphan's comments on one review. */
 final class CommentRescue {
@@ -27,7 +25,8 @@ final class CommentRescue {
   private final OrphanReview lateReview;
 
   CommentRescue(RescueContext rescue, Review review, OrphanReview lateReview) {
-    this.orphan = rescue.orphan(); this.context = rescue.context();
+    this.orphan = rescue.orphan();
+    this.context = rescue.context();
     this.view = new ReviewView(context.view());
     this.review = review;
     this.lateReview = lateReview;
@@ -53,9 +52,16 @@ final class CommentRescue {
     Comment comment = adaptComment(late, id).build();
     emitComment(comment.toBuilder());
     if (comment.getVerdict() == Verdict.REQUEST_CHANGES && hasLegacyVote(late.getId())) {
-ReviewRegisters.addVeto(context, review.getNumber(), Vote.newBuilder()
-.setUser(comment.getAuthor()).setVerdict(comment.getVerdict()).setRevision(comment.getRevision()).setSummaryId(id).build());
-}
+      ReviewRegisters.addVeto(
+          context,
+          review.getNumber(),
+          Vote.newBuilder()
+              .setUser(comment.getAuthor())
+              .setVerdict(comment.getVerdict())
+              .setRevision(comment.getRevision())
+              .setSummaryId(id)
+              .build());
+    }
   }
 
   /** Adds {@code body} as a new general comment of the orphan's author. */
@@ -170,7 +176,10 @@ ReviewRegisters.addVeto(context, review.getNumber(), Vote.newBuilder()
   private boolean hasLegacyVote(long summaryId) {
     return orphan.getReviewChangesList().stream()
         .map(OrphanReviewChange::getChange)
-        .flatMap(change -> Stream.concat(Stream.of(change.getLatestVote().getQueued()), change.getUpdate().getReview().getVotesList().stream()))
+        .flatMap(change ->
+            Stream.concat(
+                Stream.of(change.getLatestVote().getQueued()),
+                change.getUpdate().getReview().getVotesList().stream()))
         .anyMatch(vote -> vote.getSummaryId() == summaryId && !vote.hasRevisionCreated());
   }
 }

@@ -1,23 +1,22 @@
 package dev.legate.core.review;
 
+import com.google.common.collect.Sets;
+import com.google.common.hash.Hashing;
 import dev.legate.core.CommandContext;
-import java.util.Optional;
 import dev.legate.core.proto.OrphanReview;
 import dev.legate.core.proto.RegisterValue;
 import dev.legate.core.proto.RegisterWrite;
-import dev.legate.core.rescue.RescueContext;
-import dev.legate.core.rescue.RescueMarkers;
 import dev.legate.core.proto.Review;
 import dev.legate.core.proto.ReviewChange;
 import dev.legate.core.proto.ReviewEvent;
+import dev.legate.core.proto.ReviewEvent.Kind;
 import dev.legate.core.proto.ReviewerState;
 import dev.legate.core.proto.Verdict;
 import dev.legate.core.proto.Vote;
 import dev.legate.core.proto.WriteStamp;
-
-import com.google.common.collect.Sets;
-import com.google.common.hash.Hashing;
-import dev.legate.core.proto.ReviewEvent.Kind;
+import dev.legate.core.rescue.RescueContext;
+import dev.legate.core.rescue.RescueMarkers;
+import java.util.Optional;
 import java.util.Set;
 
 /**
@@ -58,8 +57,7 @@ final class RegisterRescue {
             .formatted(review.getNumber(), Hashing.sha256().hashBytes(value.toByteArray()));
     if (!(belongsToVote || rescue.isWritePermitted())
         || RescueMarkers.contains(context.view(), markerId)
-        || RegisterRows.listValues(context.view().tables(), review.getNumber())
-            .contains(value)) {
+        || RegisterRows.listValues(context.view().tables(), review.getNumber()).contains(value)) {
       return;
     }
     RegisterWrite.Builder write = late.toBuilder();
@@ -96,8 +94,9 @@ final class RegisterRescue {
     String summaryMarkerId = RescuedReviews.formatMarkerId("comment", late.getSummaryId(), stamp);
     return RescuedReviews.findRevision(view, review, lateReview, late.getRevision())
         .map(number -> view.getRevision(review, number))
-        .or(() -> Optional.of(review.getCurrentRevision())
-            .filter(_ -> late.getVerdict() == Verdict.REQUEST_CHANGES))
+        .or(() ->
+            Optional.of(review.getCurrentRevision())
+                .filter(_ -> late.getVerdict() == Verdict.REQUEST_CHANGES))
         .map(revision ->
             late.toBuilder()
                 .setRevision(revision.getNumber())

@@ -2,7 +2,6 @@ package dev.legate.core.review;
 
 import static java.util.stream.Collectors.toSet;
 
-import com.google.common.base.Ascii;
 import com.google.common.collect.Sets;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.legate.core.CommandContext;
@@ -182,7 +181,8 @@ final class ReviewUpdateRescue {
                       .clearClosedByDeletion()
                       .setMergeCommitId(late.getMergeCommitId())
                       .setMergedOntoId(late.getMergedOntoId())
-                      .setMergedBaseId(late.getMergedBaseId()).setMergedPostdatedCommit(late.getMergedPostdatedCommit()));
+                      .setMergedBaseId(late.getMergedBaseId())
+                      .setMergedPostdatedCommit(late.getMergedPostdatedCommit()));
       case SOURCE_DELETED -> isSourceDeletionKept(current);
       case BRANCH_RENAMED -> runIf(refsReplayed, () -> renameBranch(next, event.getDetail()));
       case LABEL_ADDED, LABEL_REMOVED -> runIf(true, () -> copyLabel(next, event.getDetail()));
@@ -190,13 +190,8 @@ final class ReviewUpdateRescue {
           runIf(true, () -> copyReviewer(next, event.getDetail()));
       case AUTO_MERGE_CANCELED -> runIf(true, () -> next.setMergeEpoch(next.getMergeEpoch() + 1));
       // From format 6 on, the dismissal itself is the write of a register.
-case VOTE_DISMISSED -> event.getDismissedSummaryId() != 0;
-case AUTO_MERGE_ENABLED,
-          REVISION_PURGED,
-          RESCUED,
-          STATUS_MISSED,
-          UNRECOGNIZED ->
-          false;
+      case VOTE_DISMISSED -> event.getDismissedSummaryId() != 0;
+      case AUTO_MERGE_ENABLED, REVISION_PURGED, RESCUED, STATUS_MISSED, UNRECOGNIZED -> false;
     };
   }
 
@@ -222,11 +217,16 @@ case AUTO_MERGE_ENABLED,
   }
 
   /**
- * The orphan's history can have other branches, versions of the target and reviews, so the
- * primary publishes the revision's facts again.
- */
+   * The orphan's history can have other branches, versions of the target and reviews, so the
+   * primary publishes the revision's facts again.
+   */
   private Revision adaptRevision(int number) {
-    Revision.Builder revision = late.getCurrentRevision().toBuilder().setNumber(number).clearFacts().clearTarget().clearSource();
+    Revision.Builder revision =
+        late.getCurrentRevision().toBuilder()
+            .setNumber(number)
+            .clearFacts()
+            .clearTarget()
+            .clearSource();
     if (context
         .view()
         .refs()
@@ -371,7 +371,8 @@ case AUTO_MERGE_ENABLED,
         .clearClosedByDeletion()
         .clearMergeCommitId()
         .clearMergedOntoId()
-        .clearMergedBaseId().clearMergedPostdatedCommit();
+        .clearMergedBaseId()
+        .clearMergedPostdatedCommit();
   }
 
   private static boolean runIf(boolean condition, Runnable action) {

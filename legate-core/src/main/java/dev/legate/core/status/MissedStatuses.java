@@ -1,6 +1,5 @@
 package dev.legate.core.status;
 
-import dev.legate.core.stream.Streams;
 import com.google.common.collect.Iterables;
 import dev.legate.core.ChangeContext;
 import dev.legate.core.CommandContext;
@@ -18,6 +17,7 @@ import dev.legate.core.review.ReviewEvents;
 import dev.legate.core.review.ReviewView;
 import dev.legate.core.review.Reviews;
 import dev.legate.core.stream.LogView;
+import dev.legate.core.stream.Streams;
 import dev.legate.core.stream.VersionVectors;
 import java.util.List;
 import java.util.Set;

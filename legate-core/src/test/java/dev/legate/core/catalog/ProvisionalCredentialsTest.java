@@ -1,6 +1,5 @@
 package dev.legate.core.catalog;
 
-import dev.legate.core.rescue.TestRescues;
 import static dev.legate.core.ProjectView.CATALOG_ID;
 import static dev.legate.core.RefusedException.requireAccepted;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -22,6 +21,7 @@ import dev.legate.core.proto.Command;
 import dev.legate.core.proto.JoinSites;
 import dev.legate.core.proto.SshKey;
 import dev.legate.core.proto.UpdateAccount;
+import dev.legate.core.rescue.TestRescues;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -75,19 +75,21 @@ class ProvisionalCredentialsTest {
   }
 
   @Test
-void rescueRepeatsAWithdrawalAndIssuesNothing() {
-long tokenId = createToken(bangalore, issuerId, "withdrawn");
-bangalore.deliverTo(frankfurt);
-deleteToken(bangalore, tokenId);
-createToken(bangalore, issuerId, "orphaned");
+  void rescueRepeatsAWithdrawalAndIssuesNothing() {
+    long tokenId = createToken(bangalore, issuerId, "withdrawn");
+    bangalore.deliverTo(frankfurt);
+    deleteToken(bangalore, tokenId);
+    createToken(bangalore, issuerId, "orphaned");
 
-frankfurt.apply(TestRescues.buildRescue(bangalore.view(), frankfurt.view()));
+    frankfurt.apply(TestRescues.buildRescue(bangalore.view(), frankfurt.view()));
 
-assertThat(frankfurt.catalog().listTokens(userId)).map(AccessToken::getHash).containsExactly("issuer");
-}
+    assertThat(frankfurt.catalog().listTokens(userId))
+        .map(AccessToken::getHash)
+        .containsExactly("issuer");
+  }
 
-@Test
-void suspendedUsersTokenIsNotAdopted() {
+  @Test
+  void suspendedUsersTokenIsNotAdopted() {
     createToken(bangalore, issuerId, "new");
     UpdateAccount.Builder suspension = UpdateAccount.newBuilder().setId(userId).setSuspended(true);
     execute(frankfurt, 0, it -> it.setUpdateAccount(suspension));

@@ -1,7 +1,5 @@
 package dev.legate.core.rescue;
 
-import dev.legate.core.proto.Command;
-import dev.legate.core.alias.ClaimPlan;
 import static dev.legate.core.TestSite.formatId;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
@@ -9,6 +7,7 @@ import static org.assertj.core.api.Assertions.tuple;
 import dev.legate.core.ShardView;
 import dev.legate.core.TestSite;
 import dev.legate.core.TwoSiteFixture;
+import dev.legate.core.alias.ClaimPlan;
 import dev.legate.core.proto.ApplyEarly;
 import dev.legate.core.proto.Command;
 import dev.legate.core.proto.Comment;
@@ -37,21 +36,23 @@ class RefRescueTest extends TwoSiteFixture {
   }
 
   @Test
-void primaryContinuesTheClaimOfAProvisionalBranch() {
-Command.Builder push = bangalore.buildPush("topic", 2);
-push.getPushBuilder().setAllowsProvisional(true);
-bangalore.accept(push);
-sealBangalore();
+  void primaryContinuesTheClaimOfAProvisionalBranch() {
+    Command.Builder push = bangalore.buildPush("topic", 2);
+    push.getPushBuilder().setAllowsProvisional(true);
+    bangalore.accept(push);
+    sealBangalore();
 
-TestRescues.rescueSite(bangalore, frankfurt);
-ClaimPlan.create(frankfurt.view()).ready().forEach(alias -> frankfurt.accept(ClaimPlan.toClaim(alias, /* abandon= */ false)));
+    TestRescues.rescueSite(bangalore, frankfurt);
+    ClaimPlan.create(frankfurt.view())
+        .ready()
+        .forEach(alias -> frankfurt.accept(ClaimPlan.toClaim(alias, /* abandon= */ false)));
 
-assertThat(getObjectId("refs/heads/topic")).isEqualTo(formatId(2));
-assertThat(getObjectId("refs/heads/bangalore/topic")).isEmpty();
-}
+    assertThat(getObjectId("refs/heads/topic")).isEqualTo(formatId(2));
+    assertThat(getObjectId("refs/heads/bangalore/topic")).isEmpty();
+  }
 
-@Test
-void savesUpdatesOfABranchThatChangedAndChangedBack() {
+  @Test
+  void savesUpdatesOfABranchThatChangedAndChangedBack() {
     bangalore.accept(bangalore.buildPush("bangalore/a", 2));
     bangalore.deliverTo(frankfurt);
     bangalore.accept(bangalore.buildPush("bangalore/a", 3));

@@ -101,8 +101,7 @@ class MissedStatusesTest extends TwoSiteFixture {
         Command.newBuilder()
             .setInstallSnapshot(
                 ProjectSnapshots.readChunk(
-                        frankfurt.view(), frankfurt.view().log().getApplied(), null, 1 << 20)
-                    ));
+                    frankfurt.view(), frankfurt.view().log().getApplied(), null, 1 << 20)));
     bangalore.deliverTo(frankfurt);
 
     assertThat(listFlags(frankfurt, number)).containsExactly("ci");

@@ -350,7 +350,13 @@ public final class Links {
         HeartbeatReply.newBuilder()
             .setReport(site.getReport(caller.site()))
             .setReady(cluster.isReady() && scheduler.isRunning())
-            .addAllDisconnectedSites(list().stream().map(PeerLink::getState).filter(state -> !state.connected()).map(PeerState::site).toList()).addAllRemovedNodes(cluster.listRemovedNodes())
+            .addAllDisconnectedSites(
+                list().stream()
+                    .map(PeerLink::getState)
+                    .filter(state -> !state.connected())
+                    .map(PeerState::site)
+                    .toList())
+            .addAllRemovedNodes(cluster.listRemovedNodes())
             .addAllMemberNodes(Lists.transform(cluster.listNodes(), NodeAddress::name));
     // Other replicas send no records, so they take no share of the credit.
     if (site.topology().getNextHop(caller.site()).equals(caller.site())) {

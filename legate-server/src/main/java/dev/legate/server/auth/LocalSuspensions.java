@@ -6,6 +6,7 @@ import com.google.protobuf.BoolValue;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Int64Value;
 import dev.legate.core.OutcomeUnknownException;
+import dev.legate.core.ProjectView;
 import dev.legate.core.RefusedException;
 import dev.legate.core.SiteSettings;
 import dev.legate.core.proto.Account;
@@ -62,6 +63,15 @@ public final class LocalSuspensions {
 
   static boolean isSuspended(SiteSettings settings, long userId) {
     return settings.find(KEY_PREFIX + userId).isPresent();
+  }
+
+  /** Returns the logins that format 3 had suspended, which kept no record of a suspension's end. */
+  public static List<String> listLegacyLogins(ProjectView catalog) {
+    SiteSettings settings = new SiteSettings(catalog);
+    return catalog.local().list(KEY_PREFIX).entrySet().stream()
+        .filter(entry -> settings.findRow(catalog.site(), entry.getKey()).isEmpty())
+        .map(entry -> entry.getValue().toStringUtf8())
+        .toList();
   }
 
   public List<String> listLogins(Principal caller) {

@@ -225,7 +225,8 @@ public final class FetchService {
   private FetchAdvertiser newAdvertiser(
       ProjectAccess access, ProjectHandle project, OutputStream output) throws IOException {
     return new FetchAdvertiser(
-project, missingRevisions,
+        project,
+        missingRevisions,
         AliasedListings.forFetch(listings.get(project), access.getAliases(project.view())),
         access.project().getDefaultBranch(),
         output);

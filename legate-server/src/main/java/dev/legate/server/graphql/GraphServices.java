@@ -1,6 +1,7 @@
 package dev.legate.server.graphql;
 
 import dev.legate.cluster.SiteCluster;
+import dev.legate.federation.Federation;
 import dev.legate.server.auth.Authorizer;
 import dev.legate.server.auth.Catalog;
 import dev.legate.server.catalog.OrganizationService;
@@ -13,6 +14,7 @@ import dev.legate.server.search.ReviewSearch;
 /** The services on which queries and mutations run. */
 public record GraphServices(
     SiteCluster cluster,
+    Federation federation,
     Catalog catalog,
     Authorizer authorizer,
     OrganizationService organizations,

@@ -126,6 +126,7 @@ public final class ReviewModule implements AutoCloseable {
     graphServices =
         new GraphServices(
             cluster,
+            federation,
             catalog.catalog(),
             catalog.authorizer(),
             catalog.organizations(),

@@ -6,11 +6,13 @@ import static java.util.Objects.requireNonNullElse;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.legate.federation.FederationNode;
+import dev.legate.server.auth.Catalog;
 import dev.legate.server.http.AccessRule;
 import dev.legate.server.http.HttpError;
 import dev.legate.server.http.Json;
 import dev.legate.server.http.RequestContext;
 import dev.legate.server.http.Routes;
+import dev.legate.server.webhook.HookStore;
 import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
@@ -25,9 +27,11 @@ final class FailoverRoutes {
   private record PromoteBody(@Nullable List<String> lost) {}
 
   private final FederationNode federation;
+  private final Catalog catalog;
   private final SiteRoutes sites;
 
-  FailoverRoutes(FederationNode federation, SiteRoutes sites) {
+  FailoverRoutes(FederationNode federation, Catalog catalog, SiteRoutes sites) {
+    this.catalog = catalog;
     this.federation = federation;
     this.sites = sites;
   }
@@ -62,6 +66,7 @@ final class FailoverRoutes {
       contacts
           .addObject()
           .put("site", site)
+          .putPOJO("webhooks", HookStore.describeHooksOf(catalog.settings(), site))
           .put(
               "lastContact",
               federation.promotions().findLastContact(site).map(Instant::toString).orElse(null));

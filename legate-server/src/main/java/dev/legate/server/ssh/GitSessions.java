@@ -162,7 +162,11 @@ final class GitSessions {
     if (head != null) {
       var relay = new RelayStreams(stream, idleTimeout);
       // The replica has already told the client about a move.
-      serve(head.getSession(), relay.openInput(), relay.openOutput(), OutputStream.nullOutputStream());
+      serve(
+          head.getSession(),
+          relay.openInput(),
+          relay.openOutput(),
+          OutputStream.nullOutputStream());
     }
   }
 

@@ -1,10 +1,10 @@
 package dev.legate.server.webhook;
 
-import dev.legate.core.stream.Streams;
 import dev.legate.core.proto.ProjectRecord;
 import dev.legate.core.proto.RefHistoryEntry;
 import dev.legate.core.proto.VersionVector;
 import dev.legate.core.proto.WriteStamp;
+import dev.legate.core.stream.Streams;
 import dev.legate.core.stream.VersionVectors;
 
 /**
@@ -26,7 +26,7 @@ record RecordId(String origin, long sequence, long timeMillis) {
 
   /** Returns the key of the record's stream in version vectors. */
   String getStream() {
-return Streams.getName(origin, sequence);
+    return Streams.getName(origin, sequence);
   }
 
   boolean isCoveredBy(VersionVector vector) {

@@ -157,7 +157,7 @@ final class SimulatedClaims {
     for (BranchAlias alias : listCreatedAliases(installation)) {
       SimulatedSite site = installation.getSite(alias.getSite());
       // KeptWrites checks the branches of a discarded history, whose names can be taken.
-if (installation.hasFailedOver() || installation.isRetired(site)) {
+      if (installation.hasFailedOver() || installation.isRetired(site)) {
         continue;
       }
       findTip(site.view().refs(), alias.getStoredRef(), alias.getFirstVersion())

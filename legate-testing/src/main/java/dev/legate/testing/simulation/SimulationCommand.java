@@ -61,11 +61,13 @@ public final class SimulationCommand {
               description = "Search provisional branches and their claims instead.")
           boolean provisional) {
     int stateCount =
-failovers ? ModelSearch.searchFailovers(siteCount, operationCount) : provisional
-            ? ModelSearch.searchWithProvisionalBranches(siteCount, operationCount)
-            : merge
-                ? ModelSearch.searchWithReview(siteCount, operationCount)
-                : ModelSearch.search(siteCount, operationCount);
+        failovers
+            ? ModelSearch.searchFailovers(siteCount, operationCount)
+            : provisional
+                ? ModelSearch.searchWithProvisionalBranches(siteCount, operationCount)
+                : merge
+                    ? ModelSearch.searchWithReview(siteCount, operationCount)
+                    : ModelSearch.search(siteCount, operationCount);
     System.out.printf("%d states, no violation%n", stateCount);
   }
 }
