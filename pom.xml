@@ -27,6 +27,10 @@
     <maven.compiler.release>25</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <argLine>--enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow -Xmx2g</argLine>
+    <!-- scripts/test narrows this, to run the modules' tests concurrently. -->
+    <testPackage>dev/legate</testPackage>
+    <!-- scripts/test changes this, to run the linters beside the tests. -->
+    <buildDirectory>target</buildDirectory>
 
     <commonmark.version>0.33.0</commonmark.version>
     <grpc.version>1.85.1</grpc.version>
@@ -279,6 +283,7 @@
   </dependencies>
 
   <build>
+    <directory>${buildDirectory}</directory>
     <pluginManagement>
       <plugins>
         <plugin>
@@ -315,9 +320,12 @@
         </plugin>
         <plugin>
           <artifactId>maven-surefire-plugin</artifactId>
-          <version>3.5.4</version>
+          <version>3.5.6</version>
           <configuration>
             <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
+            <includes>
+              <include>${testPackage}/**/*Test.java</include>
+            </includes>
             <properties>
               <configurationParameters>
                 jqwik.database=
@@ -354,7 +362,7 @@
         </property>
       </activation>
       <properties>
-        <errorprone.options>-XepDisableWarningsInGeneratedCode -XepExcludedPaths:.*/target/generated-.*</errorprone.options>
+        <errorprone.options>-XepDisableWarningsInGeneratedCode -XepExcludedPaths:.*/${buildDirectory}/generated-.*</errorprone.options>
       </properties>
       <build>
         <plugins>

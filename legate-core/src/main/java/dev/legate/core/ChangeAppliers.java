@@ -1,6 +1,8 @@
 package dev.legate.core;
 
+import dev.legate.core.alias.AliasRows;
 import dev.legate.core.catalog.CatalogStateMachine;
+import dev.legate.core.catalog.ProvisionalCredentials;
 import dev.legate.core.kv.Key;
 import dev.legate.core.lease.Delegations;
 import dev.legate.core.lease.LeaseRows;
@@ -21,6 +23,7 @@ public final class ChangeAppliers {
   public static void apply(ChangeContext context, Change change) {
     switch (change.getKindCase()) {
       case REF -> Refs.apply(context, change.getRef());
+      case ALIAS -> AliasRows.apply(context, change.getAlias());
       case LEASE -> LeaseRows.apply(context, change.getLease());
       case LEASE_RECALLED -> context.checkFromPrimary("a recall");
       case DELEGATION -> Delegations.apply(context, change.getDelegation());
@@ -33,6 +36,8 @@ public final class ChangeAppliers {
         context.checkFromPrimary("a catalog change");
         CatalogStateMachine.apply(context, change.getCatalog());
       }
+      case PROVISIONAL_CREDENTIAL ->
+          ProvisionalCredentials.apply(context, change.getProvisionalCredential());
       case LFS_OBJECT ->
           context
               .tables()

@@ -30,6 +30,8 @@ import dev.legate.core.review.ReviewLoans;
 import dev.legate.core.site.Membership;
 import dev.legate.core.site.Promotions;
 import dev.legate.core.site.Rejoins;
+import dev.legate.core.status.MissedStatuses;
+import dev.legate.core.stream.ArrivalStamp;
 import dev.legate.core.stream.Divergence;
 import dev.legate.core.stream.LogRetention;
 import dev.legate.core.stream.LogView;
@@ -192,7 +194,7 @@ public final class ShardStateMachine {
         newResponse(command, Math.max(command.getTimeMillis(), record.getTimeMillis()));
 
     List<LoggedRecord> records = new ArrayList<>();
-    records.add(receiver.apply(command.getObjects(), command.getArrivalMillis()));
+    records.add(receiver.apply(command.getObjects(), ArrivalStamp.of(command)));
     if (receiver.needsResponse()) {
       records.addAll(runHandler(tables, response.build(), receiver::respond).records());
     }
@@ -223,7 +225,12 @@ public final class ShardStateMachine {
     return accept(records, batch.hasObjects() && !records.isEmpty());
   }
 
-  /** A snapshot can contain a close request, whose record this site will never receive. */
+  /** A snapshot can contain a close request or a merge, whose record this site will never apply. */
+  private static void answerSnapshot(CommandContext context) {
+    MissedStatuses.flagDeferredMerges(context.tables(), context);
+    Membership.confirmClosed(context);
+  }
+
   private Outcome installSnapshot(WriteBuffer buffer, Command command) {
     ProjectSnapshots.install(buffer, site, command);
     MutableTables tables = new MutableTables(buffer, command.getProjectId());
@@ -231,7 +238,9 @@ public final class ShardStateMachine {
         command.getInstallSnapshot().getLast() && new ProjectView(tables, site).isAdmitted();
     Command response = newResponse(command, command.getTimeMillis()).build();
     return accept(
-        mayRespond ? runHandler(tables, response, Membership::confirmClosed).records() : List.of(),
+        mayRespond
+            ? runHandler(tables, response, ShardStateMachine::answerSnapshot).records()
+            : List.of(),
         command.hasObjects());
   }
 

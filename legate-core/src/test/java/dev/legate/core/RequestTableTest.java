@@ -92,23 +92,21 @@ class RequestTableTest extends TwoSiteFixture {
   }
 
   @Test
-  void completedRequestStopsTheReversibleStepOfAPausedAttempt() {
+  void completedRequestStopsTheStepOfAPausedAttempt() {
     frankfurt.accept(frankfurt.buildPush("trunk", 2));
     Command.Builder completion = Command.newBuilder().setRequestId(KEY);
     completion.getRequestStepBuilder().setCloseAsComplete(true);
     frankfurt.accept(completion);
 
     frankfurt.accept(
-        Command.newBuilder()
-            .setRequestId(RepeatableIds.deriveReversibleStepId(KEY, "paused"))
-            .setProtectDefaultBranch("trunk"));
+        Command.newBuilder().setRequestId(KEY + "/paused").setProtectDefaultBranch("trunk"));
 
     assertThat(frankfurt.view().isProtected("refs/heads/trunk")).isFalse();
   }
 
   @Test
-  void listsTheUnansweredAttemptOfAReversibleStep() {
-    String stepId = RepeatableIds.deriveReversibleStepId(KEY, "paused");
+  void listsTheUnansweredAttemptOfAStep() {
+    String stepId = KEY + "/paused";
     bangalore.accept(buildBegin(Command.newBuilder().setRequestId(stepId), "first"));
 
     assertThat(bangalore.view().requests().listUnanswered(KEY)).hasSize(1);
@@ -233,25 +231,34 @@ class RequestTableTest extends TwoSiteFixture {
   }
 
   @Test
-  @ExpectedFailure(journal = "bugs/push-copies.md", message = "the second creation")
-  void acknowledgesOnlyOneOfTwoEqualCreations() {
+  void acknowledgesTwoEqualCreationsAndAppliesOne() {
     frankfurt.accept(buildCopy(0, 0));
+    long position = frankfurt.view().log().state().getPosition();
 
-    assertThat(frankfurt.accept(buildCopy(0, 0)).getUnconfirmedCopy())
-        .as("the outcome of the second creation is unknown")
-        .isTrue();
+    assertThat(frankfurt.accept(buildCopy(0, 0)).getUnconfirmedCopy()).isFalse();
+    assertThat(frankfurt.view().log().state().getPosition()).isEqualTo(position);
   }
 
   @Test
-  @ExpectedFailure(journal = "bugs/push-copies.md", message = "the deleted branch")
-  void copyHasNoEffectAfterItsOutcomeExpires() {
+  void copyCountsAsANewPushAfterItsOutcomeExpires() {
     frankfurt.accept(buildCopy(0, 0));
     frankfurt.accept(frankfurt.buildPush("topic", 0));
     expireRowsAfter(PushCopies.RETENTION.plusSeconds(1));
 
-    frankfurt.apply(buildCopy(0, 0));
+    frankfurt.accept(buildCopy(0, 0));
 
-    assertThat(frankfurt.view().refs().find("refs/heads/topic")).as("the deleted branch").isEmpty();
+    assertThat(frankfurt.view().refs().find("refs/heads/topic")).isPresent();
+  }
+
+  @Test
+  void expiredCopyMustMatchTheOldValue() {
+    frankfurt.accept(buildCopy(0, 0));
+    frankfurt.accept(frankfurt.buildPush("topic", 9));
+    String laterId = frankfurt.view().refs().getObjectId("refs/heads/topic");
+    expireRowsAfter(PushCopies.RETENTION.plusSeconds(1));
+
+    assertThat(frankfurt.apply(buildCopy(0, 0)).hasRefusal()).isTrue();
+    assertThat(frankfurt.view().refs().getObjectId("refs/heads/topic")).isEqualTo(laterId);
   }
 
   @Test

@@ -1,6 +1,7 @@
 package dev.legate.storage;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
 import com.google.common.primitives.Ints;
 import dev.legate.core.FormatVersion;
@@ -19,9 +20,14 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiConsumer;
+import java.util.function.LongFunction;
+import java.util.function.Predicate;
+import org.eclipse.jgit.lib.ObjectId;
 
 /** All persistent state of one node, except its Raft logs. */
 public final class NodeStore implements AutoCloseable {
@@ -98,6 +104,8 @@ public final class NodeStore implements AutoCloseable {
               admission.newJob("maintenance", config.maintenanceProcessors()),
               admission.newJob("replication", Double.MAX_VALUE),
               StorageMeters.register(meters, database, disk),
+              new AtomicReference<>(_ -> Set.of()),
+              new CopyOnWriteArrayList<>(),
               new CopyOnWriteArrayList<>()));
     } catch (IOException | RuntimeException e) {
       database.close();
@@ -117,6 +125,16 @@ public final class NodeStore implements AutoCloseable {
                 maintenance));
   }
 
+  public int getFormatVersion() {
+    return Ints.fromByteArray(
+        requireNonNull(resources.database().latest().get(Keyspace.NODE, FORMAT_VERSION_KEY)));
+  }
+
+  /** Marks the store as one of this release, which earlier releases then refuse. */
+  public void raiseFormatVersion() throws IOException {
+    writeCurrentFormat(resources.database());
+  }
+
   public ObjectEraser getEraser() {
     return eraser;
   }
@@ -129,6 +147,11 @@ public final class NodeStore implements AutoCloseable {
     return resources.config();
   }
 
+  /** Makes readers refuse the objects that {@code purgeList} returns for their project's ID. */
+  public void setPurgeList(LongFunction<Set<ObjectId>> purgeList) {
+    resources.purgeList().set(purgeList);
+  }
+
   /** Enables the repair of damaged files. Without a source, damage is only reported. */
   public void setRepairSource(RepairSource repairSource) {
     maintenance.getScrubber().setRepairSource(repairSource);
@@ -137,6 +160,11 @@ public final class NodeStore implements AutoCloseable {
   /** Adds a check, by project ID, that can refuse the objects of a {@link WritableQuarantine}. */
   public void addCreatedObjectCheck(BiConsumer<Long, Quarantine> check) {
     resources.createdObjectChecks().add(check);
+  }
+
+  /** Lets packs contain the malformed or dangerous objects that match {@code isAllowed}. */
+  public void addAllowList(Predicate<ObjectId> isAllowed) {
+    resources.allowLists().add(isAllowed);
   }
 
   /** Returns the space until uploads are refused, which is negative if they are. */
@@ -189,9 +217,14 @@ public final class NodeStore implements AutoCloseable {
 
   private static void requireKnownFormat(Database database, Path root) throws IOException {
     byte[] stored = database.latest().get(Keyspace.NODE, FORMAT_VERSION_KEY);
-    if (stored != null) {
+    if (stored == null) {
+      writeCurrentFormat(database);
+    } else {
       FormatVersion.requireReadable(root.toString(), Ints.fromByteArray(stored));
     }
+  }
+
+  private static void writeCurrentFormat(Database database) throws IOException {
     try (DatabaseBatch batch = database.newBatch()) {
       batch
           .newWriter(Keyspace.NODE)

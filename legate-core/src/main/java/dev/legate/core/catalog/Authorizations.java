@@ -1,15 +1,21 @@
 package dev.legate.core.catalog;
 
 import com.google.common.collect.Comparators;
+import com.google.common.collect.Sets;
 import dev.legate.core.ProjectView;
 import dev.legate.core.RefusedException;
-import dev.legate.core.proto.Account;
 import dev.legate.core.proto.Actor;
 import dev.legate.core.proto.Authorization;
 import dev.legate.core.proto.Grant;
 import dev.legate.core.proto.Membership;
 import dev.legate.core.proto.Project;
 import dev.legate.core.proto.Refusal.Code;
+import dev.legate.core.proto.Revocation;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Predicate;
 
 /** Derives roles from one state of the catalog, and checks earlier authorizations against it. */
 public record Authorizations(CatalogView catalog) {
@@ -32,15 +38,9 @@ public record Authorizations(CatalogView catalog) {
   public boolean isRevoked(Actor actor) {
     Authorization used = actor.getAuthorization();
     long userId = actor.getUserId();
-    Account user = catalog.findAccount(userId).orElse(Account.getDefaultInstance());
-    if (user.getSuspended()
-        || (used.getCredentialId() != 0
-            && !catalog.hasCredential(used.getHolderId(), used.getCredentialId()))) {
-      return true;
-    }
-    return used.getSiteAdmin()
-        ? !user.getSiteAdmin()
-        : !hasProjectRole(userId, used) || !hasMembership(userId, used);
+    return catalog.credentials().isIdentityRevoked(actor)
+        || (!used.getSiteAdmin()
+            && (!hasProjectRole(userId, used) || !hasMembership(userId, used)));
   }
 
   /** Returns the role of a user who does not act as a site administrator. */
@@ -66,6 +66,37 @@ public record Authorizations(CatalogView catalog) {
     return membership.getAdmin()
         ? Grant.Role.ADMIN
         : catalog.requireAccount(membership.getOrganizationId()).getMemberRole();
+  }
+
+  /**
+   * Returns the revocations after the catalog version {@code version} that may have reduced a
+   * user's access to the project or organization {@code resourceId}.
+   */
+  public List<Revocation> listLaterRevocations(long userId, long resourceId, long version) {
+    Optional<Project> project = catalog.findProject(resourceId);
+    List<Revocation> projectRevocations =
+        project.isEmpty() ? List.of() : catalog.listRevocationsAfter(resourceId, version);
+    Set<Long> resourceIds =
+        Sets.newHashSet(0L, resourceId, project.map(Project::getOwnerId).orElse(resourceId));
+    projectRevocations.forEach(revocation -> resourceIds.add(revocation.getFormerOwnerId()));
+    Predicate<Revocation> concernsResource =
+        revocation -> resourceIds.contains(revocation.getResourceId());
+
+    // The user's teams in `version` are among the current ones and those that the user has left.
+    Set<Long> subjectIds = new LinkedHashSet<>(List.of(userId));
+    catalog.listMemberships(userId).stream()
+        .filter(member -> resourceIds.contains(member.getOrganizationId()))
+        .forEach(member -> subjectIds.add(member.getTeamId()));
+    catalog.listRevocationsAfter(userId, version).stream()
+        .filter(concernsResource.and(Revocation::hasTeamId))
+        .forEach(revocation -> subjectIds.add(revocation.getTeamId()));
+    if (project.isPresent()) {
+      subjectIds.add(resourceId);
+    }
+    return subjectIds.stream()
+        .flatMap(subjectId -> catalog.listRevocationsAfter(subjectId, version).stream())
+        .filter(concernsResource)
+        .toList();
   }
 
   private boolean hasProjectRole(long userId, Authorization used) {

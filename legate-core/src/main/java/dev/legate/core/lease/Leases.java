@@ -78,6 +78,22 @@ public final class Leases {
     }
   }
 
+  /**
+   * Moves a scope of this site one step towards {@code site}, which is about to create a branch. A
+   * scope whose desired owner is another site is only lent.
+   */
+  public static void cede(CommandContext context, String scope, String site, boolean permanent) {
+    ProjectView view = context.view();
+    String nextSite = view.isPrimary() ? site : view.state().getPrimary();
+    if (permanent
+        && view.leases().findLongestMatch(scope).getHomeSite().isEmpty()
+        && view.leases().findPin(scope).map(pin -> pin.getSite().equals(site)).orElse(true)) {
+      LeaseRows.setRow(context, scope, nextSite);
+    } else {
+      transferLoan(context, scope, nextSite);
+    }
+  }
+
   /** Releases the scopes that {@code changes} recall from this site. */
   public static void answerRecalls(CommandContext context, List<Change> changes) {
     for (Change change : changes) {
@@ -159,14 +175,14 @@ public final class Leases {
           && ScopeQueries.findBranchReview(view, scope).isEmpty()) {
         throw new RefusedException(Code.NOT_FOUND, "%s names no review".formatted(scope));
       }
-    } else if (!Scopes.isBranchScope(scope)
+    } else if (!Scopes.isTreeScope(scope)
         || scope.length() > RefNames.MAX_LENGTH
         || (scope + "/").contains("//")
         || Scopes.getNamePrefix(scope).contains("*")
         || !Scopes.listSelfAndAncestors(scope).contains(scope)) {
       throw new RefusedException(
           Code.INVALID,
-          "scope \"%s\" is not refs/heads, refs/heads/PATH, a prefix of up to four words that ends in -* or _*, or reviews/NUMBER"
+          "scope \"%s\" is not refs/heads, refs/tags or lfs/locks, a path below them, a prefix of up to four words that ends in -* or _*, or reviews/NUMBER"
               .formatted(scope));
     }
   }

@@ -9,10 +9,12 @@ import dev.legate.core.ChangeContext;
 import dev.legate.core.CommandContext;
 import dev.legate.core.ProjectView;
 import dev.legate.core.RefusedException;
+import dev.legate.core.alias.AliasRows;
 import dev.legate.core.kv.Key;
 import dev.legate.core.kv.MutableTables;
 import dev.legate.core.kv.Table;
 import dev.legate.core.lease.LeaseRows;
+import dev.legate.core.proto.BranchIdentity;
 import dev.legate.core.proto.Change;
 import dev.legate.core.proto.Lease;
 import dev.legate.core.proto.ProjectState;
@@ -60,6 +62,9 @@ public final class Refs {
       requireCreatable(context, name);
       change.setRecreation(current.getVersion() > 0);
     }
+    if (RefNames.isBranch(name)) {
+      AliasRows.prepareRefChange(context, change);
+    }
     context.emit(
         Change.newBuilder()
             .setRef(change.setVersion(current.getVersion() + 1).setLeaseEpoch(lease.getEpoch())));
@@ -98,28 +103,33 @@ public final class Refs {
         previous.getVersion());
 
     List<String> writers = previous.getRecentWriterSitesList();
-    RefState next =
+    // A site that applied a record of an earlier format before its upgrade stored no identity.
+    Optional<BranchIdentity> identity =
+        RefNames.isBranch(name) && context.record().getFormatVersion() >= 6
+            ? new Branches(context.tables()).findNextIdentity(previous, change)
+            : Optional.empty();
+    RefState.Builder state =
         RefState.newBuilder()
             .setName(name)
             .setObjectId(change.getNewId())
             .setVersion(change.getVersion())
             .setRecreationVersion(
                 change.getRecreation() ? change.getVersion() : previous.getRecreationVersion())
+            .setEverClaimed(previous.getEverClaimed() || change.getProvisionalVersion() > 0)
             .setUpdatedAtMillis(context.record().getTimeMillis())
             .addAllRecentWriterSites(
                 writers.subList(
                     Math.max(0, writers.size() + 1 - RECENT_WRITER_COUNT), writers.size()))
-            .addRecentWriterSites(context.record().getWriterSite())
-            .build();
+            .addRecentWriterSites(context.record().getWriterSite());
+    identity.ifPresent(state::setIdentity);
+    RefState next = state.build();
     MutableTables tables = context.tables();
     Key key = Key.of(name);
     if (previous.getVersion() > 0 && !selectTable(previous).equals(selectTable(next))) {
       tables.delete(selectTable(previous), key);
     }
     tables.put(selectTable(next), key, next);
-    tables.put(
-        RefView.HISTORY,
-        key.add(change.getVersion()),
+    RefHistoryEntry.Builder entry =
         RefHistoryEntry.newBuilder()
             .setVersion(change.getVersion())
             .setOldId(change.getOldId())
@@ -127,18 +137,24 @@ public final class Refs {
             .setRenamedFrom(change.getRenamedFrom())
             .setMerge(change.getMerge())
             .setRenamedTo(change.getRenamedTo())
+            .setProvisionalName(change.getProvisionalName())
+            .setClaim(change.getClaim())
+            .setProvisionalVersion(change.getProvisionalVersion())
             .setSite(origin)
             .setSequence(context.record().getSequence())
             .setUser(context.record().getActor().getLogin())
             .setUserId(context.record().getActor().getUserId())
-            .setTimeMillis(context.record().getTimeMillis())
-            .build());
-    context.updateCounters(state ->
-        state
-            .setRefGeneration(state.getRefGeneration() + 1)
-            .setPushedAtMillis(computePushTime(context, state))
+            .setTimeMillis(context.record().getTimeMillis());
+    if (identity.isPresent() && change.getNewId().isEmpty()) {
+      Branches.putLocation(tables, name, entry.setIdentity(identity.get()).build());
+    }
+    tables.put(RefView.HISTORY, key.add(change.getVersion()), entry.build());
+    context.updateCounters(counters ->
+        counters
+            .setRefGeneration(counters.getRefGeneration() + 1)
+            .setPushedAtMillis(computePushTime(context, counters))
             .setRefChecksum(
-                toggleInChecksum(toggleInChecksum(state.getRefChecksum(), previous), next)));
+                toggleInChecksum(toggleInChecksum(counters.getRefChecksum(), previous), next)));
   }
 
   /** Points a ref under {@code refs/pull/} or {@code refs/changes/}, as a review change implies. */

@@ -9,6 +9,7 @@ import dev.legate.core.catalog.CatalogView;
 import dev.legate.core.proto.Account;
 import dev.legate.core.proto.CatalogChange;
 import dev.legate.core.proto.Membership;
+import dev.legate.core.proto.ProvisionalCredential;
 import dev.legate.core.proto.RescueNotice;
 import java.util.Optional;
 
@@ -47,9 +48,24 @@ final class CatalogEdits {
                       Ascii.toLowerCase(change.getGrant().getRole().name()),
                       getName(catalog, change.getGrant().getGranteeId()),
                       getName(catalog, change.getGrant().getProjectId())));
+      case FORMER_NAME ->
+          Optional.of(
+              "release of the former name %s/%s"
+                  .formatted(
+                      change.getFormerName().getOwnerLogin(), change.getFormerName().getName()));
       case RESCUE_NOTICE -> describeNotice(change);
       case ENTITY_NOT_SET -> Optional.of("a catalog change of an unknown kind");
     };
+  }
+
+  static Optional<String> describeCredential(CatalogView catalog, ProvisionalCredential issued) {
+    CatalogChange.Builder change = CatalogChange.newBuilder();
+    return describeEdit(
+        catalog,
+        (issued.hasToken()
+                ? change.setToken(issued.getToken())
+                : change.setSshKey(issued.getSshKey()))
+            .build());
   }
 
   private static String describeMembership(CatalogView catalog, Membership member) {

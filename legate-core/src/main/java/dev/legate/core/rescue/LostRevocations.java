@@ -3,6 +3,7 @@ package dev.legate.core.rescue;
 import dev.legate.core.catalog.CatalogView;
 import dev.legate.core.proto.Account;
 import dev.legate.core.proto.CatalogChange;
+import dev.legate.core.proto.CredentialId;
 import dev.legate.core.proto.Grant;
 import dev.legate.core.proto.LostRevocation;
 import dev.legate.core.proto.LostRevocation.Kind;
@@ -66,9 +67,15 @@ final class LostRevocations {
                 describeRows(changed.getId(), version, row -> row.getResourceId() != 0),
                 closes ? describeClosing(changed.getId()) : Stream.empty());
           }
-          case RESCUE_NOTICE, ENTITY_NOT_SET -> Stream.empty();
+          case RESCUE_NOTICE, FORMER_NAME, ENTITY_NOT_SET -> Stream.empty();
         };
     return revocations.map(LostRevocation.Builder::build).toList();
+  }
+
+  LostRevocation describeWithdrawal(CredentialId id) {
+    return create(Kind.WITHDRAWAL, CatalogChange.getDefaultInstance(), id.getUserId())
+        .setWithdrawn(id)
+        .build();
   }
 
   /** Lists what the stored {@code row} of {@code subjectId} stands for, without its record. */

@@ -5,7 +5,9 @@ import static java.util.stream.Collectors.toSet;
 import dev.legate.core.ProjectView;
 import dev.legate.core.RefusedException;
 import dev.legate.core.SiteSettings;
+import dev.legate.core.alias.AliasView;
 import dev.legate.core.catalog.CatalogView;
+import dev.legate.core.proto.BranchAlias;
 import dev.legate.core.proto.CatalogChange;
 import dev.legate.core.proto.Change;
 import dev.legate.core.proto.DraftChange;
@@ -17,6 +19,7 @@ import dev.legate.core.proto.Project;
 import dev.legate.core.proto.ProjectRecord;
 import dev.legate.core.proto.ProtectionChange;
 import dev.legate.core.proto.ProtectionRule;
+import dev.legate.core.proto.ProvisionalChange;
 import dev.legate.core.proto.RefChange;
 import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.proto.ReviewChange;
@@ -101,11 +104,14 @@ final class OrphanConverter {
       case SETTING -> convertSetting(record, change.getSetting(), parts.restrictions());
       case PROTECTION -> convertProtection(record, change.getProtection(), parts);
       case CATALOG -> convertCatalog(record, change.getCatalog(), parts);
+      case PROVISIONAL_CREDENTIAL -> convertCredential(change.getProvisionalCredential(), parts);
       case LFS_LOCK ->
           work.addUnappliedEdits(
               (change.getLfsLock().getReleased() ? "release of the LFS lock on " : "LFS lock on ")
                   + change.getLfsLock().getPath());
       case SITE -> convertSite(change.getSite(), work);
+      // An alias goes with the creation of its branch, and ends with the deletion.
+      case ALIAS -> {}
       // The primary's history has its own owners and numbers.
       case LEASE, LEASE_RECALLED, PIN, DELEGATION, NUMBERS -> {}
       // Orphans visits the embedded record, and the other changes of a rescue stand for themselves.
@@ -121,6 +127,10 @@ final class OrphanConverter {
   private void convertRef(RefChange change, Orphan.Builder work) {
     if (change.getNewId().isEmpty() || hasObject.test(change.getNewId())) {
       work.addRefChanges(change);
+      AliasView.findByStoredRef(copy, change.getName())
+          .filter(alias -> alias.getFirstVersion() == change.getVersion())
+          .filter(alias -> alias.getState() != BranchAlias.State.DELETED)
+          .ifPresent(work::addAliases);
     } else if (copy.refs().getObjectId(change.getName()).equals(change.getNewId())) {
       work.addUnappliedEdits(
           "update of %s to the missing commit %s".formatted(change.getName(), change.getNewId()));
@@ -230,6 +240,21 @@ final class OrphanConverter {
       parts.work().addNewProjects(describeProject(catalog.requireProject(project.getId())));
     } else if (revocations.isEmpty()) {
       CatalogEdits.describeEdit(catalog, change).ifPresent(parts.work()::addUnappliedEdits);
+    }
+  }
+
+  /** The primary's removal of a row comes with the catalog change that makes it final. */
+  private void convertCredential(ProvisionalChange change, Parts parts) {
+    if (change.getRemoved()) {
+      return;
+    }
+    if (change.hasWithdrawn()) {
+      parts
+          .restrictions()
+          .addRevocations(new LostRevocations(catalog).describeWithdrawal(change.getWithdrawn()));
+    } else {
+      CatalogEdits.describeCredential(catalog, change.getIssued())
+          .ifPresent(parts.work()::addUnappliedEdits);
     }
   }
 

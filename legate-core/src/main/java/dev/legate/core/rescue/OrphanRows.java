@@ -5,6 +5,7 @@ import com.google.common.collect.Lists;
 import dev.legate.core.ProjectView;
 import dev.legate.core.SiteSettings;
 import dev.legate.core.catalog.CatalogView;
+import dev.legate.core.catalog.ProvisionalCredentials;
 import dev.legate.core.proto.Actor;
 import dev.legate.core.proto.Change;
 import dev.legate.core.proto.Orphan;
@@ -94,6 +95,9 @@ final class OrphanRows {
                 .setTimeMillis(row.getTimeMillis()));
       }
     });
+    ProvisionalCredentials.listWithdrawn(copy)
+        .forEach(id ->
+            sender.accept(Orphan.newBuilder().addRevocations(revocations.describeWithdrawal(id))));
     Iterators.partition(
             catalog.streamProjectsById(ProjectView.CATALOG_ID).iterator(), PROJECTS_PER_ORPHAN)
         .forEachRemaining(projects ->

@@ -8,6 +8,7 @@ import dev.legate.core.catalog.CatalogView;
 import dev.legate.core.proto.NewProject;
 import dev.legate.core.proto.Project;
 import dev.legate.core.proto.Project.Lifecycle;
+import java.util.List;
 import java.util.Optional;
 
 /** Recreates the catalog entry of a project that only an orphan's history has. */
@@ -20,6 +21,11 @@ public final class ProjectRescue {
    */
   public static Optional<Long> findCopyId(ProjectView catalog, String site, long projectId) {
     return RescueMarkers.findCopyId(catalog, formatMarkerId(site, projectId));
+  }
+
+  /** Returns the IDs for which {@link #findCopyId} has a result. */
+  public static List<Long> listRenumberedIds(ProjectView catalog, String site) {
+    return RescueMarkers.listCopyIds(catalog, "renumbered/%s/".formatted(site));
   }
 
   static void recreateProject(RescueContext rescue, NewProject late) {
@@ -37,6 +43,8 @@ public final class ProjectRescue {
       }
       id = context.allocateId();
       RescueMarkers.emit(context, formatMarkerId(rescue.orphan().getSite(), lost.getId()), id);
+      RescueMarkers.emit(
+          context, "renumbered/%s/%d".formatted(rescue.orphan().getSite(), id), lost.getId());
     }
     long ownerId =
         CatalogEntities.getCreationMillis(catalog, lost.getOwnerId())

@@ -2,7 +2,9 @@ package dev.legate.core.rescue;
 
 import dev.legate.core.CommandContext;
 import dev.legate.core.ProjectView;
+import dev.legate.core.alias.AliasView;
 import dev.legate.core.lease.ScopeQueries;
+import dev.legate.core.proto.Change;
 import dev.legate.core.proto.RefChange;
 import dev.legate.core.proto.RefState;
 import dev.legate.core.proto.RefUpdate;
@@ -39,6 +41,12 @@ final class RefRescue {
     }
     if (rescue.isWritePermitted() && changes.stream().allMatch(this::isReplayable)) {
       changes.forEach(change -> Refs.update(context, change.toBuilder().clearRecreation()));
+      // The primary owns these branches now, and so continues their claims.
+      rescue.orphan().getAliasesList().stream()
+          .filter(alias ->
+              changes.stream().anyMatch(change -> change.getName().equals(alias.getStoredRef())))
+          .filter(alias -> AliasView.findByStoredRef(view, alias.getStoredRef()).isEmpty())
+          .forEach(alias -> context.emit(Change.newBuilder().setAlias(alias)));
       return true;
     }
     changes.forEach(this::saveChange);

@@ -7,6 +7,7 @@ import dev.legate.core.kv.Key;
 import dev.legate.core.kv.Table;
 import dev.legate.core.proto.Change;
 import dev.legate.core.proto.RescueMarker;
+import java.util.List;
 import java.util.Optional;
 
 /** Makes a rescue idempotent. The rows are replicated, so they hold at a later primary too. */
@@ -22,6 +23,10 @@ public final class RescueMarkers {
 
   public static Optional<Long> findCopyId(ProjectView view, String id) {
     return view.tables().find(MARKERS, Key.of(id));
+  }
+
+  static List<Long> listCopyIds(ProjectView view, String idPrefix) {
+    return view.tables().list(MARKERS, Key.ofPrefix(idPrefix));
   }
 
   public static void emit(CommandContext context, String id, long copyId) {

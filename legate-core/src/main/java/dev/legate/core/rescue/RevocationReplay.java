@@ -46,6 +46,7 @@ final class RevocationReplay {
     switch (lost.getKind()) {
       case REMOVAL -> removeEntity(entity);
       case UNKNOWN_CREDENTIAL -> removeMissingCredentials(lost);
+      case WITHDRAWAL -> removeCredential(lost.getWithdrawn());
       case SUSPENSION -> updateUser(newUpdate(entity.getAccount()).setSuspended(true));
       case DEMOTION -> updateUser(newUpdate(entity.getAccount()).setSiteAdmin(false));
       case MEMBER_ROLE -> reduceMemberRole(entity.getAccount());
@@ -70,6 +71,15 @@ final class RevocationReplay {
           .filter(key -> key.getCreatedAtMillis() == entity.getSshKey().getCreatedAtMillis())
           .ifPresent(this::deleteKey);
     }
+  }
+
+  private void removeCredential(CredentialId id) {
+    catalog.listTokens(id.getUserId()).stream()
+        .filter(token -> token.getId() == id.getId())
+        .forEach(this::deleteToken);
+    catalog.listSshKeys(id.getUserId()).stream()
+        .filter(key -> key.getId() == id.getId())
+        .forEach(this::deleteKey);
   }
 
   /** A credential from after the revocation cannot be the revoked one. */

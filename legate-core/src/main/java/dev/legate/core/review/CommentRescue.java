@@ -3,8 +3,9 @@ package dev.legate.core.review;
 import dev.legate.core.CommandContext;
 import dev.legate.core.proto.Comment;
 import dev.legate.core.proto.CommentAnchor;
-import dev.legate.core.proto.LatestVote;
+import dev.legate.core.proto.Orphan;
 import dev.legate.core.proto.OrphanReview;
+import dev.legate.core.proto.OrphanReviewChange;
 import dev.legate.core.proto.Review;
 import dev.legate.core.proto.ReviewChange;
 import dev.legate.core.proto.Revision;
@@ -13,15 +14,18 @@ import dev.legate.core.proto.Vote;
 import dev.legate.core.rescue.RescueContext;
 import dev.legate.core.rescue.RescueMarkers;
 import java.util.Optional;
+import java.util.stream.Stream;
 
-/** Keeps an orphan's comments on one review, and the votes that they carry. */
+/** Keeps an orphan's comments on one review. */
 final class CommentRescue {
+  private final Orphan orphan;
   private final CommandContext context;
   private final ReviewView view;
   private final Review review;
   private final OrphanReview lateReview;
 
   CommentRescue(RescueContext rescue, Review review, OrphanReview lateReview) {
+    this.orphan = rescue.orphan();
     this.context = rescue.context();
     this.view = new ReviewView(context.view());
     this.review = review;
@@ -47,8 +51,16 @@ final class CommentRescue {
     }
     Comment comment = adaptComment(late, id).build();
     emitComment(comment.toBuilder());
-    if (comment.getVerdict() != Verdict.NO_VERDICT && review.getState() != Review.State.MERGED) {
-      emitVote(comment);
+    if (comment.getVerdict() == Verdict.REQUEST_CHANGES && hasLegacyVote(late.getId())) {
+      ReviewRegisters.addVeto(
+          context,
+          review.getNumber(),
+          Vote.newBuilder()
+              .setUser(comment.getAuthor())
+              .setVerdict(comment.getVerdict())
+              .setRevision(comment.getRevision())
+              .setSummaryId(id)
+              .build());
     }
   }
 
@@ -160,19 +172,14 @@ final class CommentRescue {
         ReviewChange.newBuilder().setComment(comment.setOwnerSite(context.site())));
   }
 
-  private void emitVote(Comment summary) {
-    ReviewEmitter.emitVote(
-        context,
-        review.getNumber(),
-        LatestVote.newBuilder()
-            .setUserId(summary.getAuthor().getId())
-            .setLogicalTime(summary.getCreated().getLogicalTime())
-            .setQueued(
-                Vote.newBuilder()
-                    .setUser(summary.getAuthor())
-                    .setVerdict(summary.getVerdict())
-                    .setRevision(summary.getRevision())
-                    .setSummaryId(summary.getId())
-                    .setOrdered(true)));
+  /** Formats 3 to 5 had no registers. Of their votes, only a request for changes is cast again. */
+  private boolean hasLegacyVote(long summaryId) {
+    return orphan.getReviewChangesList().stream()
+        .map(OrphanReviewChange::getChange)
+        .flatMap(change ->
+            Stream.concat(
+                Stream.of(change.getLatestVote().getQueued()),
+                change.getUpdate().getReview().getVotesList().stream()))
+        .anyMatch(vote -> vote.getSummaryId() == summaryId && !vote.hasRevisionCreated());
   }
 }

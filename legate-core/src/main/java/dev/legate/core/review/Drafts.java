@@ -32,7 +32,13 @@ public final class Drafts {
 
   private Drafts() {}
 
-  /** Returns the draft at this site, which may have parts that {@link PublishedDrafts} lists. */
+  /** Returns the user's draft at this site, which is empty if they have none. */
+  public static ReviewDraft getDraft(ProjectView project, int number, long userId) {
+    return LegacyDrafts.removePublished(
+        project.tables(), number, userId, getStored(project, number, userId));
+  }
+
+  /** Returns the value that {@link WriteDraft} must expect. */
   public static ReviewDraft getStored(ProjectView project, int number, long userId) {
     return findRow(project.tables(), createKey(project.site(), number, userId))
         .map(encoded -> Messages.parse(ReviewDraft.parser(), encoded))
@@ -48,14 +54,24 @@ public final class Drafts {
           Code.CONFLICT,
           "your draft on review #%d was changed concurrently".formatted(write.getNumber()));
     }
-    Key key = createKey(context.site(), write.getNumber(), write.getUserId());
+    if (getDraft(context.view(), write.getNumber(), write.getUserId()).hasQueuedVote()) {
+      throw createConversionRefusal();
+    }
+    emitDraft(context, write.getNumber(), write.getUserId(), write.getDraft());
+  }
+
+  static RefusedException createConversionRefusal() {
+    return new RefusedException(
+        Code.UNAVAILABLE,
+        "the vote that you queued before the upgrade is being published; try again");
+  }
+
+  static void emitDraft(CommandContext context, int number, long userId, ReviewDraft draft) {
+    Key key = createKey(context.site(), number, userId);
     DraftChange.Builder change =
         computeChange(
-            findRow(context.view().tables(), key).orElse(ByteString.EMPTY),
-            write.getDraft().toByteString());
-    context.emit(
-        Change.newBuilder()
-            .setDraft(change.setNumber(write.getNumber()).setUserId(write.getUserId())));
+            findRow(context.view().tables(), key).orElse(ByteString.EMPTY), draft.toByteString());
+    context.emit(Change.newBuilder().setDraft(change.setNumber(number).setUserId(userId)));
   }
 
   /** Returns the site whose draft {@code record} changes. */

@@ -3,12 +3,15 @@ package dev.legate.core.review;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toList;
 
+import com.google.common.collect.Lists;
 import dev.legate.core.ProjectView;
 import dev.legate.core.kv.Key;
 import dev.legate.core.proto.Comment;
 import dev.legate.core.proto.OrphanDraft;
 import dev.legate.core.proto.OrphanReview;
 import dev.legate.core.proto.OrphanReviewChange;
+import dev.legate.core.proto.RegisterValue;
+import dev.legate.core.proto.RegisterWrite;
 import dev.legate.core.proto.Review;
 import dev.legate.core.proto.ReviewChange;
 import dev.legate.core.proto.ReviewDraft;
@@ -16,14 +19,17 @@ import dev.legate.core.proto.ReviewEvent;
 import dev.legate.core.proto.ReviewUpdate;
 import dev.legate.core.proto.ReviewUser;
 import dev.legate.core.proto.ThreadResolution;
+import dev.legate.core.proto.Verdict;
 import dev.legate.core.proto.WriteStamp;
 import dev.legate.core.release.ReleaseAssets;
 import dev.legate.core.release.Releases;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 
@@ -42,7 +48,10 @@ public final class OrphanReviews {
           describeReview(
               copy,
               change.getNumber(),
-              Stream.of(comment.getRevision(), comment.getAnchor().getRevision()));
+              Stream.of(
+                  comment.getRevision(),
+                  comment.getAnchor().getRevision(),
+                  change.getRegisterWrite().getValue().getVote().getRevision()));
       if (change.hasUpdate()) {
         review.addAllPreviousEvents(
             listLastEvents(
@@ -93,6 +102,7 @@ public final class OrphanReviews {
                     header.getAuthor()))
             .forEach(visitor);
       }
+      forEachRegisterWrite(view, number, visitor);
       for (ThreadResolution row : copy.tables().list(ReviewTables.RESOLUTIONS, Key.of(number))) {
         visitor.accept(
             new Row(newChange(number).setResolution(row).build(), row.getStamp(), row.getUser()));
@@ -128,9 +138,25 @@ public final class OrphanReviews {
 
   /** Rebuilds the update of each record from its events. Each has the review's last text. */
   private static void forEachUpdate(ReviewView view, Review last, Consumer<Row> visitor) {
+    List<WriteStamp> registerStamps =
+        Lists.transform(
+            RegisterRows.listValues(view.project().tables(), last.getNumber()),
+            RegisterValue::getStamp);
     view.streamEvents(last.getNumber())
         .collect(groupingBy(ReviewEvent::getStamp, LinkedHashMap::new, toList()))
         .forEach((stamp, events) -> {
+          if (registerStamps.contains(stamp)
+              && events.stream()
+                  .map(ReviewEvent::getKind)
+                  .allMatch(RegisterRescue.EVENTS::contains)) {
+            events.forEach(event ->
+                visitor.accept(
+                    new Row(
+                        newChange(last.getNumber()).setEvent(event).build(),
+                        stamp,
+                        event.getActor())));
+            return;
+          }
           Review.Builder review =
               last.toBuilder()
                   .setUpdated(stamp)
@@ -146,6 +172,35 @@ public final class OrphanReviews {
                   stamp,
                   events.getFirst().getActor()));
         });
+  }
+
+  /**
+   * A register does not keep the values that it replaced. Each had the stamp of an event or of a
+   * summary, and the primary ignores the stamps that are not in the register.
+   */
+  private static void forEachRegisterWrite(ReviewView view, int number, Consumer<Row> visitor) {
+    List<RegisterValue> values = RegisterRows.listValues(view.project().tables(), number);
+    Map<WriteStamp, ReviewUser> writers = new LinkedHashMap<>();
+    view.streamEvents(number)
+        .filter(event -> RegisterRescue.EVENTS.contains(event.getKind()))
+        .forEach(event -> writers.put(event.getStamp(), event.getActor()));
+    view.listAllCommentHeaders(number).stream()
+        .filter(header -> header.getVerdict() != Verdict.NO_VERDICT)
+        .forEach(header -> writers.put(header.getCreated(), header.getAuthor()));
+    for (RegisterValue value : values) {
+      Set<WriteStamp> replaced =
+          new LinkedHashSet<>(value.hasDismissal() ? Set.of() : writers.keySet());
+      values.stream()
+          .filter(other -> RegisterRows.isSameRegister(value, other))
+          .forEach(other -> replaced.remove(other.getStamp()));
+      RegisterWrite.Builder write =
+          RegisterWrite.newBuilder().setValue(value).addAllReplaced(replaced);
+      visitor.accept(
+          new Row(
+              newChange(number).setRegisterWrite(write).build(),
+              value.getStamp(),
+              writers.getOrDefault(value.getStamp(), ReviewUser.getDefaultInstance())));
+    }
   }
 
   private static OrphanReview.Builder describeReview(

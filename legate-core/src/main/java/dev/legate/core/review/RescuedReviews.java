@@ -1,5 +1,6 @@
 package dev.legate.core.review;
 
+import com.google.common.base.Ascii;
 import dev.legate.core.CommandContext;
 import dev.legate.core.proto.OrphanReview;
 import dev.legate.core.proto.Review;
@@ -54,6 +55,11 @@ final class RescuedReviews {
 
   static String formatMarkerId(String kind, long id, WriteStamp created) {
     return "%s/%d/%d".formatted(kind, id, created.getLogicalTime());
+  }
+
+  static String describeUnappliedEvent(ReviewEvent event) {
+    String kind = Ascii.toLowerCase(event.getKind().name()).replace('_', ' ');
+    return "a change was not applied (%s)".formatted((kind + " " + event.getDetail()).strip());
   }
 
   /** Adds {@code text} to the timeline, and asks for the attention of the authors. */

@@ -2,7 +2,6 @@ package dev.legate.core.review;
 
 import static java.util.stream.Collectors.toSet;
 
-import com.google.common.base.Ascii;
 import com.google.common.collect.Sets;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.legate.core.CommandContext;
@@ -182,20 +181,17 @@ final class ReviewUpdateRescue {
                       .clearClosedByDeletion()
                       .setMergeCommitId(late.getMergeCommitId())
                       .setMergedOntoId(late.getMergedOntoId())
-                      .setMergedBaseId(late.getMergedBaseId()));
+                      .setMergedBaseId(late.getMergedBaseId())
+                      .setMergedPostdatedCommit(late.getMergedPostdatedCommit()));
       case SOURCE_DELETED -> isSourceDeletionKept(current);
       case BRANCH_RENAMED -> runIf(refsReplayed, () -> renameBranch(next, event.getDetail()));
       case LABEL_ADDED, LABEL_REMOVED -> runIf(true, () -> copyLabel(next, event.getDetail()));
       case REVIEWER_ADDED, REVIEWER_REMOVED ->
           runIf(true, () -> copyReviewer(next, event.getDetail()));
       case AUTO_MERGE_CANCELED -> runIf(true, () -> next.setMergeEpoch(next.getMergeEpoch() + 1));
-      case VOTE_DISMISSED,
-          AUTO_MERGE_ENABLED,
-          REVISION_PURGED,
-          RESCUED,
-          STATUS_MISSED,
-          UNRECOGNIZED ->
-          false;
+      // From format 6 on, the dismissal itself is the write of a register.
+      case VOTE_DISMISSED -> event.getDismissedSummaryId() != 0;
+      case AUTO_MERGE_ENABLED, REVISION_PURGED, RESCUED, STATUS_MISSED, UNRECOGNIZED -> false;
     };
   }
 
@@ -220,9 +216,17 @@ final class ReviewUpdateRescue {
                 .setMergeEpoch(next.getMergeEpoch() + 1));
   }
 
-  /** The orphan's history can have other versions of the target, and other reviews. */
+  /**
+   * The orphan's history can have other branches, versions of the target and reviews, so the
+   * primary publishes the revision's facts again.
+   */
   private Revision adaptRevision(int number) {
-    Revision.Builder revision = late.getCurrentRevision().toBuilder().setNumber(number);
+    Revision.Builder revision =
+        late.getCurrentRevision().toBuilder()
+            .setNumber(number)
+            .clearFacts()
+            .clearTarget()
+            .clearSource();
     if (context
         .view()
         .refs()
@@ -300,13 +304,7 @@ final class ReviewUpdateRescue {
             yield "a new description was kept as a comment";
           }
           case SOURCE_DELETED, AUTO_MERGE_ENABLED, REVISION_PURGED, RESCUED, STATUS_MISSED -> "";
-          default ->
-              "a change was not applied (%s)"
-                  .formatted(
-                      (Ascii.toLowerCase(event.getKind().name()).replace('_', ' ')
-                              + " "
-                              + event.getDetail())
-                          .strip());
+          default -> RescuedReviews.describeUnappliedEvent(event);
         };
     if (!notice.isEmpty()) {
       RescuedReviews.addNotice(rescue, review, notice);
@@ -373,7 +371,8 @@ final class ReviewUpdateRescue {
         .clearClosedByDeletion()
         .clearMergeCommitId()
         .clearMergedOntoId()
-        .clearMergedBaseId();
+        .clearMergedBaseId()
+        .clearMergedPostdatedCommit();
   }
 
   private static boolean runIf(boolean condition, Runnable action) {

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.tuple;
 import dev.legate.core.ShardView;
 import dev.legate.core.TestSite;
 import dev.legate.core.TwoSiteFixture;
+import dev.legate.core.alias.ClaimPlan;
 import dev.legate.core.proto.ApplyEarly;
 import dev.legate.core.proto.Command;
 import dev.legate.core.proto.Comment;
@@ -32,6 +33,22 @@ class RefRescueTest extends TwoSiteFixture {
         .extracting(RefHistoryEntry::getNewId, RefHistoryEntry::getUser)
         .containsExactly(tuple(formatId(2), "admin"), tuple(formatId(3), "admin"));
     assertThat(listNotices()).isEmpty();
+  }
+
+  @Test
+  void primaryContinuesTheClaimOfAProvisionalBranch() {
+    Command.Builder push = bangalore.buildPush("topic", 2);
+    push.getPushBuilder().setAllowsProvisional(true);
+    bangalore.accept(push);
+    sealBangalore();
+
+    TestRescues.rescueSite(bangalore, frankfurt);
+    ClaimPlan.create(frankfurt.view())
+        .ready()
+        .forEach(alias -> frankfurt.accept(ClaimPlan.toClaim(alias, /* abandon= */ false)));
+
+    assertThat(getObjectId("refs/heads/topic")).isEqualTo(formatId(2));
+    assertThat(getObjectId("refs/heads/bangalore/topic")).isEmpty();
   }
 
   @Test

@@ -20,7 +20,10 @@ import dev.legate.core.LfsLocks;
 import dev.legate.core.TestFailovers;
 import dev.legate.core.TestSite;
 import dev.legate.core.TwoSiteFixture;
+import dev.legate.core.alias.ClaimPlan;
+import dev.legate.core.alias.PendingClaims;
 import dev.legate.core.mergequeue.MergeQueueView;
+import dev.legate.core.proto.BranchAlias;
 import dev.legate.core.proto.Command;
 import dev.legate.core.proto.Command.KindCase;
 import dev.legate.core.proto.CommitStatus.State;
@@ -43,6 +46,7 @@ import dev.legate.core.proto.Verdict;
 import dev.legate.core.proto.WriteStamp;
 import dev.legate.core.site.Incarnations;
 import dev.legate.core.stream.ProjectSnapshots;
+import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
@@ -189,9 +193,30 @@ class CommandCostTest extends TwoSiteFixture {
         frankfurt.accept(buildStatus(BEN, HEAD, "ci", State.PENDING));
       }
       frankfurt.deliverTo(bangalore);
+      for (int index = 0; index < size; index++) {
+        frankfurt.accept(buildProvisionalPush(frankfurt, "leased" + index + "/new"));
+      }
+      frankfurt.deliverTo(bangalore);
+    }
+
+    private static Command.Builder buildProvisionalPush(TestSite site, String branch) {
+      Command.Builder push = site.buildPush(branch, HEAD);
+      push.getPushBuilder().setAllowsProvisional(true);
+      return push;
+    }
+
+    private void measureClaimCommands() {
+      measure(bangalore, buildProvisionalPush(bangalore, "claimed"));
+      BranchAlias alias = PendingClaims.listOwn(bangalore.view()).getFirst();
+      measure(frankfurt, ClaimPlan.toCession(bangalore.name, List.of(alias)));
+      measure(bangalore, ClaimPlan.toClaim(alias, /* abandon= */ false));
+      measure(
+          frankfurt,
+          Command.newBuilder().setActor(TestSite.ADMIN).setDismissAlias("refs/heads/leased0/new"));
     }
 
     CommandCosts measureCommands() {
+      measureClaimCommands();
       measureReviewCommands();
       measureSiteCommands();
       return costs;
@@ -211,7 +236,9 @@ class CommandCostTest extends TwoSiteFixture {
       measureOnReview(command -> command.setDeleteCommentId(threadId));
       measureOnReview(command -> command.getSetAttentionBuilder().setUser(BEN).setRequired(true));
       measureOnReview(command -> command.getEditBuilder().setTitle("Title"));
+      measureOnReview(command -> command.getEditBuilder().addAddedLabels("label"));
       measure(frankfurt, buildVote(BEN, number, Verdict.APPROVE));
+      measureOnReview(command -> command.getConvertQueuedVoteBuilder().setRefusal(""));
       measure(frankfurt, buildStatus(ReviewCommands.CHEN, HEAD, "ci", State.SUCCESS));
       measureOnReview(
           command -> command.getEditCheckRunBuilder().setCommitId(formatId(HEAD)).setName("lint"));
@@ -220,6 +247,12 @@ class CommandCostTest extends TwoSiteFixture {
       WriteStamp stamp = reviews.listAutoMerges(reviews.getReview(number)).getFirst().getStamp();
       measureOnReview(
           command -> command.getPurgeRevisionBuilder().setNumber(1).setHeadId("b".repeat(40)));
+      measureOnReview(command ->
+          command
+              .getPublishFactsBuilder()
+              .addRevisionsBuilder()
+              .setNumber(1)
+              .setHeadId("b".repeat(40)));
       measureOnReview(command -> command.setEnqueue(stamp));
       MergeQueueEntry entry =
           new MergeQueueView(new ReviewView(frankfurt.view())).listEntries().getFirst();

@@ -26,6 +26,7 @@ import dev.legate.core.proto.RefState;
 import dev.legate.core.proto.Review;
 import dev.legate.core.proto.ReviewDraft;
 import dev.legate.core.proto.ReviewEdit;
+import dev.legate.core.proto.ReviewEvent;
 import dev.legate.core.proto.Revision;
 import dev.legate.core.proto.Verdict;
 import dev.legate.core.proto.Vote;
@@ -118,6 +119,44 @@ class ReviewRescueTest extends TwoSiteFixture {
     assertThat(getView().getReview(number).getVotesList())
         .map(Vote::getVerdict)
         .containsExactly(Verdict.REQUEST_CHANGES);
+  }
+
+  @Test
+  void orphanedApprovalReplacesOnlyTheVetoThatItsSiteHadSeen() {
+    int number = openSharedReview();
+    bangalore.accept(buildVote(BEN, number, Verdict.REQUEST_CHANGES));
+    bangalore.deliverTo(frankfurt);
+    bangalore.accept(buildVote(BEN, number, Verdict.APPROVE));
+    bangalore.accept(buildVote(CHEN, number, Verdict.APPROVE));
+    sealBangalore();
+    frankfurt.accept(buildVote(CHEN, number, Verdict.REQUEST_CHANGES));
+
+    rescueSite(bangalore);
+
+    assertThat(getView().getReview(number).getVotesList())
+        .extracting(Vote::getUser, Vote::getVerdict)
+        .containsExactlyInAnyOrder(
+            tuple(BEN, Verdict.APPROVE), tuple(CHEN, Verdict.REQUEST_CHANGES));
+  }
+
+  @Test
+  void removedLabelAndDismissalAreKeptWithTheirEvents() {
+    int number = openSharedReview();
+    bangalore.accept(buildEdit(number, ReviewEdit.newBuilder().addAddedLabels("urgent")));
+    bangalore.accept(buildVote(BEN, number, Verdict.APPROVE));
+    bangalore.deliverTo(frankfurt);
+    long summaryId = getView().getReview(number).getVotes(0).getSummaryId();
+    bangalore.accept(buildEdit(number, ReviewEdit.newBuilder().addRemovedLabels("urgent")));
+    bangalore.accept(buildEdit(number, ReviewEdit.newBuilder().setDismissedSummaryId(summaryId)));
+    sealBangalore();
+
+    rescueSite(bangalore);
+
+    assertThat(getView().getReview(number).getLabelsList()).isEmpty();
+    assertThat(getView().getReview(number).getVotesList()).isEmpty();
+    assertThat(getView().streamEvents(number))
+        .map(ReviewEvent::getKind)
+        .endsWith(ReviewEvent.Kind.LABEL_REMOVED, ReviewEvent.Kind.VOTE_DISMISSED);
   }
 
   @Test

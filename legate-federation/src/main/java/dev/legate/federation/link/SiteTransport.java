@@ -169,7 +169,9 @@ public final class SiteTransport {
   private SiteResponse runHandler(SiteRequest request) {
     return SiteResponse.newBuilder()
         .setNode(
-            cluster.locate(request.getProjectId()).nodes().stream().findFirst().orElse(cluster.nodeName()))
+            cluster.locate(request.getProjectId()).nodes().stream()
+                .findFirst()
+                .orElse(cluster.nodeName()))
         .setBody(
             methods.dispatch(
                 request.getMethod(),

@@ -36,6 +36,7 @@ import dev.legate.storage.Closures;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Collections;
+import java.util.List;
 import java.util.Set;
 import org.eclipse.jgit.lib.ObjectId;
 
@@ -86,6 +87,8 @@ public final class OrphanReceiver {
     return PrimaryHistory.newBuilder()
         .setApplied(cluster.read(projectId, Fork::getReceived))
         .setCopyId(copyId)
+        .addAllRenumberedIds(
+            projectId == CATALOG_ID ? ProjectRescue.listRenumberedIds(catalog, sender) : List.of())
         .setErased(erased)
         .build();
   }

@@ -17,7 +17,6 @@ import dev.legate.core.proto.LocalMutation;
 import dev.legate.core.proto.LocalWrite;
 import dev.legate.core.proto.Project;
 import dev.legate.core.proto.Refusal.Code;
-import dev.legate.core.proto.Term;
 import dev.legate.core.site.Incarnations;
 import dev.legate.federation.FederationConfig;
 import dev.legate.federation.SiteRole;
@@ -76,15 +75,7 @@ public final class LocalSite {
 
   private Topology loadTopology(ProjectView catalog) {
     synchronized (this) {
-      SiteIdentity identity = Identities.read(catalog);
-      // A joining site replays the catalog from a time when it was not a member.
-      boolean member = catalog.exists();
-      Term term = member ? catalog.getEffectiveTerm() : topology.term();
-      if (identity.hasRejoin() && !catalog.isAdmitted(identity.getFirstIncarnation())) {
-        term = identity.getRejoin();
-      }
-      topology =
-          new Topology(name(), term, member ? catalog.state().getSitesList() : topology.members());
+      topology = topology.update(catalog, Identities.read(catalog));
       return topology;
     }
   }
@@ -163,7 +154,7 @@ public final class LocalSite {
             .build();
   }
 
-  private static SiteReport.State selectState(DiskStatus.State disks, SiteIdentity identity) {
+  public static SiteReport.State selectState(DiskStatus.State disks, SiteIdentity identity) {
     return switch (disks) {
       case CHECKING, UNCONFIRMED -> SiteReport.State.STARTING;
       case OUTDATED -> SiteReport.State.DETACHED;

@@ -8,15 +8,18 @@ import com.google.common.base.Ascii;
 import dev.legate.core.SiteSettings;
 import dev.legate.core.catalog.CatalogNames;
 import dev.legate.core.catalog.CatalogView;
+import dev.legate.core.catalog.ProvisionalCredentials;
 import dev.legate.core.proto.Account;
 import dev.legate.core.proto.CatalogChange;
 import dev.legate.core.proto.Change;
 import dev.legate.core.proto.Comment;
 import dev.legate.core.proto.CommitStatus;
+import dev.legate.core.proto.CredentialId;
 import dev.legate.core.proto.Lease;
 import dev.legate.core.proto.Membership;
 import dev.legate.core.proto.ProtectionChange;
 import dev.legate.core.proto.ProtectionRule;
+import dev.legate.core.proto.ProvisionalChange;
 import dev.legate.core.proto.RefChange;
 import dev.legate.core.proto.ReviewChange;
 import dev.legate.core.proto.ReviewEvent;
@@ -27,7 +30,7 @@ import dev.legate.core.proto.StatusReporter;
 import dev.legate.core.proto.Team;
 import dev.legate.server.catalog.DeployKeyService;
 import dev.legate.server.http.Json;
-import dev.legate.server.webhook.StartPoints;
+import dev.legate.server.webhook.PeriodStore;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -65,8 +68,14 @@ final class AuditEvents {
       case SETTING ->
           Stream.of(change.getSetting())
               // The hook's own setting has the entry.
-              .filter(setting -> !SiteSettings.getFeature(setting).equals(StartPoints.FEATURE))
+              .filter(setting -> !PeriodStore.FEATURES.contains(SiteSettings.getFeature(setting)))
+              .filter(setting -> !SiteSettings.getFeature(setting).equals(ConcurrentWrites.FEATURE))
               .map(this::describeSetting);
+      case PROVISIONAL_CREDENTIAL ->
+          Stream.of(change.getProvisionalCredential())
+              // An adoption has the entry of the token or key.
+              .filter(provisional -> !provisional.getRemoved())
+              .map(this::describeProvisionalChange);
       case LFS_LOCK ->
           Stream.of(
               createEvent(change.getLfsLock().getReleased() ? "lfs.unlock" : "lfs.lock")
@@ -76,8 +85,18 @@ final class AuditEvents {
           Stream.of(createEvent("site.rescue").put("orphan", change.getRescueMarker().getId()));
       case REVIEW -> describeReview(change.getReview());
       // An early record has an entry of its own.
-      case NUMBERS, DRAFT, LFS_OBJECT, EARLY_RECORD, KIND_NOT_SET -> Stream.empty();
+      case ALIAS, NUMBERS, DRAFT, LFS_OBJECT, EARLY_RECORD, KIND_NOT_SET -> Stream.empty();
     };
+  }
+
+  private ObjectNode describeProvisionalChange(ProvisionalChange change) {
+    CredentialId id =
+        change.hasIssued()
+            ? ProvisionalCredentials.getId(change.getIssued())
+            : change.getWithdrawn();
+    return createEvent(change.hasIssued() ? "credential.issue" : "credential.withdraw")
+        .put("user", getName(id.getUserId()))
+        .put("id", id.getId());
   }
 
   private static ObjectNode describeRef(RefChange ref) {
@@ -180,8 +199,14 @@ final class AuditEvents {
   }
 
   private static ObjectNode describeEvent(ReviewEvent event) {
-    return createEvent("review." + formatEnum(event.getKind()))
-        .put("detail", emptyToNull(event.getDetail()));
+    ObjectNode described =
+        createEvent("review." + formatEnum(event.getKind()))
+            .put("detail", emptyToNull(event.getDetail()));
+    return event.getDismissedSummaryId() == 0
+        ? described
+        : described
+            .put("id", event.getDismissedSummaryId())
+            .put("message", event.getDismissalMessage());
   }
 
   private static ObjectNode describeComment(Comment comment) {
@@ -256,6 +281,12 @@ final class AuditEvents {
               .put("project", getName(change.getGrant().getProjectId()))
               .put("grantee", getName(change.getGrant().getGranteeId()))
               .put("permission", formatEnum(change.getGrant().getRole()));
+      case FORMER_NAME ->
+          event
+              .put("project", getName(change.getFormerName().getProjectId()))
+              .put(
+                  "name",
+                  change.getFormerName().getOwnerLogin() + "/" + change.getFormerName().getName());
       case ENTITY_NOT_SET -> event;
     };
   }

@@ -3,14 +3,17 @@ package dev.legate.server.review;
 import com.google.common.base.Ascii;
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Splitter;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.legate.core.ProjectView;
 import dev.legate.core.RefusedException;
+import dev.legate.core.proto.Command;
 import dev.legate.core.proto.RefState;
 import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.proto.ReviewEdit;
 import dev.legate.core.proto.ReviewResult;
 import dev.legate.core.proto.ReviewUpload;
 import dev.legate.core.ref.RefNames;
+import dev.legate.core.ref.RefView;
 import dev.legate.core.review.ReviewView;
 import dev.legate.federation.Federation;
 import dev.legate.server.auth.ProjectAccess;
@@ -42,8 +45,8 @@ public final class ReviewUploads {
   }
 
   /**
-   * Returns what a ref update that is not a deletion asks of reviews. A plain push returns empty
-   * without reading an object; the state machine still adds a revision to the branch's reviews.
+   * Returns what a ref update that is not a deletion asks of reviews. A plain push to a branch
+   * without reviews returns empty, and reads no object.
    *
    * @param reader reads the pushed objects and the project's store
    * @throws RefusedException if an option, the target or a commit is invalid
@@ -59,10 +62,11 @@ public final class ReviewUploads {
     UploadOptions options = new UploadOptions(name -> users.requireReader(access.project(), name));
     if (RefNames.isUpload(refName)) {
       ReviewUpload.Builder upload =
-          prepareStack(view, reader, refName, newId, options, pushOptions);
+          prepareStack(
+              access.getAliases(view).refs(), reader, refName, newId, options, pushOptions);
       new RevisionGuard(new ReviewView(view), reader, diffs, access.toActor().getUserId())
           .checkUpload(upload);
-      return Optional.of(upload.build());
+      return Optional.of(addFacts(access, view, reader, refName, newId, upload).build());
     }
     if (!RefNames.isBranch(refName)) {
       return Optional.empty();
@@ -73,6 +77,13 @@ public final class ReviewUploads {
       upload
           .setTargetBranch(access.project().getDefaultBranch())
           .addCommits(UploadedCommits.readTip(reader, newId));
+    }
+    if (upload.getCreate()
+        || !new ReviewView(view)
+            .listOpenBySource(
+                access.getAliases(view).resolveBranch(RefNames.shortenBranch(refName)))
+            .isEmpty()) {
+      addFacts(access, view, reader, refName, newId, upload);
     }
     return Optional.of(upload.build())
         .filter(built -> !built.equals(ReviewUpload.getDefaultInstance()));
@@ -87,7 +98,9 @@ public final class ReviewUploads {
     options.parsePushOptions(pushOptions, /* prefixRequired= */ destinations.isEmpty());
     for (String destination : destinations) {
       int targetLength =
-          findTarget(view, destination).map(target -> target.getName().length()).orElse(0);
+          findTarget(access.getAliases(view).refs(), destination)
+              .map(target -> target.getName().length())
+              .orElse(0);
       int separatorIndex = destination.indexOf('%', targetLength);
       if (separatorIndex >= 0) {
         options.parseRefSuffix(destination.substring(separatorIndex + 1));
@@ -114,8 +127,30 @@ public final class ReviewUploads {
     return (mergePending ? Stream.concat(lines, MERGE_PENDING_NOTE.stream()) : lines).toList();
   }
 
-  private ReviewUpload.Builder prepareStack(
+  /** Predicts the revisions as if the push had only this ref, and passed its checks. */
+  @CanIgnoreReturnValue
+  private static ReviewUpload.Builder addFacts(
+      ProjectAccess access,
       ProjectView view,
+      ObjectReader reader,
+      String refName,
+      ObjectId newId,
+      ReviewUpload.Builder upload)
+      throws IOException {
+    Command.Builder command = Command.newBuilder().setActor(access.toActor());
+    command
+        .getPushBuilder()
+        .addUpdatesBuilder()
+        .setName(refName)
+        .setOldId(view.refs().getObjectId(refName))
+        .setNewId(newId.name())
+        .setFastForward(true)
+        .setReviewUpload(upload);
+    return upload.addAllPredictedFacts(FactsPredictor.predictFacts(view, reader, command.build()));
+  }
+
+  private ReviewUpload.Builder prepareStack(
+      RefView refs,
       ObjectReader reader,
       String refName,
       ObjectId newId,
@@ -124,7 +159,7 @@ public final class ReviewUploads {
       throws IOException {
     String destination = toDestination(refName);
     RefState target =
-        findTarget(view, destination).orElseThrow(() -> refuseAbsentTarget(destination));
+        findTarget(refs, destination).orElseThrow(() -> refuseAbsentTarget(destination));
     List<String> parts =
         Splitter.on('%').limit(2).splitToList(destination.substring(target.getName().length()));
     if (!parts.getFirst().isEmpty()) {
@@ -156,10 +191,10 @@ public final class ReviewUploads {
   }
 
   /** Returns the longest branch in {@code BRANCH[/TOPIC][%OPTIONS]}. Its name may have / and %. */
-  private static Optional<RefState> findTarget(ProjectView view, String destination) {
+  private static Optional<RefState> findTarget(RefView refs, String destination) {
     for (int end = destination.length(); end > RefNames.BRANCH_PREFIX.length(); end--) {
       if (end == destination.length() || SUFFIX_SEPARATORS.matches(destination.charAt(end))) {
-        Optional<RefState> branch = view.refs().find(destination.substring(0, end));
+        Optional<RefState> branch = refs.find(destination.substring(0, end));
         if (branch.isPresent()) {
           return branch;
         }

@@ -1,5 +1,7 @@
 package dev.legate.server.ssh;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.legate.cluster.SiteCluster;
 import dev.legate.cluster.rpc.RpcMethod;
 import dev.legate.cluster.rpc.RpcStream;
@@ -86,8 +88,16 @@ final class GitSessions {
                 Code.FORBIDDEN, "the SSH key was removed or its user is suspended"));
   }
 
-  void serve(GitSession session, InputStream input, OutputStream output) throws IOException {
+  void serve(GitSession session, InputStream input, OutputStream output, OutputStream errors)
+      throws IOException {
     ProjectAccess access = authorize(session);
+    if (!access.fullName().equalsIgnoreCase(session.getOwner() + "/" + session.getName())) {
+      errors.write(
+          "This project has moved to %s/%s.git; update the URL of your remote.\n"
+              .formatted(sshBaseUrl, access.fullName())
+              .getBytes(UTF_8));
+      errors.flush();
+    }
     boolean isRelayed;
     try (var replayable = new ReplayableInput(input, spools.get())) {
       Supplier<Task> tasks =
@@ -151,7 +161,12 @@ final class GitSessions {
     GitSessionPart head = stream.receive(idleTimeout);
     if (head != null) {
       var relay = new RelayStreams(stream, idleTimeout);
-      serve(head.getSession(), relay.openInput(), relay.openOutput());
+      // The replica has already told the client about a move.
+      serve(
+          head.getSession(),
+          relay.openInput(),
+          relay.openOutput(),
+          OutputStream.nullOutputStream());
     }
   }
 

@@ -17,6 +17,8 @@ import dev.legate.core.proto.Project;
 import dev.legate.core.proto.ProjectRecord;
 import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.stream.LogView;
+import dev.legate.core.stream.LoggedRecord;
+import dev.legate.federation.Federation;
 import dev.legate.server.auth.Catalog;
 import dev.legate.server.catalog.GitHubJson;
 import dev.legate.server.catalog.ProjectStatisticsReader;
@@ -25,10 +27,13 @@ import dev.legate.server.webhook.proto.Delivery;
 import dev.legate.server.webhook.proto.DeliveryCursor;
 import dev.legate.server.webhook.proto.Webhook;
 import java.time.Clock;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Predicate;
 import org.eclipse.jgit.lib.Repository;
 
 /** Turns the records behind a hook's cursor into deliveries. */
@@ -38,7 +43,10 @@ final class EventEnqueuer {
   private static final int MAX_PAYLOAD_BYTES = 3 << 20;
   private static final int TRUNCATED_TEXT_LENGTH = 1024;
 
+  private static final Duration CLAIM_POLL_INTERVAL = Duration.ofMillis(50);
+
   private final SiteLog cluster;
+  private final Federation federation;
   private final Catalog catalog;
   private final HookStore hooks;
   private final List<WebhookEvent.Source> sources;
@@ -48,12 +56,14 @@ final class EventEnqueuer {
 
   EventEnqueuer(
       SiteLog cluster,
+      Federation federation,
       Catalog catalog,
       HookStore hooks,
       List<WebhookEvent.Source> sources,
       FailureIsolator isolator,
       Clock clock) {
     this.cluster = cluster;
+    this.federation = federation;
     this.catalog = catalog;
     this.hooks = hooks;
     this.sources = sources;
@@ -62,69 +72,95 @@ final class EventEnqueuer {
     this.reader = new RecordReader(catalog);
   }
 
-  /** Enqueues one batch, and returns whether the cursor moved. */
-  boolean enqueueBatch(Project project, Webhook hook) {
+  /** Enqueues one batch, and returns the delay of the next one if records may remain. */
+  Optional<Duration> enqueueBatch(Project project, Webhook hook) {
     try (ProjectHandle handle = cluster.read(project.getId())) {
       DeliveryQueue queue = new DeliveryQueue(handle.view(), hook);
       LogView log = handle.view().log();
       if (queue.isFull() || log.state().getNextSnapshotChunk() > 0) {
-        return false;
+        return Optional.empty();
       }
       DeliveryCursor.Builder cursor = queue.getCursor().toBuilder();
       if (cursor.getActivatedAtMillis() < hook.getActivatedAtMillis()) {
         // A deleted hook has no cursor either, and this node's copy of the hooks may be stale.
         if (!hooks.isActive(hook)) {
-          return false;
+          return Optional.empty();
         }
         startCursor(cursor, log, project, hook);
       }
       if (hook.getTargetId() != project.getId()
           && cursor.getTransferVersion() < project.getTransferVersion()) {
         // The project may have returned, with records that belong to another owner.
-        long startPosition = findStartPosition(log, project);
-        if (startPosition > cursor.getLogPosition()) {
-          cursor.setLogPosition(startPosition).clearEventIndex().clearProcessed();
-        }
+        skipTo(
+            cursor,
+            findPositionAfter(log, logged -> ProjectTransfers.isAppliedBefore(project, logged)));
         cursor.setTransferVersion(project.getTransferVersion());
       }
       if (!cursor.hasProcessed()) {
-        // An empty point precedes all records, unless the project came from another owner.
-        boolean hasExactStart =
-            cursor.getStartPoint().getSequencesCount() > 0
-                || (cursor.hasStartPoint() && project.getTransferVersion() == 0);
-        cursor
-            .setProcessed(log.computeLoggedThrough(cursor.getLogPosition()))
-            .setRebuildFromMillis(hasExactStart ? 0 : hook.getActivatedAtMillis());
+        deriveProcessed(cursor, log, project, hook);
       }
       Batch batch = new Batch(project, hook, handle, cursor);
       reader.readBatch(project, handle.view(), queue.order(), cursor, batch);
       if (cursor.build().equals(queue.getCursor())) {
-        return false;
+        return Optional.of(CLAIM_POLL_INTERVAL).filter(_ -> batch.awaitsClaim);
       }
       requireAccepted(cluster.submit(queue.appendEntries(batch.entries, cursor)));
-      return true;
+      return Optional.of(Duration.ZERO);
     }
   }
 
   /** Starts a cursor that the activation did not set, or that a restore has lost. */
   private void startCursor(
       DeliveryCursor.Builder cursor, LogView log, Project project, Webhook hook) {
-    // The incarnation changes at the end of a recovery.
+    // A recovering site may still lack periods.
     catalog.requireSiteReadable();
-    if (hook.getIncarnation() < hooks.getSite().getIncarnation()) {
-      StartPoints.findPoint(catalog.syncSettings(), hook, project.getId())
-          .ifPresentOrElse(
-              point -> cursor.setStartPoint(point).clearSkipBeforeMillis(),
-              () -> cursor.setSkipBeforeMillis(hook.getActivatedAtMillis()));
-    }
+    cursor.setActivePeriods(PeriodStore.readPeriods(catalog.syncSettings(), hook, project.getId()));
+    // A hook that lacks periods gets all that a restored site has received since its backup.
+    long startPosition =
+        findPositionAfter(
+            log,
+            logged ->
+                !hook.getHasAllPeriods()
+                    && logged.getRetentionStartMillis() < hook.getActivatedAtMillis());
     if (cursor.getActivatedAtMillis() == 0) {
-      cursor.setLogPosition(findStartPosition(log, project)).clearEventIndex();
+      cursor.setLogPosition(startPosition).clearEventIndex();
+    } else if (!hook.getHasAllPeriods()) {
+      skipTo(cursor, startPosition);
     }
     cursor.setActivatedAtMillis(hook.getActivatedAtMillis());
   }
 
-  /** Completes {@code event} with the fields that all events share. */
-  DeliveryQueue.Entry createEntry(Project project, Webhook hook, Actor actor, WebhookEvent event) {
+  private static void skipTo(DeliveryCursor.Builder cursor, long position) {
+    if (position > cursor.getLogPosition()) {
+      cursor.setLogPosition(position).clearEventIndex().clearProcessed();
+    }
+  }
+
+  /** Decides which of the records that the log lacks are done, for a cursor that has just moved. */
+  private void deriveProcessed(
+      DeliveryCursor.Builder cursor, LogView log, Project project, Webhook hook) {
+    boolean isTransferred = cursor.getTransferVersion() > 0;
+    if (hook.getHasAllPeriods() && cursor.hasActivePeriods() && !isTransferred) {
+      cursor.setProcessed(ActivePeriods.getCommonStart(cursor.getActivePeriods()));
+      return;
+    }
+    cursor
+        .setProcessed(log.computeLoggedThrough(cursor.getLogPosition()))
+        .setRebuildFromMillis(
+            Math.max(
+                hook.getHasAllPeriods() ? 0 : hook.getActivatedAtMillis(),
+                isTransferred
+                    ? ProjectTransfers.findTimeMillis(catalog.view(), project).orElse(0L)
+                    : 0));
+  }
+
+  /**
+   * Completes {@code event} with the fields that all events share.
+   *
+   * @param purgeDigest from before the creation of any reader that {@code event} uses
+   */
+  DeliveryQueue.Entry createEntry(
+      Project project, Webhook hook, Actor actor, WebhookEvent event, long purgeDigest) {
     GitHubJson json = new GitHubJson(hook.getBaseUrl(), hook.getSshBaseUrl());
     ObjectNode payload = renderEvent(project, event);
     try (ProjectHandle handle = cluster.readStale(project.getId())) {
@@ -155,6 +191,7 @@ final class EventEnqueuer {
             .setEvent(event.name())
             .setAction(payload.path("action").asText())
             .setSubject(getSubject(event, payload))
+            .setPurgeDigest(purgeDigest)
             .setCreatedAtMillis(clock.millis())
             .build();
     return new DeliveryQueue.Entry(delivery, encodePayload(payload));
@@ -212,25 +249,35 @@ final class EventEnqueuer {
     private final ProjectHandle handle;
     private final DeliveryCursor.Builder cursor;
     private final List<DeliveryQueue.Entry> entries = new ArrayList<>();
+    private final long purgeDigest;
     private int byteCount;
+    private boolean awaitsClaim;
 
     Batch(Project project, Webhook hook, ProjectHandle handle, DeliveryCursor.Builder cursor) {
       this.project = project;
       this.hook = hook;
       this.handle = handle;
       this.cursor = cursor;
+      this.purgeDigest = handle.objects().getPurgedIds().computeDigest();
     }
 
     @Override
     public boolean consumeRecords(List<ProjectRecord> records, boolean rebuilt) {
+      ClaimedNames names = new ClaimedNames(handle.view(), cursor);
+      awaitsClaim = names.mustAwaitClaim(records, federation, clock.millis());
+      if (awaitsClaim) {
+        return false;
+      }
       int index = -1;
       for (ProjectRecord record : records) {
-        if (record.getTimeMillis() < cursor.getSkipBeforeMillis()
-            || StartPoints.coversRecord(cursor.getStartPoint(), record)
-            || belongsToFormerOwner(project, hook, record)) {
+        if (!ActivePeriods.containsRecord(cursor.getActivePeriods(), record)
+            || (hook.getTargetId() != project.getId()
+                && ProjectTransfers.belongsToFormerOwner(
+                    catalog.view(), project, handle.view(), record))) {
           continue;
         }
-        for (WebhookEvent event : createEvents(project, hook, handle, record)) {
+        for (WebhookEvent event :
+            createEvents(project, hook, handle, rebuilt ? record : names.renameBranches(record))) {
           if (++index < cursor.getEventIndex() || !isSubscribed(hook, event)) {
             continue;
           }
@@ -239,28 +286,19 @@ final class EventEnqueuer {
             return false;
           }
           DeliveryQueue.Entry entry =
-              createEntry(project, hook, record.getActor(), rebuilt ? event.markRebuilt() : event);
+              createEntry(
+                  project,
+                  hook,
+                  record.getActor(),
+                  rebuilt ? event.markRebuilt() : event,
+                  purgeDigest);
           entries.add(entry);
           byteCount += entry.payload().size();
         }
       }
+      names.updateCursor();
       return true;
     }
-  }
-
-  /** A backlog can bring such records after the cursor has skipped those before the transfer. */
-  private boolean belongsToFormerOwner(Project project, Webhook hook, ProjectRecord record) {
-    if (hook.getTargetId() == project.getId()
-        || record.getCatalogVersion() >= project.getTransferVersion()) {
-      return false;
-    }
-    // A transfer that preceded the record does not count, even if a cut hid it from the writer.
-    return catalog.view().listRevocationsAfter(project.getId(), record.getCatalogVersion()).stream()
-        .filter(transfer ->
-            transfer.getFormerOwnerId() != 0 && transfer.getTimeMillis() > record.getTimeMillis())
-        .findFirst()
-        .filter(transfer -> transfer.getFormerOwnerId() != hook.getTargetId())
-        .isPresent();
   }
 
   private static boolean isSubscribed(Webhook hook, WebhookEvent event) {
@@ -279,13 +317,13 @@ final class EventEnqueuer {
     return events;
   }
 
-  /** Returns the position at which a project joined an organization that already had the hook. */
-  private static long findStartPosition(LogView log, Project project) {
+  /** Returns the position of the last of the leading entries that match {@code isSkipped}. */
+  private static long findPositionAfter(LogView log, Predicate<LoggedRecord> isSkipped) {
     AtomicLong position = new AtomicLong(log.state().getTrimmedPosition());
     log.scan(
         1,
         logged -> {
-          if (logged.record().getCatalogVersion() >= project.getTransferVersion()) {
+          if (!isSkipped.test(logged)) {
             return false;
           }
           position.set(logged.position());

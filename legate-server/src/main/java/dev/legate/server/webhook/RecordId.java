@@ -4,6 +4,7 @@ import dev.legate.core.proto.ProjectRecord;
 import dev.legate.core.proto.RefHistoryEntry;
 import dev.legate.core.proto.VersionVector;
 import dev.legate.core.proto.WriteStamp;
+import dev.legate.core.stream.Streams;
 import dev.legate.core.stream.VersionVectors;
 
 /**
@@ -21,6 +22,11 @@ record RecordId(String origin, long sequence, long timeMillis) {
 
   static RecordId of(WriteStamp stamp) {
     return new RecordId(stamp.getSite(), stamp.getSequence(), stamp.getTimeMillis());
+  }
+
+  /** Returns the key of the record's stream in version vectors. */
+  String getStream() {
+    return Streams.getName(origin, sequence);
   }
 
   boolean isCoveredBy(VersionVector vector) {

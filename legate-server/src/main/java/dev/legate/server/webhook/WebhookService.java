@@ -13,7 +13,6 @@ import dev.legate.core.proto.Actor;
 import dev.legate.core.proto.Command;
 import dev.legate.core.proto.CommandResult;
 import dev.legate.core.proto.Refusal.Code;
-import dev.legate.core.proto.SiteState;
 import dev.legate.federation.Federation;
 import dev.legate.server.auth.Catalog;
 import dev.legate.server.auth.Permission;
@@ -23,6 +22,7 @@ import dev.legate.server.auth.TokenScope;
 import dev.legate.server.catalog.OrganizationService;
 import dev.legate.server.webhook.proto.Delivery;
 import dev.legate.server.webhook.proto.Webhook;
+import dev.legate.storage.pack.PurgedIds;
 import java.time.Clock;
 import java.util.Comparator;
 import java.util.List;
@@ -30,6 +30,8 @@ import java.util.Optional;
 import java.util.UUID;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Manages this site's hooks. The methods for deliveries run on a node that holds the project. */
 public final class WebhookService {
@@ -49,6 +51,8 @@ public final class WebhookService {
           "status",
           "repository");
 
+  private static final Logger logger = LoggerFactory.getLogger(WebhookService.class);
+
   private static final int MAX_HOOKS_PER_TARGET = 20;
   private static final int MAX_HOOK_BYTES = 8 << 10;
   private static final int MAX_APPEND_ATTEMPTS = 20;
@@ -61,6 +65,7 @@ public final class WebhookService {
   private final EventEnqueuer enqueuer;
   private final WebhookDispatcher dispatcher;
   private final QueueUpdater queues;
+  private final PeriodStore periods;
   private final Clock clock;
 
   /** A null component keeps the current value, or selects the default for a new hook. */
@@ -81,14 +86,14 @@ public final class WebhookService {
     private final long id;
     private final Actor actor;
 
-    private Target(long id, Principal caller) {
+    private Target(long id, Actor actor) {
       this.id = id;
-      this.actor = caller.toActor();
+      this.actor = actor;
     }
 
     public static Target of(ProjectAccess access) {
       access.require(Permission.ADMIN);
-      return new Target(access.projectId(), access.principal());
+      return new Target(access.projectId(), access.toCatalogActor());
     }
   }
 
@@ -110,6 +115,7 @@ public final class WebhookService {
     this.enqueuer = enqueuer;
     this.dispatcher = dispatcher;
     this.queues = queues;
+    this.periods = new PeriodStore(federation, catalog);
     this.clock = clock;
   }
 
@@ -119,7 +125,7 @@ public final class WebhookService {
     OrganizationService.requireOwner(view, caller, id);
     // Payloads disclose the content of every project.
     caller.requireScope(TokenScope.READ_REPO);
-    return new Target(id, caller);
+    return new Target(id, caller.toOwnerActor(id));
   }
 
   public List<Webhook> listHooks(Target target) {
@@ -165,12 +171,11 @@ public final class WebhookService {
             .setSshBaseUrl(sshBaseUrl)
             .addEvents("push")
             .setActive(true)
+            .setHasAllPeriods(true)
             .setCreatedAtMillis(clock.millis())
             .setActivatedAtMillis(clock.millis());
     applySettings(hook, settings);
-
-    SiteState site = hooks.getSite();
-    hook.setId(hooks.allocateId(site)).setIncarnation(site.getIncarnation());
+    hook.setId(hooks.allocateId(hooks.getSite()));
     // The cursors come first, so that no clock has to decide which records predate the hook.
     startQueues(hook);
     hooks.insertHook(target.actor, hook.build());
@@ -179,8 +184,16 @@ public final class WebhookService {
 
   private void startQueues(Webhook.Builder hook) {
     Webhook started = hook.build();
-    hook.setStartBucketCount(
-        StartPoints.storePoints(federation, started, queues.startQueues(started)));
+    periods.storeStarts(started, queues.startQueues(started));
+  }
+
+  /** Runs after the deactivation, so that each period has every record that caused an event. */
+  private void endPeriods(Webhook hook) {
+    try {
+      periods.storeEnds(hook, queues.readLogEnds(hook));
+    } catch (RefusedException | OutcomeUnknownException e) {
+      logger.warn("A restore can send the events of an inactive hook: hookId={}", hook.getId(), e);
+    }
   }
 
   public Webhook updateHook(Target target, int hookId, Settings settings, String requestId) {
@@ -193,16 +206,34 @@ public final class WebhookService {
     applySettings(hook, settings);
     boolean activated = hook.getActive() && !previous.getActive();
     if (activated) {
-      hook.setActivatedAtMillis(clock.millis()).setIncarnation(hooks.getSite().getIncarnation());
+      // The administrator who activates a hook adopts it.
+      hook.clearEdits().clearRevokedEditor();
+      hook.setActivatedAtMillis(Math.max(clock.millis(), previous.getActivatedAtMillis() + 1));
       startQueues(hook);
-    } else if (previous.getActive() && !hook.getActive()) {
-      StartPoints.addEndedPeriod(hook);
     }
     hooks.replaceHook(target.actor, previous, hook.build(), requestId);
     if (activated) {
       dispatcher.wakeLeaders(target.id);
+    } else if (previous.getActive() && !hook.getActive()) {
+      endPeriods(previous);
     }
     return hook.build();
+  }
+
+  /** Deactivates the hooks that {@link HookEditors} finds, which already send no events. */
+  void deactivateRevokedHooks() {
+    for (Webhook hook : hooks.listActiveHooks()) {
+      HookEditors.findRevokedEditor(hook, catalog.view())
+          .ifPresent(login -> {
+            Webhook inactive = hook.toBuilder().setActive(false).setRevokedEditor(login).build();
+            hooks.replaceHook(Actor.getDefaultInstance(), hook, inactive, /* requestId= */ "");
+            endPeriods(hook);
+            logger.warn(
+                "Deactivated a webhook that a revoked user had edited: hookId={}, user={}",
+                hook.getId(),
+                login);
+          });
+    }
   }
 
   public void deleteHook(Target target, int hookId, String requestId) {
@@ -215,7 +246,7 @@ public final class WebhookService {
         target.actor, hook, hook.toBuilder().setActive(false).build(), /* requestId= */ "");
     try {
       queues.deleteQueues(hook);
-      StartPoints.deletePoints(federation, hook);
+      periods.deletePeriods(hook);
       hooks.deleteHook(target.actor, hook, requestId);
     } catch (RefusedException e) {
       throw new OutcomeUnknownException(
@@ -237,7 +268,12 @@ public final class WebhookService {
     appendEntry(
         access,
         hookId,
-        enqueuer.createEntry(access.project(), getObserver(access, hookId), access.toActor(), ping),
+        enqueuer.createEntry(
+            access.project(),
+            getObserver(access, hookId),
+            access.toActor(),
+            ping,
+            /* purgeDigest= */ 0),
         requestId);
   }
 
@@ -250,6 +286,7 @@ public final class WebhookService {
             .setAction(original.delivery().getAction())
             .setSubject(original.delivery().getSubject())
             .setRedelivery(true)
+            .setPurgeDigest(original.delivery().getPurgeDigest())
             .setCreatedAtMillis(clock.millis())
             .build();
     appendEntry(access, hookId, new DeliveryQueue.Entry(copy, original.payload()), requestId);
@@ -265,7 +302,11 @@ public final class WebhookService {
   }
 
   public DeliveryQueue.Entry getDelivery(ProjectAccess access, int hookId, long deliveryId) {
-    return readQueue(access, hookId, queue -> queue.findDelivery(deliveryId).map(queue::loadEntry))
+    PurgedIds purgedIds = cluster.getObjects(access.projectId()).getPurgedIds();
+    return readQueue(
+            access,
+            hookId,
+            queue -> queue.findDelivery(deliveryId).map(found -> queue.loadEntry(found, purgedIds)))
         .orElseThrow(() ->
             new RefusedException(Code.NOT_FOUND, "delivery %d not found".formatted(deliveryId)));
   }
@@ -331,7 +372,7 @@ public final class WebhookService {
         .noneMatch(name -> name.equals("*") || EVENT_NAMES.contains(name))) {
       throw new RefusedException(Code.INVALID, "events must include * or one of " + EVENT_NAMES);
     }
-    if (hook.clone().clearEarlierPeriods().build().getSerializedSize() > MAX_HOOK_BYTES) {
+    if (hook.clone().clearEdits().build().getSerializedSize() > MAX_HOOK_BYTES) {
       throw new RefusedException(
           Code.INVALID, "a webhook's settings are limited to %d bytes".formatted(MAX_HOOK_BYTES));
     }

@@ -4,12 +4,13 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.base.Splitter;
+import dev.legate.core.RefusedException;
 import dev.legate.server.ScratchRepository;
 import dev.legate.server.ScratchRepository.TestFile;
 import dev.legate.server.merge.threeway.ExportFilter;
-import dev.legate.testsupport.ExpectedFailure;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -42,7 +43,7 @@ class FileConverterTest {
           + "| working-tree-encoding=UTF-16| working-tree-encoding=utf-16le"
           + "| working-tree-encoding=UTF-16LE-BOM| working-tree-encoding=UTF-32"
           + "| working-tree-encoding=UCS-2| working-tree-encoding=UCS-2BE"
-          + "| working-tree-encoding=ISO-8859-1| working-tree-encoding=unknown";
+          + "| working-tree-encoding=ISO-8859-1| working-tree-encoding=UTF-32BE";
   private static final String CONTENT_PARTS =
       "|text|\n|\n|\n|\r\n|\r|\0|\1|\32|\t| |$ |$Id$|$Id: old $|$Id: a b $|$Id: |$Format:%h%n$"
           + "|$Format:|\303\251|\342\202\254|\351|"
@@ -73,7 +74,7 @@ class FileConverterTest {
     files.put("link", new TestFile("$Id$", FileMode.TYPE_SYMLINK));
     files.put(".gitattributes", new TestFile(attributes.toString()));
 
-    assertSameAsGit(repository.insertCommit(files));
+    assertSameAsGit(repository.insertCommit(files), /* mayRefuseWhereGitFails= */ true);
   }
 
   @ParameterizedTest
@@ -171,28 +172,20 @@ class FileConverterTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"IBM-1047, text", "UTF-7, a+b", "UCS-2, \ud83d\ude00", "GBK, €", "CP932, «"})
-  void reportsFileThatItCannotEncodeAsIconvDoes(String name, String text) throws IOException {
+  @CsvSource({
+    "IBM-1047, text",
+    "unknown, text",
+    "UTF-7, a+b",
+    "UCS-2, \ud83d\ude00",
+    "GBK, €",
+    "CP932, «"
+  })
+  void refusesFileThatItCannotEncodeAsIconvDoes(String name, String text) throws IOException {
     ObjectId commitId = insertEncodedFile(name, text);
-    repository.inserter().flush();
-    RevCommit commit = repository.repository().parseCommit(commitId);
-    var converter = new FileConverter(repository.repository(), commit);
-    var actual = new ByteArrayOutputStream();
 
-    try (TreeWalk walk = TreeWalk.forPath(repository.repository(), "a", commit.getTree())) {
-      converter
-          .convertFile(walk, new ExportFilter.Conversions(false, false, false, name, false))
-          .copyTo(actual);
-    }
-
-    assertThat(actual.toString(UTF_8)).isEqualTo(text);
-    assertThat(converter.hasUnappliedEncoding()).isTrue();
-  }
-
-  @Test
-  @ExpectedFailure(journal = "bugs/archive-encoding-differs.md", message = "encoding=IBM-1047")
-  void encodesEbcdic() throws IOException {
-    assertSameAsGit(insertEncodedFile("IBM-1047", "text\n"));
+    assertThatThrownBy(() -> assertSameAsGit(commitId))
+        .isInstanceOf(RefusedException.class)
+        .hasMessageContainingAll("a cannot be archived", "working-tree-encoding=" + name);
   }
 
   private ObjectId insertEncodedFile(String encoding, String text) throws IOException {
@@ -250,10 +243,19 @@ class FileConverterTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"%(trailers)", "%ar", "%G?", "%<|(20)%s"})
+  void refusesPlaceholderThatItCannotExpand(String format) {
+    assertThatThrownBy(() -> assertFormatSameAsGit(format))
+        .isInstanceOf(RefusedException.class)
+        .hasMessageContaining("$Format:" + format + "$");
+  }
+
   @Test
-  @ExpectedFailure(journal = "bugs/archive-has-ignored-files.md", message = "Format:%\\(trailers")
-  void expandsTrailers() throws IOException {
-    assertFormatSameAsGit("%(trailers)");
+  void refusesKeywordThatExceedsTheBuffer() {
+    assertThatThrownBy(() -> assertFormatSameAsGit("%H" + "a".repeat(200_000)))
+        .isInstanceOf(RefusedException.class)
+        .hasMessageContaining("above 64 KiB");
   }
 
   private void assertFormatSameAsGit(String format) throws IOException {
@@ -264,6 +266,11 @@ class FileConverterTest {
   }
 
   private void assertSameAsGit(ObjectId commitId) throws IOException {
+    assertSameAsGit(commitId, /* mayRefuseWhereGitFails= */ false);
+  }
+
+  private void assertSameAsGit(ObjectId commitId, boolean mayRefuseWhereGitFails)
+      throws IOException {
     Map<String, String> expected = readGitArchive(commitId);
     RevCommit commit = repository.repository().parseCommit(commitId);
     var converter = new FileConverter(repository.repository(), commit);
@@ -272,7 +279,24 @@ class FileConverterTest {
       walk.addTree(commit.getTree());
       while (walk.next()) {
         ExportFilter.Conversions conversions = filter.getConversions(walk);
-        FileConverter.Content content = converter.convertFile(walk, conversions);
+        FileConverter.Content content;
+        try {
+          content = converter.convertFile(walk, conversions);
+        } catch (RefusedException e) {
+          if (!mayRefuseWhereGitFails) {
+            throw e;
+          }
+          // Where iconv fails, Git prints an error and omits the encoding.
+          content =
+              converter.convertFile(
+                  walk,
+                  new ExportFilter.Conversions(
+                      conversions.ident(),
+                      conversions.crlf(),
+                      conversions.detectsText(),
+                      "",
+                      conversions.exportSubst()));
+        }
         var actual = new ByteArrayOutputStream();
         content.copyTo(actual);
         assertThat(actual.toString(ISO_8859_1))
@@ -282,7 +306,6 @@ class FileConverterTest {
       }
     }
     assertThat(expected).isEmpty();
-    assertThat(converter.hasUnexpandedKeyword()).isFalse();
   }
 
   private Map<String, String> readGitArchive(ObjectId commitId) throws IOException {

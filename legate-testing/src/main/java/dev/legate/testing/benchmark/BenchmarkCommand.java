@@ -5,9 +5,11 @@ import dev.legate.testing.benchmark.fault.FaultLoadBenchmark;
 import dev.legate.testing.benchmark.fault.FaultReport;
 import dev.legate.testing.benchmark.federation.BacklogBenchmark;
 import dev.legate.testing.benchmark.federation.BranchNameBenchmark;
+import dev.legate.testing.benchmark.federation.BranchRateBenchmark;
 import dev.legate.testing.benchmark.federation.DiskBenchmark;
 import dev.legate.testing.benchmark.federation.DrainBenchmark;
 import dev.legate.testing.benchmark.federation.HandoffBenchmark;
+import dev.legate.testing.benchmark.federation.LinkBenchmark;
 import dev.legate.testing.benchmark.federation.NewBranchBenchmark;
 import dev.legate.testing.benchmark.federation.NumberBenchmark;
 import dev.legate.testing.benchmark.federation.ReplicationBenchmark;
@@ -58,12 +60,14 @@ import picocli.CommandLine.ScopeType;
       NumberBenchmark.class,
       BacklogBenchmark.class,
       DrainBenchmark.class,
+      LinkBenchmark.class,
       DiskBenchmark.class,
       ReplicationBenchmark.class,
       SharedBranchBenchmark.class,
       HandoffBenchmark.class,
       NewBranchBenchmark.class,
       BranchNameBenchmark.class,
+      BranchRateBenchmark.class,
       CatalogBenchmark.class,
       ConsensusBenchmark.class,
       FailoverBenchmark.class,

@@ -1,12 +1,13 @@
 package dev.legate.testing.history;
 
 import dev.legate.testing.history.Action.Comment;
+import dev.legate.testing.history.Action.CreateBranch;
 import dev.legate.testing.history.Action.OpenReview;
 import dev.legate.testing.history.Action.Push;
 import dev.legate.testing.history.Action.PushRevision;
-import dev.legate.testing.history.Action.PushWithRedirect;
 import dev.legate.testing.history.Action.RepeatUpload;
 import dev.legate.testing.history.Action.ReportStatus;
+import dev.legate.testing.history.Action.Vote;
 import java.util.regex.Pattern;
 
 /** A write that its site owns needs neither the link nor any one node of three. */
@@ -28,10 +29,6 @@ final class AvailabilityCheck extends Check {
     history.operations().stream()
         .filter(operation -> !operation.wasAcknowledged() && isLocalWrite(operation))
         .forEach(this::checkFailure);
-    // A push that was forwarded before the cut was noticed has an unknown outcome instead.
-    history.selectAll(PushWithRedirect.class).stream()
-        .filter(push -> push.wasRefused() && NEEDS_LINK.matcher(push.error()).find())
-        .forEach(push -> report(Promise.AUTONOMY, "A push was not redirected", push));
   }
 
   private void checkFailure(Operation<?> write) {
@@ -53,11 +50,15 @@ final class AvailabilityCheck extends Check {
   private boolean isLocalWrite(Operation<?> operation) {
     return switch (operation.action()) {
       case OpenReview _, RepeatUpload _, Comment _, ReportStatus _ -> true;
+      // While connected, the answer to a veto waits for the target's owner.
+      case Vote vote -> !vote.veto() || operation.wasRefused();
       // A merge may borrow the review, but never its source branch.
       case PushRevision push -> push.toSourceBranch();
       case Push push ->
           push.changes().stream()
               .allMatch(change -> isOwnedBySite(change.ref(), operation.site(), operation));
+      case CreateBranch creation ->
+          hasOwnScope(operation) && !mayKnowCompetitor(creation, operation);
       default -> false;
     };
   }
@@ -65,5 +66,22 @@ final class AvailabilityCheck extends Check {
   private boolean isOwnedBySite(String ref, String site, Operation<?> write) {
     return LeaseMoves.covers("refs/heads/" + site, ref)
         && moves.streamUnrefusedMoves(write.project(), ref).allMatch(write::endedBefore);
+  }
+
+  private boolean hasOwnScope(Operation<?> write) {
+    return moves
+        .streamUnrefusedMoves(write.project(), "refs/heads/" + write.site())
+        .noneMatch(move -> LeaseMoves.covers(move.action().scope(), "refs/heads/" + write.site()));
+  }
+
+  /** A name that exists is for its owner to refuse. */
+  private boolean mayKnowCompetitor(CreateBranch creation, Operation<?> write) {
+    return history.selectAll(CreateBranch.class).stream()
+        .anyMatch(other ->
+            !other.equals(write)
+                && other.project().equals(write.project())
+                && LeaseMoves.overlaps(other.action().ref(), creation.ref())
+                && !other.wasRefused()
+                && !write.endedBefore(other));
   }
 }

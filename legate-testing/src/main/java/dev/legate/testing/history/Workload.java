@@ -30,14 +30,14 @@ final class Workload {
     addStep(26, branches::pushOneRef);
     addStep(5, branches::pushAtomically);
     addStep(10, git::cloneAndPush);
-    addStep(3, git::pushWithRedirect);
+    addStep(6, new NewBranchClient(context, branches)::createAndUpdate);
     addStep(15, branches::fetchRef);
     addStep(6, branches::readRefHistory);
     addStep(4, leases::moveContendedScope);
     addStep(4, leases::changeUnusedScope);
     addStep(12, reviews::openReview);
     addStep(2, reviews::reviseAndRepeatUpload);
-    addStep(2, new QueuedVoteClient(context, reviews)::openAndVote);
+    addStep(2, new VoteClient(context, reviews)::openAndVote);
     addStep(14, reviews::addComment);
     addStep(5, reviews::mergeReview);
     addStep(4, new AutoMergeClient(context, reviews)::requestAndCancel);

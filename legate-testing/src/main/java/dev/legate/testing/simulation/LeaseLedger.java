@@ -14,10 +14,8 @@ import dev.legate.core.proto.SiteState;
 import dev.legate.core.ref.Protection;
 import dev.legate.core.review.ReviewView;
 import dev.legate.core.review.Reviews;
-import dev.legate.core.stream.Records;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -32,16 +30,13 @@ final class LeaseLedger {
 
   private final Map<RowVersion, String> expectedOwners = new HashMap<>();
 
-  /** A receiver may still hold one of these rows in a delivery that it has yet to apply. */
-  private final Map<RowVersion, String> destroyedOwners = new HashMap<>();
-
   /** The scopes for which an accepted request, rather than a loan, has set a row. */
   private final Set<String> permanentScopes = new HashSet<>();
 
   LeaseLedger copy() {
     LeaseLedger copy = new LeaseLedger();
     copy.expectedOwners.putAll(expectedOwners);
-    copy.destroyedOwners.putAll(destroyedOwners);
+
     copy.permanentScopes.addAll(permanentScopes);
     return copy;
   }
@@ -66,12 +61,15 @@ final class LeaseLedger {
         boolean permanent =
             command.hasGrantLease()
                 || command.hasPush()
+                || command.hasClaimBranch()
+                || isCededPermanently(command, row)
                 || row.getSite().equals(record.getOrigin())
                 || (view.isPrimary() && !command.hasLendLease() && isPinnedToOwner(view, row));
         if (command.hasGrantLease()
             || command.hasProtect()
             || command.hasProtectDefaultBranch()
             || command.hasJoinSites()
+            || isCededPermanently(command, row)
             || row.getClaimed()
             || (view.isPrimary() && isPinnedToOwner(view, row))) {
           permanentScopes.add(row.getScope());
@@ -83,26 +81,6 @@ final class LeaseLedger {
                 : getExpectedOwner(view, row.getScope(), row.getEpoch() - 1, record.getOrigin()));
       }
     }
-  }
-
-  /** Notes that the rows of another site's {@code record} were not destroyed after all. */
-  void addReceivedRecord(ProjectRecord record) {
-    Records.flatten(record)
-        .flatMap(inner -> inner.getChangesList().stream())
-        .map(Change::getLease)
-        .map(row -> new RowVersion(row.getScope(), row.getEpoch(), row.getSite()))
-        .forEach(version -> expectedOwners.computeIfAbsent(version, destroyedOwners::get));
-  }
-
-  /** Forgets the rows whose every copy was destroyed, because their epochs will be reused. */
-  void removeDestroyedRows(List<SimulatedSite> sites) {
-    destroyedOwners.putAll(expectedOwners);
-    expectedOwners
-        .keySet()
-        .removeIf(version ->
-            sites.stream()
-                .flatMap(site -> site.view().leases().findRow(version.scope()).stream())
-                .noneMatch(row -> row.getEpoch() >= version.epoch()));
   }
 
   /** Checks the primary's state once no request and no record is in flight. */
@@ -130,6 +108,9 @@ final class LeaseLedger {
             scope,
             view.leases().getOwner(scope),
             expected));
+  }
+
+  static void checkReviewsFollowBranches(ProjectView view) {
     ReviewView reviews = new ReviewView(view);
     reviews.listNumbers().stream()
         .map(reviews::getReview)
@@ -180,5 +161,15 @@ final class LeaseLedger {
         .findPin(row.getScope())
         .filter(pin -> pin.getScope().equals(row.getScope()) && pin.getSite().equals(row.getSite()))
         .isPresent();
+  }
+
+  /**
+   * A claim moves its own name, as the forwarded creation of a branch does. It only borrows other
+   * scopes.
+   */
+  private static boolean isCededPermanently(CommandOrBuilder command, Lease row) {
+    return command.getCedeNames().getNamesList().contains(row.getScope())
+        && row.getHomeSite().isEmpty()
+        && !row.getTemporary();
   }
 }

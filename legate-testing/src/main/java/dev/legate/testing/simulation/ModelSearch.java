@@ -1,7 +1,9 @@
 package dev.legate.testing.simulation;
 
+import static dev.legate.core.ProjectView.CATALOG_ID;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.collect.Sets;
 import com.google.common.hash.HashCode;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
@@ -19,12 +21,15 @@ import dev.legate.core.ref.RefNames;
 import dev.legate.core.review.ReviewView;
 import dev.legate.core.stream.LoggedRecord;
 import dev.legate.core.stream.VersionVectors;
+import dev.legate.federation.site.Identities;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiPredicate;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /**
@@ -51,12 +56,16 @@ public final class ModelSearch {
   private final List<Step> steps = new ArrayList<>();
   private final Set<HashCode> visitedStates = ConcurrentHashMap.newKeySet();
 
+  private ModelSearch() {}
+
   private ModelSearch(List<String> sites) {
     String primary = sites.getFirst();
     for (String site : sites) {
       addSiteSteps(site);
       addDelegationSteps(site);
+      addRestoreSteps(site);
     }
+    addRunbookStep();
     for (String replica : sites.subList(1, sites.size())) {
       addLinkSteps(primary, replica);
       addLinkSteps(replica, primary);
@@ -121,6 +130,159 @@ public final class ModelSearch {
     ModelSearch search = new ModelSearch(sites);
     search.addMergeSteps(sites, number);
     return search.searchFrom(installation, operationCount);
+  }
+
+  /**
+   * Searches promotions, rejoins and restores, beside a few writes that any site can make. A site
+   * that is named as lost keeps running.
+   */
+  public static int searchFailovers(int siteCount, int operationCount) {
+    List<String> sites = Installation.SITE_NAMES.subList(0, siteCount);
+    ModelSearch search = new ModelSearch();
+    for (String site : sites) {
+      search.addRestoreSteps(site);
+      search.addFailoverSteps(site, sites);
+    }
+    return search.searchFrom(Installation.create(siteCount), operationCount);
+  }
+
+  private void addFailoverSteps(String site, List<String> sites) {
+    addCommand(
+        site,
+        "pushes a branch with a review",
+        installation ->
+            Commands.createPush(
+                Commands.requestReview(
+                    createUpdate(installation, site, "refs/heads/" + sites.getLast() + "/a"), "")));
+    addCommand(
+        site,
+        "pushes main",
+        installation -> Commands.createPush(createUpdate(installation, site, "refs/heads/main")));
+    addStep(
+        site + " revokes a token",
+        1,
+        installation ->
+            installation.getSite(site).isPrimary()
+                && installation.revokeToken(installation.getSite(site), 0, 0));
+    Set<String> others = new LinkedHashSet<>(sites);
+    others.remove(site);
+    for (Set<String> lostSites : Sets.powerSet(others)) {
+      addStep(
+          site + " is promoted without " + lostSites,
+          1,
+          installation ->
+              !installation.getSite(site).isPrimary()
+                  && SimulatedOperator.withHealthyLinks(installation)
+                      .promoteSite(installation.getSite(site), lostSites));
+    }
+    for (String other : others) {
+      addStep(
+          site + " makes " + other + " rejoin",
+          1,
+          installation ->
+              SimulatedOperator.withHealthyLinks(installation)
+                  .rejoinSite(installation.getSite(site), installation.getSite(other)));
+      addStep(
+          site + " delivers to " + other,
+          0,
+          installation ->
+              installation.deliverNextRecord(
+                  installation.getSite(site), installation.getSite(other)));
+    }
+  }
+
+  private void addRestoreSteps(String site) {
+    addStep(
+        site + " is restored",
+        1,
+        installation -> {
+          installation.restoreBackup(installation.getSite(site));
+          return true;
+        });
+    // The catalog's records arrive with the step that follows them, which keeps the search small.
+    addStep(
+        site + " advances its rejoin or promotion",
+        0,
+        installation -> {
+          SimulatedSite self = installation.getSite(site);
+          if (self.isDetached() || !Identities.hasOperation(self.identity())) {
+            return false;
+          }
+          long changeCount = installation.countChanges();
+          for (SimulatedSite peer : installation.listPeers(self)) {
+            while (installation.deliverNextRecord(peer, self, CATALOG_ID)
+                || installation.deliverNextRecord(self, peer, CATALOG_ID)) {}
+          }
+          SimulatedOperator.withHealthyLinks(installation).advanceOperation(self);
+          return installation.countChanges() > changeCount;
+        });
+  }
+
+  private void addRunbookStep() {
+    addStep(
+        "the operator follows the runbook",
+        0,
+        installation ->
+            installation.sites().stream().anyMatch(SimulatedSite::isDetached)
+                && installation.sites().stream()
+                    .noneMatch(
+                        site -> !site.isDetached() && Identities.hasOperation(site.identity()))
+                && SimulatedOperator.withHealthyLinks(installation).followRunbook());
+  }
+
+  private void addStep(String name, int cost, Predicate<Installation> action) {
+    steps.add(new Step(name, cost, (installation, _) -> action.test(installation)));
+  }
+
+  /**
+   * Searches the pushes of two users at each site, their claims, and what can interfere with these.
+   */
+  public static int searchWithProvisionalBranches(int siteCount, int operationCount) {
+    List<String> sites = Installation.SITE_NAMES.subList(0, siteCount);
+    ModelSearch search = new ModelSearch();
+    for (String site : sites) {
+      search.addProvisionalSteps(site);
+    }
+    String primary = sites.getFirst();
+    for (String replica : sites.subList(1, siteCount)) {
+      search.addLinkSteps(primary, replica);
+      search.addLinkSteps(replica, primary);
+      search.addCommand(
+          primary,
+          "grants all names to " + replica,
+          _ -> Commands.createGrant(Scopes.ALL_BRANCHES, replica));
+    }
+    search.addCommand(primary, "protects a", _ -> Commands.createProtect("a"));
+    return search.searchFrom(Installation.create(siteCount), operationCount);
+  }
+
+  private void addProvisionalSteps(String siteName) {
+    int firstUserId = 2 + 2 * Installation.SITE_NAMES.indexOf(siteName);
+    for (String name : REF_NAMES) {
+      addUserPush(siteName, firstUserId, name, /* deletes= */ false);
+      addUserPush(siteName, firstUserId, name, /* deletes= */ true);
+    }
+    addUserPush(siteName, firstUserId + 1, REF_NAMES.getFirst(), /* deletes= */ false);
+    steps.add(
+        new Step(
+            siteName + " advances its claims",
+            0,
+            (installation, _) ->
+                SimulatedClaims.advanceClaims(installation, installation.getSite(siteName))));
+  }
+
+  private void addUserPush(String siteName, int userId, String name, boolean deletes) {
+    addCommand(
+        siteName,
+        "%s %s for user %d".formatted(deletes ? "deletes" : "pushes", name, userId),
+        installation -> {
+          SimulatedSite site = installation.getSite(siteName);
+          String newId = deletes ? "" : Commands.formatObjectId(deriveNonce(site));
+          Command.Builder push =
+              SimulatedClaims.createPush(installation, site, userId, name, newId);
+          SimulatedClaims.checkCreationIsLocal(site, push);
+          return push;
+        });
   }
 
   private int searchFrom(Installation installation, int operationCount) {
@@ -198,14 +360,6 @@ public final class ModelSearch {
           RefUpdate.Builder update = createUpdate(installation, site, "refs/for/main");
           return Commands.createPush(Commands.requestReview(update, "I" + update.getNewId()));
         });
-    steps.add(
-        new Step(
-            site + " is restored",
-            1,
-            (installation, _) -> {
-              installation.restoreBackup(installation.getSite(site));
-              return true;
-            }));
   }
 
   private void addLinkSteps(String sender, String receiver) {
@@ -247,7 +401,7 @@ public final class ModelSearch {
             1,
             (installation, requests) -> {
               SimulatedSite site = installation.getSite(siteName);
-              if (site.isRecovering()) {
+              if (!site.isServing()) {
                 return false;
               }
               Command command =
@@ -270,8 +424,11 @@ public final class ModelSearch {
   private static long deriveNonce(SimulatedSite site) {
     return Hashing.murmur3_128()
         .newHasher()
-        .putString(site.name(), UTF_8)
-        .putBytes(VersionVectors.getHead(site.getApplied(), site.name()).getHash().toByteArray())
+        .putString(site.view().getOwnStream(), UTF_8)
+        .putBytes(
+            VersionVectors.getHead(site.getApplied(), site.view().getOwnStream())
+                .getHash()
+                .toByteArray())
         .hash()
         .asLong();
   }
@@ -308,10 +465,10 @@ public final class ModelSearch {
         () -> {
           Installation installation = state.installation().copy();
           Promises.checkSafety(installation, REF_NAMES);
+          SimulatedClaims.checkAliases(installation);
           checkIdempotence(installation.copy(), state.requests());
           if (quiescent) {
-            installation.runUntilIdle();
-            Promises.checkConvergence(installation);
+            Promises.checkRecovery(installation, REF_NAMES);
           }
           return true;
         });
@@ -329,7 +486,7 @@ public final class ModelSearch {
       }
       // The ledger reports a second effect. A retried forward may arrive at any site.
       requests.stream()
-          .filter(request -> request.hasForwarding() && !site.isRecovering())
+          .filter(request -> request.hasForwarding() && site.isServing())
           .forEach(request -> installation.execute(site, request.toBuilder()));
     }
   }

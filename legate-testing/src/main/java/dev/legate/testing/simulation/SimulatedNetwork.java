@@ -5,6 +5,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Messages in flight. Any of them may be lost, duplicated, reordered or cut off one way. */
@@ -13,6 +14,13 @@ final class SimulatedNetwork {
   record Route(SimulatedSite sender, SimulatedSite receiver) {
     Route reverse() {
       return new Route(receiver, sender);
+    }
+
+    /** Returns whether the receiver accepts, on its arrival, a request that is sent now. */
+    BooleanSupplier captureIncarnations() {
+      int senderIncarnation = sender.identity().getIncarnation();
+      int receiverIncarnation = sender.topology().getIncarnation(receiver.name());
+      return () -> receiver.acceptsRequests(sender, senderIncarnation, receiverIncarnation);
     }
 
     boolean touches(SimulatedSite site) {
@@ -29,6 +37,7 @@ final class SimulatedNetwork {
   private final List<Message> messages = new ArrayList<>();
   private @Nullable Message stalledMessage;
   private final Set<Route> cutRoutes = new HashSet<>();
+  private final Set<SimulatedSite> isolatedSites = new HashSet<>();
 
   SimulatedNetwork(Random random) {
     this.random = random;
@@ -67,7 +76,17 @@ final class SimulatedNetwork {
   }
 
   boolean isCut(Route route) {
-    return cutRoutes.contains(route);
+    return cutRoutes.contains(route)
+        || isolatedSites.contains(route.sender())
+        || isolatedSites.contains(route.receiver());
+  }
+
+  void setIsolated(SimulatedSite site, boolean isolated) {
+    if (isolated) {
+      isolatedSites.add(site);
+    } else {
+      isolatedSites.remove(site);
+    }
   }
 
   void setCut(Route route, boolean cut) {
@@ -82,7 +101,6 @@ final class SimulatedNetwork {
     cutRoutes.clear();
   }
 
-  /** Drops the messages of an incarnation that the handshake has fenced. */
   void dropMessages(SimulatedSite site) {
     messages.removeIf(message -> message.route().touches(site));
   }

@@ -76,12 +76,13 @@ final class SimulatedReceiver implements ReceiverEnvironment {
     return Command.newBuilder()
         .setProjectId(projectId)
         .setTimeMillis(step)
+        .setIncarnation(site.getWritingIncarnation())
         .setCatalogVersion(Long.MAX_VALUE);
   }
 
   @Override
   public int getIncarnation(String peer) {
-    return site.getIncarnation(installation.getSite(peer));
+    return site.topology().getIncarnation(peer);
   }
 
   @Override

@@ -1,11 +1,14 @@
 package dev.legate.testing.simulation;
 
+import static dev.legate.core.ProjectView.CATALOG_ID;
+
 import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
 import dev.legate.core.proto.ApplyEarly;
 import dev.legate.core.proto.Command;
 import dev.legate.core.proto.HandoffPolicy;
 import dev.legate.core.proto.TrimLog;
+import dev.legate.core.ref.RefNames;
 import dev.legate.core.request.RepeatableIds;
 import dev.legate.federation.stream.Receiver;
 import java.util.ArrayList;
@@ -18,15 +21,23 @@ import java.util.SplittableRandom;
 import java.util.stream.Stream;
 
 /**
- * One seeded run of the real state machine at two or three sites under network faults, crashes and
- * one kind of disaster. Safety is checked after every step, and convergence after healing.
+ * One seeded run of the real state machine at several sites under network faults, crashes and one
+ * kind of disaster. Safety is checked after every step, and convergence after healing.
  */
 public final class Simulation {
   private enum Disaster {
     NONE,
     RESTORE,
     RETIREMENT,
-    LATE_JOIN
+    LATE_JOIN,
+    /** Promotions, rejoins, retirements, restores and empty disks, at two to five sites. */
+    FAILOVERS
+  }
+
+  private enum Mode {
+    PLAIN,
+    SETTINGS_CHANGES,
+    PROVISIONAL_BRANCHES
   }
 
   private static final int STEP_COUNT = 1000;
@@ -47,11 +58,13 @@ public final class Simulation {
   private final Random moveRandom;
 
   private final boolean changesSettings;
+  private final boolean createsProvisionalBranches;
   private final List<String> refNames;
   private final Disaster disaster;
   private final Installation installation;
   private final SimulatedNetwork network;
   private final Workload workload;
+  private final Failovers failovers;
   private final OvertakingCheck overtaking;
   private final HandoffPolicy.Mode handoffMode;
   private final double earlyProbability;
@@ -65,8 +78,9 @@ public final class Simulation {
   private long timeMillis;
   private int restoreCount;
 
-  private Simulation(long seed, boolean changesSettings) {
-    this.changesSettings = changesSettings;
+  private Simulation(long seed, Mode mode, boolean failsOver) {
+    changesSettings = mode == Mode.SETTINGS_CHANGES;
+    createsProvisionalBranches = mode == Mode.PROVISIONAL_BRANCHES;
     refNames = changesSettings ? Workload.REF_NAMES_WITH_QUEUE : Workload.REF_NAMES;
     // Consecutive seeds would otherwise start with nearly equal draws.
     random = new Random(new SplittableRandom(seed).nextLong());
@@ -74,18 +88,23 @@ public final class Simulation {
     workload = new Workload(random, refNames);
     overtaking = new OvertakingCheck(seed);
     network = new SimulatedNetwork(random);
-    disaster = workload.choose(List.of(Disaster.values()));
+    disaster =
+        failsOver
+            ? Disaster.FAILOVERS
+            : workload.choose(
+                List.of(Disaster.NONE, Disaster.RESTORE, Disaster.RETIREMENT, Disaster.LATE_JOIN));
     handoffMode =
         workload.choose(
             List.of(
                 HandoffPolicy.Mode.NEVER, HandoffPolicy.Mode.ADAPTIVE, HandoffPolicy.Mode.ALWAYS));
     earlyProbability = workload.choose(List.of(0.0, 0.5, 0.9));
-    int siteCount = disaster == Disaster.LATE_JOIN ? 2 : 2 + random.nextInt(2);
+    int siteCount = disaster == Disaster.LATE_JOIN ? 2 : 2 + random.nextInt(failsOver ? 4 : 2);
     // Only a project without branches accepts a default branch that has no lease row.
     installation =
         changesSettings && random.nextBoolean()
             ? Installation.createEmpty(siteCount)
             : Installation.create(siteCount);
+    failovers = new Failovers(installation, network, seed, this::destroyNodes);
     if (changesSettings) {
       installation.setDelegatedScope(workload.choose(Workload.DELEGATED_SCOPES));
       installation.delegation().assignTo(workload.choose(installation.sites()).name());
@@ -98,7 +117,7 @@ public final class Simulation {
    * @throws Violation naming the seed and the step at which a promise was broken
    */
   public static int run(long seed) {
-    return simulate(seed, /* changesSettings= */ false).installation.ledger().getRecords().size();
+    return simulate(seed, Mode.PLAIN).installation.ledger().getRecords().size();
   }
 
   /**
@@ -106,29 +125,44 @@ public final class Simulation {
    * branch in and around the delegated scope.
    */
   public static int runWithSettingsChanges(long seed) {
-    return simulate(seed, /* changesSettings= */ true).installation.ledger().getRecords().size();
+    return simulate(seed, Mode.SETTINGS_CHANGES).installation.ledger().getRecords().size();
+  }
+
+  /** Adds a series of promotions, rejoins and restores. The seed selects one of the other modes. */
+  public static int runWithFailovers(long seed) {
+    Mode mode = Mode.values()[Math.floorMod(seed, Mode.values().length)];
+    return simulate(seed, mode, /* failsOver= */ true).installation.ledger().getRecords().size();
+  }
+
+  /**
+   * Like {@link #run}, with pushes that can become provisional. Returns the count of those that
+   * did.
+   */
+  public static int runWithProvisionalBranches(long seed) {
+    return SimulatedClaims.listCreatedAliases(
+            simulate(seed, Mode.PROVISIONAL_BRANCHES).installation)
+        .size();
   }
 
   /** Runs one seed, and returns for each site a hash of every command and result, in order. */
   static List<Integer> hashTraces(long seed) {
-    return simulate(seed, /* changesSettings= */ false).installation.sites().stream()
+    return simulate(seed, Mode.PLAIN).installation.sites().stream()
         .map(SimulatedSite::traceHash)
         .toList();
   }
 
-  private static Simulation simulate(long seed, boolean changesSettings) {
-    Simulation simulation = new Simulation(seed, changesSettings);
+  private static Simulation simulate(long seed, Mode mode) {
+    return simulate(seed, mode, /* failsOver= */ false);
+  }
+
+  private static Simulation simulate(long seed, Mode mode, boolean failsOver) {
+    Simulation simulation = new Simulation(seed, mode, failsOver);
     try {
       simulation.runSteps();
     } catch (Violation | RuntimeException e) {
       throw new Violation(
-          "seed=%d, changesSettings=%b, step=%d, disaster=%s: %s"
-              .formatted(
-                  seed,
-                  changesSettings,
-                  simulation.timeMillis,
-                  simulation.disaster,
-                  e.getMessage()),
+          "seed=%d, mode=%s, step=%d, disaster=%s: %s"
+              .formatted(seed, mode, simulation.timeMillis, simulation.disaster, e.getMessage()),
           e);
     }
     return simulation;
@@ -142,17 +176,18 @@ public final class Simulation {
       long recordCount = installation.recordCount();
       runStep();
       receivers.values().forEach(nodes -> nodes.forEach(node -> node.runStep(timeMillis, random)));
-
+      if (disaster == Disaster.FAILOVERS || installation.hasFailedOver()) {
+        failovers.runStep(disaster == Disaster.FAILOVERS, timeMillis);
+      }
       advanceDelegation();
       installation.sites().forEach(this::moveProjectIfDue);
       if (installation.recordCount() != recordCount) {
         Promises.checkSafety(installation, Workload.REF_NAMES);
+        SimulatedClaims.checkAliases(installation);
       }
     }
     drainReplicators();
-    installation.runUntilIdle();
-    Promises.checkSafety(installation, Workload.REF_NAMES);
-    Promises.checkConvergence(installation);
+    Promises.checkRecovery(installation, Workload.REF_NAMES);
   }
 
   private void runStep() {
@@ -208,7 +243,7 @@ public final class Simulation {
   }
 
   private void startCommand(SimulatedSite site, boolean fromUser) {
-    if (site.isRecovering() || !site.view().exists()) {
+    if (!site.isServing()) {
       return;
     }
     if (!fromUser) {
@@ -225,8 +260,9 @@ public final class Simulation {
             .map(SimulatedSite::name)
             .toList();
     Command command =
-        workload
-            .createUserCommand(site.view(), unreachableSites)
+        (createsProvisionalBranches && random.nextInt(4) > 0
+                ? createBranchCommand(site)
+                : workload.createUserCommand(site.view(), unreachableSites))
             .setRequestId(
                 timeMillis % 2 == 0
                     ? RepeatableIds.deriveId("key-" + timeMillis)
@@ -239,7 +275,26 @@ public final class Simulation {
     request.startAttempt();
   }
 
+  /** Returns a step of a claim, or a push that can start one. */
+  private Command.Builder createBranchCommand(SimulatedSite site) {
+    List<Command.Builder> claims = SimulatedClaims.planCommands(site);
+    if (!claims.isEmpty() && random.nextBoolean()) {
+      return workload.choose(claims);
+    }
+    String newId =
+        random.nextInt(3) == 0 ? "" : Commands.formatObjectId(Integer.MAX_VALUE + timeMillis);
+    String name = workload.choose(refNames.stream().filter(RefNames::isBranch).toList());
+    Command.Builder push =
+        SimulatedClaims.createPush(installation, site, 2 + random.nextInt(3), name, newId);
+    if (!newId.isEmpty() && random.nextInt(4) == 0) {
+      Commands.requestReview(push.getPushBuilder().getUpdatesBuilder(0), "");
+    }
+    SimulatedClaims.checkCreationIsLocal(site, push);
+    return push;
+  }
+
   private SimulatedStream getStream(SimulatedNetwork.Route route) {
+    streams.values().removeIf(stream -> !stream.isCurrent());
     return streams.computeIfAbsent(
         route, _ -> new SimulatedStream(installation, route, () -> chooseNode(route.receiver())));
   }
@@ -261,13 +316,21 @@ public final class Simulation {
     boolean active = true;
     for (long step = timeMillis; active; step++) {
       Violation.check(
-          step < timeMillis + MAX_DRAIN_STEP_COUNT, "P1: a stream is stalled on a healthy link");
+          step < timeMillis + MAX_DRAIN_STEP_COUNT,
+          "P1: a stream is stalled on a healthy link: %s",
+          installation.sites());
       long recordCount = installation.recordCount();
       active = false;
       for (SimulatedSite site : installation.sites()) {
-
+        active |=
+            installation.hasFailedOver()
+                && SimulatedOperator.withHealthyLinks(installation).advanceSite(site);
         for (SimulatedSite peer : installation.listPeers(site)) {
-          active |= getStream(new SimulatedNetwork.Route(site, peer)).runHealthyStep(step);
+          active |= installation.deliverNextRecord(site, peer, CATALOG_ID);
+          active |=
+              installation.hasStream(site, peer, SimulatedSite.PROJECT_ID)
+                  && !Installation.isSnapshotBlocked(site, peer)
+                  && getStream(new SimulatedNetwork.Route(site, peer)).runHealthyStep(step);
         }
       }
       for (SimulatedReceiver node : Iterables.concat(receivers.values())) {
@@ -279,7 +342,7 @@ public final class Simulation {
 
   /** Sends what one name depends on in two parts, either of which may be lost or delayed. */
   private void sendEarlyRecords(SimulatedNetwork.Route route) {
-    if (route.sender().isRecovering() || installation.isRetired(route.receiver())) {
+    if (!route.sender().isServing() || installation.isRetired(route.receiver())) {
       return;
     }
     ApplyEarly whole =
@@ -305,6 +368,12 @@ public final class Simulation {
     receivers.remove(site);
   }
 
+  /** Messages from and to the destroyed nodes end with their connections. */
+  private void destroyNodes(SimulatedSite site) {
+    crash(site);
+    network.dropMessages(site);
+  }
+
   private void advanceDisaster(SimulatedSite site) {
     boolean due = timeMillis > STEP_COUNT / 2 && random.nextBoolean();
     if (disaster == Disaster.RESTORE) {
@@ -313,9 +382,9 @@ public final class Simulation {
       // An operator retires a site long after the last request to it has ended.
       requests.clear();
       installation.sites().forEach(network::dropMessages);
-      installation.execute(
-          installation.primary(),
-          Command.newBuilder().setRetireSite(Installation.SITE_NAMES.get(1)));
+      SimulatedOperator.withHealthyLinks(installation)
+          .retireSite(installation.primary(), installation.sites().get(1));
+      installation.reconcileProject(installation.primary());
     } else if (due && disaster == Disaster.LATE_JOIN && installation.sites().size() == 2) {
       installation.addSite();
     } else {
@@ -332,15 +401,8 @@ public final class Simulation {
 
   private void backUpOrRestore(SimulatedSite site) {
     if (random.nextInt(3) == 0 && restoreCount++ < MAX_RESTORE_COUNT) {
-      crash(site);
-      network.dropMessages(site);
-      // A restore takes far longer than the peers need to notice that the link is down.
-      installation
-          .listPeers(site)
-          .forEach(peer -> getStream(new SimulatedNetwork.Route(peer, site)).recordDisconnection());
-      installation.restoreBackup(site);
-
-    } else if (!site.isRecovering()) {
+      failovers.restoreSite(site);
+    } else {
       site.createBackup();
     }
   }

@@ -73,6 +73,46 @@ class RestoreSettingsTest {
   }
 
   @Test
+  void reactivatedHookGetsTheBacklogsThatArrivedWhileItWasActive(@TempDir Path directory)
+      throws IOException {
+    try (TestCluster cluster = TestCluster.builder().nodesPerSite(1).start();
+        WebhookReceiver receiver = new WebhookReceiver()) {
+      TestSite site = cluster.replica();
+      TestUser admin = cluster.admin();
+      TestProject project = cluster.createProject(admin);
+      RestClient api = site.api(admin);
+      StockGit git =
+          StockGit.init(directory.resolve("work"), cluster.primary().remoteUrl(admin, project));
+      pushCommit(git, "before the hook");
+      cluster.awaitConvergence();
+      Path backup = directory.resolve("backup");
+      site.runCli(admin, "backup", "create", backup.toString()).requireSuccess();
+      cluster.cutLinkAndAwaitDetection();
+      String arrivedActiveId = pushCommit(git, "written before the period, and arrives in it");
+      String hooksPath = project.apiPath("/hooks");
+      JsonNode hook = api.post(hooksPath, Map.of("config", Map.of("url", receiver.getUrl())));
+      String hookPath = hooksPath + "/" + hook.path("id");
+      cluster.healLink();
+      cluster.awaitConvergence();
+      cluster.cutLinkAndAwaitDetection();
+      pushCommit(git, "written in the period, and arrives after it");
+      api.patch(hookPath, Map.of("active", false));
+      cluster.healLink();
+      cluster.awaitConvergence();
+      api.patch(hookPath, Map.of("active", true));
+      String lastId = pushCommit(git, "reactivated");
+      cluster.awaitConvergence();
+
+      cluster.restoreSite(site, backup);
+      receiver.clearDeliveries();
+      cluster.startSite(site);
+
+      var _ = receiver.awaitBodyContaining(lastId);
+      assertThat(receiver.listPushedIds(REF)).containsExactly(arrivedActiveId, lastId);
+    }
+  }
+
+  @Test
   void organizationHookRebuildsTheBacklogOfAProjectCreatedInACut(@TempDir Path directory)
       throws IOException {
     try (TestCluster cluster =
@@ -153,17 +193,20 @@ class RestoreSettingsTest {
     leaker.run("push", "origin", "HEAD:refs/for/main");
     api.put(leaking.legateApiPath("/purges/" + leaker.resolveRevision("HEAD:file")), Map.of());
     awaitPurge(api, leaking);
-    String foreignBranch = site.equals(cluster.primary()) ? "bangalore/topic" : "frankfurt/topic";
+    String foreignBranch = "peer/topic";
     TestProject lagging = cluster.createProject(admin);
     TestSite peer = site.equals(cluster.primary()) ? cluster.replica() : cluster.primary();
     String peerRef = "refs/heads/" + peer.name() + "/topic";
     git.run("push", peer.remoteUrl(admin, lagging), "HEAD~:" + peerRef);
+    api.post(project.legateApiPath("/leases/grant"), Map.of("scope", "peer", "site", peer.name()));
     cluster.awaitConvergence();
     cluster.cutLinkAndAwaitDetection();
     // This push precedes the hook by the clock, but follows it at the hook's site.
     git.run("push", peer.remoteUrl(admin, lagging), "HEAD:" + peerRef);
     api.post(lagging.apiPath("/hooks"), Map.of("config", Map.of("url", backlogReceiver.getUrl())));
-    git.run("push", "-o", "redirect", "origin", "HEAD:refs/heads/" + foreignBranch);
+    // The peer's branch takes the name, so the alias must outlast the restore.
+    git.run("push", "origin", "HEAD:refs/heads/" + foreignBranch);
+    git.run("push", peer.remoteUrl(admin, project), "HEAD~:refs/heads/" + foreignBranch);
     cluster.healLink();
     cluster.awaitConvergence();
     cluster.restoreSite(site, backup);

@@ -23,7 +23,6 @@ import dev.legate.testing.cluster.TestNode;
 import dev.legate.testing.cluster.TestProject;
 import dev.legate.testing.cluster.TestSite;
 import dev.legate.testing.cluster.TestUser;
-import dev.legate.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -155,9 +154,6 @@ class LegacySettingsTest {
   }
 
   @Test
-  @ExpectedFailure(
-      journal = "bugs/restored-hook-skips-events.md",
-      message = "pushes that the restored hook received")
   void restoredHookWithoutStartPointsGetsPushFromBacklog(@TempDir Path directory)
       throws IOException {
     try (TestCluster cluster = TestCluster.builder().nodesPerSite(1).start();

@@ -1,6 +1,5 @@
 package dev.legate.testing.federation;
 
-import static dev.legate.testing.federation.Conditions.STATUS_PATH;
 import static dev.legate.testing.federation.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -32,8 +31,11 @@ class RetiredSitePurgeTest {
           .requireSuccess();
 
       cluster.healLink();
-      waitUntil("the link", () -> replica.get(STATUS_PATH).findPath("connected").asBoolean());
-      cluster.replica().runCli(cluster.admin(), "site", "status", "--wait").requireSuccess();
+      cluster.rejoinSite(cluster.replica());
+      cluster
+          .primary()
+          .runCli(cluster.admin(), "site", "retire", "bangalore", "--confirm=bangalore")
+          .requireSuccess();
 
       assertThat(primary.get(purgesPath).findValuesAsText("objectId"))
           .containsExactlyInAnyOrder(deliveredId, commitId);

@@ -45,7 +45,7 @@ class TwoReplicaPushTest {
   }
 
   @Test
-  void redirectsWhileTheRestoredOwnerIsDetached(@TempDir Path directory) {
+  void createsABranchWhileTheOwnerOfItsNameIsDetached(@TempDir Path directory) {
     cluster.awaitConvergence();
     StockGit git = StockGit.clone(directory.resolve("work"), bangalore.remoteUrl(user, project));
     Path backup = directory.resolve("backup.zip");
@@ -58,8 +58,10 @@ class TwoReplicaPushTest {
     cluster.startNode(cluster.primary().node(0));
     waitUntil("connection", () -> getStatus(bangalore).at("/peers/0/connected").asBoolean());
 
-    assertThat(git.run("push", "-o", "redirect", "origin", "main:frankfurt/x").stderr())
-        .contains("-> bangalore/frankfurt/x");
+    git.run("push", "origin", "main:topic");
+
+    assertThat(git.listRemoteRefs("origin"))
+        .containsKeys("refs/heads/topic", "refs/heads/bangalore/topic");
     assertThat(getStatus(cluster.primary()).path("state").asText()).isEqualTo("detached");
     cluster.promoteSite(cluster.primary());
   }

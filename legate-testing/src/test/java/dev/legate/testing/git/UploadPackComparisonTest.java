@@ -7,7 +7,6 @@ import com.google.common.base.Splitter;
 import dev.legate.testing.client.StockGit;
 import dev.legate.testing.cluster.TestCluster;
 import dev.legate.testing.cluster.TestUser;
-import dev.legate.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -84,9 +83,6 @@ class UploadPackComparisonTest {
 
   /** Git applies the boundary of the first response to the pack of the last one. */
   @Test
-  @ExpectedFailure(
-      journal = "bugs/deepen-races-with-deletion.md",
-      message = "parent of the unshallowed commit in the pack")
   void deepeningSendsTheAnnouncedHistoryOfADeletedBranch() throws IOException {
     git.run("switch", "--create", "topic");
     String parentId = git.commitFile("file", "first", "First");

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.legate.testing.history.Action.Comment;
 import dev.legate.testing.history.Action.CopyPush;
+import dev.legate.testing.history.Action.CreateBranch;
 import dev.legate.testing.history.Action.CreateProject;
 import dev.legate.testing.history.Action.Fetch;
 import dev.legate.testing.history.Action.Merge;
@@ -14,14 +15,14 @@ import dev.legate.testing.history.Action.MoveLease;
 import dev.legate.testing.history.Action.OpenReview;
 import dev.legate.testing.history.Action.Push;
 import dev.legate.testing.history.Action.PushRevision;
-import dev.legate.testing.history.Action.PushWithRedirect;
-import dev.legate.testing.history.Action.QueueVote;
 import dev.legate.testing.history.Action.ReadComments;
+import dev.legate.testing.history.Action.ReadOwnBranch;
 import dev.legate.testing.history.Action.ReadRef;
 import dev.legate.testing.history.Action.ReadRefHistory;
 import dev.legate.testing.history.Action.ReadReview;
 import dev.legate.testing.history.Action.ReportStatus;
 import dev.legate.testing.history.Action.SetAutoMerge;
+import dev.legate.testing.history.Action.Vote;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -438,22 +439,35 @@ class HistoryCheckerTest {
   }
 
   @Test
-  void detectsRedirectedPushThatAlsoCreatedRequestedName() {
-    String actualRef = "refs/heads/bangalore/topic";
-    history.acknowledge(REPLICA, new PushWithRedirect(REF, "a", actualRef));
-    pushAndApply(REPLICA, new RefChange(actualRef, ABSENT, "a"));
-    assertViolations();
+  void detectsNewBranchThatKeepsItsStoredNameOrHasBoth() {
+    history.acknowledge(REPLICA, new CreateBranch(REF, "asha", "a"));
+    assertViolations("P1: An acknowledged push was lost");
+
+    pushAndApply(REPLICA, new RefChange("refs/heads/bangalore/topic", ABSENT, "a"));
+    assertViolations("RECOVERY: A new branch did not get its free name");
 
     pushAndApply(PRIMARY, CREATE_A);
     assertViolations("P1: A push was applied more than once");
   }
 
   @Test
-  void detectsRefusalInPlaceOfRedirect() {
-    history.add(
-        REPLICA, new PushWithRedirect(REF, "a", ""), Outcome.REFUSED, "frankfurt is disconnected");
+  void detectsNameThatShowsItsCreatorTheCollidingBranch() {
+    history.acknowledge(REPLICA, new CreateBranch(REF, "asha", "a"));
+    pushAndApply(REPLICA, new RefChange("refs/heads/bangalore/topic", ABSENT, "a"));
+    pushAndApply(PRIMARY, CREATE_D);
+    history.acknowledge(REPLICA, new ReadOwnBranch(REF, "a", "a"));
+    assertViolations();
 
-    assertViolations("AUTONOMY: A push was not redirected");
+    history.acknowledge(REPLICA, new ReadOwnBranch(REF, "a", "d"));
+    assertViolations("P4: A name did not show its creator's last push");
+  }
+
+  @Test
+  void detectsNewBranchThatFailsForLackOfTheLink() {
+    history.add(
+        REPLICA, new CreateBranch(REF, "asha", "a"), Outcome.REFUSED, "frankfurt is disconnected");
+
+    assertViolations("AUTONOMY: A local write failed for lack of the link");
   }
 
   @Test
@@ -505,11 +519,60 @@ class HistoryCheckerTest {
   }
 
   @Test
-  void detectsLostQueuedVote() {
+  void detectsLostVote() {
     openReview(PRIMARY, 1);
-    history.acknowledge(REPLICA, new QueueVote(1, "body", /* queued= */ true));
+    history.acknowledge(REPLICA, new Vote(1, "body", /* veto= */ false));
 
     assertViolations("P1: An acknowledged comment was lost");
+  }
+
+  @Test
+  void acceptsApprovalThatMayHaveSeenVeto() {
+    openReviewWithVotes("CHANGES_REQUESTED", "APPROVED");
+    vetoAtReplicaAndApproveAt(PRIMARY);
+
+    assertViolations();
+  }
+
+  @Test
+  void detectsApprovalThatOverrodeConcurrentVeto() {
+    openReviewWithVotes("CHANGES_REQUESTED", "APPROVED");
+    history.duringCut(() -> vetoAtReplicaAndApproveAt(PRIMARY));
+
+    assertViolations("P1: A vote does not count, although no other vote overrides it");
+  }
+
+  @Test
+  void detectsVetoThatOutlastedApprovalAtItsSite() {
+    openReviewWithVotes("CHANGES_REQUESTED", "DISMISSED");
+    vetoAtReplicaAndApproveAt(REPLICA);
+
+    assertViolations("P1: A vote does not count, although no other vote overrides it");
+  }
+
+  @Test
+  void detectsMergeAfterVeto() {
+    history.acknowledge(REPLICA, new OpenReview("title", 1));
+    history.acknowledge(REPLICA, new Vote(1, "no", /* veto= */ true));
+    history.acknowledge(PRIMARY, new Merge(1, "merge"));
+    history.addFinalReview(
+        1, "title", true, new ProjectState.Comment(1, "no", "CHANGES_REQUESTED"));
+    history.apply(new RefChange(Workspace.PROTECTED_REF, "root", "merge"));
+
+    assertViolations("P5: A merge missed a request for changes");
+  }
+
+  private void openReviewWithVotes(String firstState, String secondState) {
+    openReview(
+        PRIMARY,
+        1,
+        new ProjectState.Comment(1, "first", firstState),
+        new ProjectState.Comment(2, "second", secondState));
+  }
+
+  private void vetoAtReplicaAndApproveAt(String site) {
+    history.acknowledge(REPLICA, new Vote(1, "first", /* veto= */ true));
+    history.acknowledge(site, new Vote(1, "second", /* veto= */ false));
   }
 
   private void mergeDuringCut(String mergingSite, String ownerSite) {

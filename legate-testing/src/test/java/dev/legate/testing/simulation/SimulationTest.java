@@ -24,29 +24,31 @@ class SimulationTest {
   }
 
   @Test
+  void keepsPromisesThroughPromotionsAndRejoins() {
+    assertThat(LongStream.range(0, 200).parallel().mapToInt(Simulation::runWithFailovers).sum())
+        .isGreaterThan(5_000);
+  }
+
+  @Test
+  void keepsPromisesInAllShortSchedulesOfFailovers() {
+    assertThat(ModelSearch.searchFailovers(2, 3)).isGreaterThan(1000);
+    assertThat(ModelSearch.searchFailovers(3, 2)).isGreaterThan(1000);
+  }
+
+  @Test
   void appliesEachPushAtMostOnceWhateverCopiesArrive() {
     assertThat(LongStream.range(0, 200).parallel().mapToInt(RepeatSimulation::run).sum())
         .isGreaterThan(5_000);
   }
 
-  /** The primary loses a lease row whose protection rule has overtaken it. */
+  /**
+   * A survivor's snapshot lacks the candidate's records, a site is admitted only in a competing
+   * history, and a restored project has a later fence than its catalog.
+   */
   @Test
-  void keepsProtectedBranchesAtRestoredPrimary() {
-    assertThat(Simulation.run(1_131_695)).isPositive();
-  }
-
-  /** The replica is destroyed while it returns records to the recovering primary. */
-  @Test
-  void fencesLostReplicaBeforePrimaryRecovers() {
-    LongStream.of(2_122_599, 2_211_174, 2_281_713)
-        .forEach(seed -> assertThat(Simulation.run(seed)).isPositive());
-  }
-
-  /** Sites are restored together, to before an earlier restore. */
-  @Test
-  void reusesNoNumberAfterOverlappingRestores() {
-    LongStream.of(3632, 8084, 8784, 10_179)
-        .forEach(seed -> assertThat(Simulation.run(seed)).isPositive());
+  void recoversFromPromotionsThatCannotFinish() {
+    LongStream.of(6, 76, 297)
+        .forEach(seed -> assertThat(Simulation.runWithFailovers(seed)).isPositive());
   }
 
   @Test
@@ -70,5 +72,21 @@ class SimulationTest {
   @Test
   void keepsPromisesInAllShortSchedulesOfThreeSites() {
     assertThat(ModelSearch.search(3, 2)).isGreaterThan(1000);
+  }
+
+  @Test
+  void keepsPromisesWithProvisionalBranches() {
+    assertThat(
+            LongStream.range(0, 200)
+                .parallel()
+                .mapToInt(Simulation::runWithProvisionalBranches)
+                .sum())
+        .isGreaterThan(500);
+  }
+
+  @Test
+  void keepsPromisesInAllShortSchedulesOfClaims() {
+    assertThat(ModelSearch.searchWithProvisionalBranches(2, 2)).isGreaterThan(1000);
+    assertThat(ModelSearch.searchWithProvisionalBranches(3, 2)).isGreaterThan(1000);
   }
 }

@@ -76,6 +76,10 @@
 - routes: ^DELETE .*\{repo}$|/transfer$|/settings(/delete|/archive)?$
   parameters: {repo: [$newProject.name]}
   body: {new_owner: $user, confirmation: large/$unique, name: $unique, default_branch: main}
+- routes: /former-names/
+  parameters: {repo: [$newProject.name], former_owner: [large], former_name: [$newProject.name]}
+  body: {former_owner: large, former_name: $newProject.name}
+  requires: [rename]
 - routes: /deleted-repos/
   parameters: {id: [$newProject.id]}
   requires: [deletion]
@@ -152,6 +156,8 @@
 - routes: /purges/
   parameters: {sha: [536aca34dbae6b2b8af26bebdcba83543c9546f0]} # The blob of the resource "secret".
   order: 5
+- routes: /allowed-objects/
+  parameters: {sha: [aaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaa]}
 - routes: /git/blobs/
   parameters: {sha: [$content]}
 - routes: /git/tags/
@@ -186,6 +192,8 @@
   accept: [json, diff, patch]
 - routes: /file-diff$
   query: path=README.md&base=$base&head=$lines
+- routes: ^DELETE .*/aliases$
+  query: name=topic
 - routes: /ref-history$|/leases/explain$
   query: ref=refs/heads/main&scope=refs/heads/main
 

@@ -2,10 +2,14 @@ package dev.legate.server.web.review;
 
 import static dev.legate.server.web.review.ReviewContext.getNumber;
 
+import dev.legate.core.RefusedException;
+import dev.legate.core.proto.Comment;
 import dev.legate.core.proto.CommentAnchor;
 import dev.legate.core.proto.NewComment;
 import dev.legate.core.proto.PublishComments;
+import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.proto.ReviewDraft;
+import dev.legate.core.proto.Revision;
 import dev.legate.core.proto.ThreadResolution;
 import dev.legate.core.proto.Verdict;
 import dev.legate.core.review.ReviewLimits;
@@ -23,14 +27,19 @@ import dev.legate.server.web.page.PageRenderer;
 import dev.legate.server.web.page.Urls;
 import gg.jte.Content;
 import java.io.IOException;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.regex.Pattern;
 
 /** The forms that write comments, drafts and votes. */
 public final class CommentActions {
   private static final List<Verdict> VERDICTS =
       List.of(Verdict.NO_VERDICT, Verdict.APPROVE, Verdict.REQUEST_CHANGES);
+
+  private static final Pattern TEXT_TARGET = Pattern.compile("(threads|comments|drafts)/\\d+");
 
   private final ReviewStore store;
   private final CommentService comments;
@@ -64,7 +73,11 @@ public final class CommentActions {
     actions.post(
         "/drafts/discard",
         request -> drafts.discardDraft(request.access(), getNumber(request), request.requestId()));
-    actions.post("/drafts/publish", this::publishDraft);
+    actions.post("/drafts/publish", ReviewContext.createHandler(store, this::publishDraft));
+    routes.get(
+        ReviewContext.PATH + "/orphaned-text",
+        ReviewContext.RULE,
+        ReviewContext.createHandler(store, this::showOrphanedText));
     routes.post(
         "/{owner}/{repo}/preview", AccessRule.projectMetadata(Permission.READ), this::showPreview);
   }
@@ -127,8 +140,16 @@ public final class CommentActions {
         request.access(), getNumber(request), batch.build(), request.requestId());
   }
 
-  private void publishDraft(RequestContext request) {
+  private void publishDraft(RequestContext request, ReviewContext context) {
     Form form = Form.fromBody(request);
+    Revision revision = context.reviews().getRevision(context.review(), form.getInt("revision"));
+    // After a rescue, the number that the page showed can belong to another commit.
+    if (form.has("head") && !form.get("head").equals(revision.getHeadId())) {
+      throw new RefusedException(
+          Code.CONFLICT,
+          "revision %d is no longer the commit that this page shows; reload the page"
+              .formatted(revision.getNumber()));
+    }
     comments.publishDraft(
         request.access(),
         getNumber(request),
@@ -136,7 +157,6 @@ public final class CommentActions {
         form.getChoice("verdict", VERDICTS),
         form.getInt("revision"),
         form.get("target_tip"),
-        /* mayQueue= */ true,
         request.requestId());
   }
 
@@ -185,6 +205,24 @@ public final class CommentActions {
   private void deleteDraft(RequestContext request) {
     drafts.deleteComment(
         request.access(), getNumber(request), request.pathParamAsLong("id"), request.requestId());
+  }
+
+  /** Renders a form for each {@code target}, such as {@code threads/7}, that no longer exists. */
+  private void showOrphanedText(RequestContext request, ReviewContext context) {
+    Set<String> existing = new HashSet<>();
+    for (Comment header : context.reviews().listCommentHeaders(context.number())) {
+      existing.add("comments/" + header.getId());
+      existing.add("threads/" + header.getThreadId());
+    }
+    context
+        .draft()
+        .getCommentsList()
+        .forEach(draft -> existing.add("drafts/" + draft.getDraftId()));
+    List<String> targets =
+        Form.fromQuery(request).getAll("target").stream()
+            .filter(target -> TEXT_TARGET.matcher(target).matches() && !existing.contains(target))
+            .toList();
+    pages.render(request, "review/orphanedText", Map.of("context", context, "targets", targets));
   }
 
   private void showPreview(RequestContext request) {
