@@ -1,5 +1,6 @@
 package dev.legate.federation.admin;
 
+import dev.legate.storage.scheduler.PeriodicTask;
 import static dev.legate.core.ProjectView.CATALOG_ID;
 
 import com.google.protobuf.ByteString;
@@ -18,7 +19,7 @@ import java.util.List;
  * Replicates the settings that earlier formats stored locally, so that a restore can recover them.
  */
 final class LegacySettingsPublisher {
-  private static final Duration POLL_INTERVAL = Duration.ofSeconds(5);
+  private static final Duration MIN_INTERVAL = Duration.ofMillis(20);
   private static final String HOOK_PREFIX = "webhook/";
 
   /** The setting that says that this site has replicated all the hooks that it stored locally. */
@@ -34,7 +35,16 @@ final class LegacySettingsPublisher {
   }
 
   void start(Scheduler scheduler) {
-    scheduler.repeat("publish-legacy-settings", POLL_INTERVAL, this::publishSettings);
+    PeriodicTask worker =
+        scheduler.createWorker(
+            "publish-legacy-settings",
+            MIN_INTERVAL,
+            () -> {
+              publishSettings();
+              return false;
+            });
+    log.addCatalogListener(worker::signal);
+    worker.start();
   }
 
   /**
@@ -51,10 +61,14 @@ final class LegacySettingsPublisher {
   }
 
   private void publishSettings() {
-    if (finished || !site.isCoordinator() || !site.isSettled()) {
+    if (finished || !site.isCoordinator() || !site.hasCurrentDisks() || !site.isReadable()) {
       return;
     }
+    // This cannot wait for the projects of a rejoin, whose events the hooks would get.
     deleteObsoleteHooks();
+    if (!site.isSettled() || !log.catalog().exists()) {
+      return;
+    }
     SiteSettings settings = new SiteSettings(log.syncCatalog());
     for (String prefix : List.of(HOOK_PREFIX, "suspension/")) {
       log.catalog()

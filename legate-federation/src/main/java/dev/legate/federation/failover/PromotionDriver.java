@@ -1,5 +1,7 @@
 package dev.legate.federation.failover;
 
+import com.google.common.collect.Maps;
+import dev.legate.core.site.Incarnations;
 import static dev.legate.core.ProjectView.CATALOG_ID;
 import static java.util.Objects.requireNonNull;
 
@@ -154,6 +156,7 @@ public final class PromotionDriver implements ProjectSweep.Operation {
     List<SiteState> members = site.loadTopology().toJoinSites().getMembersList();
     List<Long> collectedIds = selectCollected(waiting, answers);
     promoteProjects(identity, collectedIds, members);
+    requireNoOrphans(waiting, answers);
     doneIds.addAll(collectedIds);
     return doneIds;
   }
@@ -182,6 +185,7 @@ public final class PromotionDriver implements ProjectSweep.Operation {
       }
       throw e;
     }
+    requireNoOrphans(List.of(copy), answers);
     if (selectCollected(List.of(copy), answers).isEmpty()
         || !participants.containsAll(listCatalogParticipants(identity))) {
       return;
@@ -292,6 +296,23 @@ public final class PromotionDriver implements ProjectSweep.Operation {
             .map(fence -> newCommand(identity, fence.getKey()).setFence(fence.getValue()).build())
             .toList());
     return answers;
+  }
+
+  /** A copy with records that a later term has sealed out cannot take that term's records. */
+  private void requireNoOrphans(List<ProjectCopy> waiting, Map<String, CopyList> answers) {
+    Map<Long, ProjectCopy> ownCopies = Maps.uniqueIndex(waiting, ProjectCopy::getProjectId);
+    answers.forEach((name, answer) -> {
+      for (ProjectCopy other : answer.getCopiesList()) {
+        ProjectCopy own = requireNonNull(ownCopies.get(other.getProjectId()));
+        if (Incarnations.TERM_ORDER.compare(other.getTerm(), own.getTerm()) > 0
+            && !VersionVectors.covers(other.getApplied(), own.getApplied())) {
+          throw new RefusedException(
+              Code.CONFLICT,
+              "%1$s has records of project %3$d that a later primary has sealed out; run `legate site promote --lost %1$s --confirm %2$s` at %2$s, and rejoin %1$s"
+                  .formatted(site.name(), name, other.getProjectId()));
+        }
+      }
+    });
   }
 
   /** Returns the IDs of the projects in which this site has all that any participant had. */

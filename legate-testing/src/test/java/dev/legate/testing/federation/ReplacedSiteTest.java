@@ -66,7 +66,11 @@ class ReplacedSiteTest {
       // The restored node is lost too, and the old one has a push that no other has.
       cluster.wipeNode(newNode);
       cluster.healLink();
-      cluster.recoverSite(toSite(oldNode));
+      if (site.equals(cluster.primary())) {
+        assertPromotionNamesTheSurvivor(oldNode, admin);
+        cluster.promoteSite(toSite(cluster.replica().node(0)), site);
+      }
+      cluster.rejoinSite(toSite(oldNode));
 
       branch.verifyContent(oldNode);
       assertThat(readMetrics(oldNode, admin)).containsPattern(REPLACED_METRIC + "0");
@@ -234,6 +238,18 @@ class ReplacedSiteTest {
       throws IOException {
     startRestoreAsOnlyNode(cluster, node, backup);
     cluster.recoverSite(toSite(node));
+  }
+
+  /** The history that the replica has followed since the restore excludes the old node's push. */
+  private static void assertPromotionNamesTheSurvivor(TestNode oldNode, TestUser admin) {
+    waitUntil(
+        "the promotion",
+        () -> oldNode.api(admin).post("/api/legate/v1/sites/frankfurt/promote", Map.of()).has("incarnation"));
+    waitUntil(
+        "the advice",
+        () ->
+            oldNode.api(admin).get(Conditions.STATUS_PATH).path("reason").asText()
+                .contains("legate site promote --lost frankfurt --confirm bangalore"));
   }
 
   private static TestSite toSite(TestNode node) {
