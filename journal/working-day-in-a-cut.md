@@ -38,6 +38,8 @@ Each authentication now costs one more point lookup, for a withdrawal. I did not
 ## Limits
 
 - A replica issues provisionally only once it has noticed the cut. In the seconds before, the request's outcome is unknown, as before.
+- Directly after a cut, a forward with a provisional credential can reach the primary before the credential does, and gets 403 (read).
+- The simulator has no leased tags, locks or provisional credentials.
 - A credential that a provisional one issues inherits the seven days, and keeps them after the adoption.
 - A credential command at the primary first adopts what is pending. If it wins the race with the worker, the audit log attributes those
   `token.create` entries to its actor. The `credential.issue` entries have the true one.

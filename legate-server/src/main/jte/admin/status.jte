@@ -52,3 +52,13 @@
     @endif
   </ul>
 </section>
+<section id="cut-refusals" class="card">
+  <div class="card-header"><h2>Refused during cuts</h2><span class="muted small">Since each node of this site started.</span></div>
+  <ul class="item-list">
+    @for(Map.Entry<String, Long> refusal : status.cutRefusalsByKind().entrySet())
+      <li><span class="grow">${refusal.getKey().replace('_', ' ')}</span> <strong>${refusal.getValue()}</strong></li>
+    @else
+      <li class="muted">Nothing.</li>
+    @endfor
+  </ul>
+</section>

@@ -75,6 +75,7 @@ public final class FederationNode implements Federation, AutoCloseable {
   private final HandoffLimiter handoffs;
   private final ProjectReconciler reconciler;
   private final CommandRouter router;
+  private final CutRefusals cutRefusals;
   private final Delegator delegator;
   private final PersonalScopes personalScopes;
   private final BranchClaimer claimer;
@@ -103,6 +104,7 @@ public final class FederationNode implements Federation, AutoCloseable {
     this.admission = admission;
     this.scheduler = nodeScheduler.openScope();
     this.clock = clock;
+    this.cutRefusals = new CutRefusals(meters);
     site = new LocalSite(cluster, config, clock);
     credits = new CreditIssuer(meters);
     links = new Links(site, cluster, config, scheduler, clock, credits, meters);
@@ -302,6 +304,7 @@ public final class FederationNode implements Federation, AutoCloseable {
     }
     Stopwatch stopwatch = Stopwatch.createStarted();
     CommandResult result = recordEffect(router.execute(command));
+    cutRefusals.countRefusal(command, result.getRefusal());
     // The time of a forward or of a large pack says nothing about the load on this site.
     if (result.getSequence() > 0
         && result.getSite().equals(site.name())

@@ -10,13 +10,15 @@ import java.util.Optional;
  * Replication status of a whole site.
  *
  * @param stoppedStreams projects that no longer replicate and need an operator
+ * @param cutRefusalsByKind the writes that the running nodes have refused because of a cut
  */
 public record SiteStatus(
     String site,
     boolean primary,
     SiteRole role,
     List<Peer> peers,
-    List<StoppedStream> stoppedStreams) {
+    List<StoppedStream> stoppedStreams,
+    Map<String, Long> cutRefusalsByKind) {
 
   /** Returns an upper bound of the age of the oldest record that no other site has. */
   public Duration getUnreplicatedAge() {

@@ -9,6 +9,7 @@ import dev.legate.core.alias.ClaimPlan;
 import dev.legate.core.alias.PendingClaims;
 import dev.legate.core.proto.OutboxState;
 import dev.legate.core.stream.LogView;
+import dev.legate.federation.CutRefusals;
 import dev.legate.federation.PeerState;
 import dev.legate.federation.link.Links;
 import dev.legate.federation.link.PeerLink;
@@ -62,6 +63,7 @@ final class NodeReporter {
   NodeReport createReport(ReportRequest request) {
     NodeReport.Builder report =
         NodeReport.newBuilder().putAllStreamFaults(streams.listPeerFaults());
+    report.putAllCutRefusals(new CutRefusals(meters).getCountsByKind());
     Parallel.mapAll(request.getShardIdsList(), shardId -> describeShard(cluster.readShard(shardId)))
         .forEach(shard -> addShard(report, shard));
     for (PeerLink link : links.list()) {

@@ -110,6 +110,10 @@ public final class SiteMonitor {
     Map<Long, String> faults = new TreeMap<>();
     Iterables.concat(nodeReports, shardReports)
         .forEach(report -> faults.putAll(report.getStreamFaultsMap()));
+    Map<String, Long> refusals = new TreeMap<>();
+    for (NodeReport report : nodeReports) {
+      report.getCutRefusalsMap().forEach((kind, count) -> refusals.merge(kind, count, Long::sum));
+    }
     Topology topology = site.loadTopology();
     return new SiteStatus(
         site.name(),
@@ -120,7 +124,8 @@ public final class SiteMonitor {
             .toList(),
         faults.entrySet().stream()
             .map(fault -> new SiteStatus.StoppedStream(fault.getKey(), fault.getValue()))
-            .toList());
+            .toList(),
+        refusals);
   }
 
   public SiteSummary summarizeSite(SiteState member) {

@@ -25,6 +25,7 @@ import dev.legate.core.review.ReviewLimits;
 import dev.legate.core.review.ReviewStack;
 import dev.legate.core.review.Reviews;
 import dev.legate.core.stream.LogView;
+import dev.legate.federation.CutRefusals;
 import dev.legate.federation.Federation;
 import dev.legate.server.auth.Permission;
 import dev.legate.server.auth.ProjectAccess;
@@ -286,6 +287,7 @@ public final class MergeService {
     } catch (RefusedException e) {
       federation.requireAnswered(projectId, request.getRequestId(), e.getRefusal());
       outcome = "refused";
+      new CutRefusals(meters).countRefusal("merge", e.getRefusal());
       throw e;
     } finally {
       sample.stop(meters.timer("legate.merge.duration", "outcome", outcome));

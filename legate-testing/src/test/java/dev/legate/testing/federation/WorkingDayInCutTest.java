@@ -6,6 +6,7 @@ import static org.awaitility.Awaitility.await;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.legate.testing.client.OpenSsh;
 import dev.legate.testing.client.StockGit;
+import dev.legate.testing.client.WebSession;
 import dev.legate.testing.cluster.ClusterClient;
 import dev.legate.testing.cluster.TestCluster;
 import dev.legate.testing.cluster.TestProject;
@@ -16,7 +17,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
 import java.util.Map;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -31,6 +34,11 @@ class WorkingDayInCutTest {
   private final TestProject project = cluster.createProjectWithMain(user);
 
   @TempDir Path directory;
+
+  @BeforeEach
+  void replicateMain() {
+    cluster.awaitConvergence();
+  }
 
   @Test
   void replicaTagsAndReleasesUnderItsLeasedPrefix() {
@@ -146,6 +154,36 @@ class WorkingDayInCutTest {
     for (TestSite site : cluster.sites()) {
       assertThat(site.api(leaked).send("GET", "/api/v3/user", null).status()).isEqualTo(401);
     }
+  }
+
+  @Test
+  void countsWhatIsStillRefused() {
+    StockGit git = cloneProject(bangalore);
+    git.commitFile("file", "text", "Add a file");
+    git.run("push", "-o", "review.create", "origin", "HEAD:refs/heads/bangalore/topic");
+    JsonNode review = bangalore.api(user).get(project.apiPath("/pulls")).get(0);
+    List<String> kinds = List.of("push_tag", "push_branch", "merge", "create_project");
+    List<Double> countsBefore = kinds.stream().map(this::countRefusals).toList();
+    cluster.cutLinkAndAwaitDetection();
+
+    git.tryRun("push", "origin", "HEAD:refs/tags/v1");
+    git.tryRun("push", "origin", "main");
+    bangalore
+        .api(user)
+        .send("PUT", project.apiPath("/pulls/" + review.path("number") + "/merge"), Map.of());
+    bangalore.api(user).send("POST", "/api/v3/user/repos", Map.of("name", "other"));
+
+    assertThat(kinds.stream().map(this::countRefusals))
+        .containsExactlyElementsOf(countsBefore.stream().map(count -> count + 1).toList());
+    assertThat(WebSession.signIn(bangalore.url(), cluster.admin().token()).get("/-/sites").body())
+        .containsPattern("push tag</span>\\s*<strong>\\d+");
+  }
+
+  private double countRefusals(String kind) {
+    String series = "legate_cut_refusals_total{kind=\"%s\"".formatted(kind);
+    return bangalore.nodes().stream()
+        .mapToDouble(node -> cluster.sumSamples(node, line -> line.startsWith(series)))
+        .sum();
   }
 
   private void grantToReplica(String scope) {
