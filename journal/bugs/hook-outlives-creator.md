@@ -8,3 +8,6 @@
   call only the hosts in `catalog.webhookAllowList`. Deactivating flagged hooks would not close that path, and would stop the CI of a
   user who kept access, because a flag is no proof. [The manual](../../docs/webhooks.md#creating-a-hook) now says that hooks outlive access.
 - **Test:** `AuditThroughCutTest.flagsWebhookOfSuspendedUser` covers the flag.
+
+**Fixed.** A hook records its editors, and [is deactivated](../revocations.md#hooks-of-revoked-users) if one of them lost access concurrently with the
+edit. Test: `AuditThroughCutTest.deactivatesOnlyTheHookThatARemovedUserCreatedDuringTheCut`.

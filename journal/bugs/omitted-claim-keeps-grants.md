@@ -21,3 +21,6 @@ A second tester, a model, found four faults in the first fix. The tests of the f
 
 Two simpler rules were rejected from the source. Ending grants at an omitted claim lets one wrong `scopes` setting delete every grant.
 Keeping the membership instead keeps the organization's base role.
+
+**Fixed,** for the limit above: a grant whose order the log no longer shows is revoked. An owner can add it again, whereas nobody
+notices a kept one. Test: `RetainedGrantsTest.revokesGrantsOfFormat4WhoseOrderTheLogNoLongerShows`.

@@ -20,3 +20,6 @@
 - **Open:** a tester, a model, found that a purge stays `pending` at a site that has a revision which the review's owner lost. That site keeps
   serving the object, and a repeated `PUT` names no ref. Only the owner runs `PurgeWorker.replaceRevisions` for a review, and its missing commit
   reaches no purged object. No fix was tried. `LostRevisionPurgeTest` is expected to fail.
+
+**Fixed,** for the pending purge: every site that finds an affected revision asks the review's owner to replace it. Letting the owner replace
+each revision that it has lost would have destroyed unaffected ones that another site still has. `LostRevisionPurgeTest` passes, and now also waits for `removed`.

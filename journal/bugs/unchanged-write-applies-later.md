@@ -32,3 +32,7 @@ A change of the default branch at a replica takes one more round trip.
 `repeatOfAnUpdateThatKeptTheDefaultBranchProtectsNoBranch`.
 `RequestTableTest.completedRequestStopsTheReversibleStepOfAPausedAttempt` was written with its fix; no test pauses a real node there.
 `ProjectSettingsAcrossSitesTest.refusedChangeOfTheDefaultBranchKeepsTheRuleOfAConcurrentOne` was seen to fail.
+
+**Fixed,** for the limit above. The step was called reversible although nothing reverted it any more. It is now an ordinary step with an ID for
+each attempt, so it counts as an effect, and the repeat's outcome is unknown instead of refused.
+Test: `ProjectSettingsAcrossSitesTest.repeatOfAnUpdateThatOnlyAddedItsRuleIsNotRefused`.

@@ -1,5 +1,9 @@
 package dev.legate.core.catalog;
 
+import dev.legate.core.kv.Table;
+import com.google.common.primitives.Longs;
+import java.util.Arrays;
+import java.util.ArrayList;
 import static dev.legate.core.catalog.CatalogTables.createNameKey;
 import static dev.legate.core.catalog.CatalogTables.createProjectKey;
 
@@ -231,10 +235,33 @@ public final class CatalogView {
         .isPresent();
   }
 
+  /** Returns a project's reserved names, in lower case. It reads those of all projects. */
   public List<FormerName> listFormerNames(long projectId) {
-    return FormerNames.listNames(view, projectId).stream()
-        .filter(name -> findProject(name.getOwnerLogin(), name.getName()).isEmpty())
-        .toList();
+    List<FormerName> names = new ArrayList<>();
+    int tableId = CatalogTables.PROJECT_IDS_BY_FORMER_NAME.id();
+    byte[] start = Table.encodeBound(view.projectId(), tableId);
+    tables
+        .reader()
+        .scan(
+            start,
+            Table.encodeBound(view.projectId(), tableId + 1),
+            ScanOrder.ASCENDING,
+            (key, value) -> {
+              if (Longs.fromByteArray(value) == projectId) {
+                List<String> parts =
+                    Key.decodeStrings(Arrays.copyOfRange(key, start.length, key.length));
+                names.add(
+                    FormerName.newBuilder()
+                        .setProjectId(projectId)
+                        .setOwnerLogin(parts.getFirst())
+                        .setName(parts.getLast())
+                        .build());
+              }
+              return true;
+            });
+    // Before format 6, a project that was restored from deletion could take a former name.
+    names.removeIf(name -> findProject(name.getOwnerLogin(), name.getName()).isPresent());
+    return names;
   }
 
   public Project requireProject(long id) {

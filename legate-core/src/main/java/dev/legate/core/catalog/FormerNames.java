@@ -32,34 +32,6 @@ public final class FormerNames {
 
   private FormerNames() {}
 
-  /** Returns a project's reserved names, in lower case. It reads those of all projects. */
-  static List<FormerName> listNames(ProjectView catalog, long projectId) {
-    List<FormerName> names = new ArrayList<>();
-    int tableId = PROJECT_IDS_BY_FORMER_NAME.id();
-    byte[] start = Table.encodeBound(catalog.projectId(), tableId);
-    catalog
-        .tables()
-        .reader()
-        .scan(
-            start,
-            Table.encodeBound(catalog.projectId(), tableId + 1),
-            ScanOrder.ASCENDING,
-            (key, value) -> {
-              if (Longs.fromByteArray(value) == projectId) {
-                List<String> parts =
-                    Key.decodeStrings(Arrays.copyOfRange(key, start.length, key.length));
-                names.add(
-                    FormerName.newBuilder()
-                        .setProjectId(projectId)
-                        .setOwnerLogin(parts.getFirst())
-                        .setName(parts.getLast())
-                        .build());
-              }
-              return true;
-            });
-    return names;
-  }
-
   /** Refuses if {@code project} would take a name that is reserved for another project. */
   static void requireUnreserved(CatalogView catalog, Actor actor, Project project) {
     // The replay of a lost transfer has no user, and must not be refused.

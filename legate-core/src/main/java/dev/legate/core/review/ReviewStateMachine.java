@@ -141,6 +141,7 @@ public final class ReviewStateMachine {
       return;
     }
     ReviewWriter writer = ReviewWriter.open(context, review);
+    ExpectedFields.requireExpectedValues(review, edit);
     writer.applyEdit(edit);
     writer.commit();
   }

@@ -13,6 +13,8 @@ import dev.legate.core.proto.ReviewCommand;
 import dev.legate.core.proto.ReviewEdit;
 import dev.legate.core.proto.ReviewUser;
 import dev.legate.core.proto.UploadedCommit;
+import dev.legate.core.review.ExpectedFields;
+import dev.legate.core.review.ReviewView;
 import dev.legate.server.auth.Permission;
 import dev.legate.server.auth.ProjectAccess;
 import java.io.IOException;
@@ -85,11 +87,11 @@ public final class ReviewService {
     if (edit.getDismissedSummaryId() != 0) {
       access.require(Permission.ADMIN);
     }
-
+    ReviewEdit checkedEdit = edit.hasExpected() ? edit : addExpectation(access, number, edit);
     Command.Builder command =
         access
             .newCommand(requestId)
-            .setReview(ReviewCommand.newBuilder().setNumber(number).setEdit(edit));
+            .setReview(ReviewCommand.newBuilder().setNumber(number).setEdit(checkedEdit));
     if (edit.hasTargetBranch() || (edit.hasClosed() && !edit.getClosed())) {
       store.read(
           access.projectId(),
@@ -113,6 +115,19 @@ public final class ReviewService {
     Attention.Builder attention = Attention.newBuilder().setUser(user).setRequired(required);
     store.execute(
         access, ReviewCommand.newBuilder().setNumber(number).setSetAttention(attention), requestId);
+  }
+
+  /** The caller cannot have seen a change that is still in transit from the review's owner. */
+  private ReviewEdit addExpectation(ProjectAccess access, int number, ReviewEdit edit) {
+    return store.read(
+        access.projectId(),
+        snapshot -> {
+          ReviewView reviews = snapshot.reviews();
+          Review review = reviews.getReview(number);
+          return reviews.getOwner(review).equals(reviews.project().site())
+              ? edit
+              : ExpectedFields.addExpectation(edit, review);
+        });
   }
 
   private static UploadedCommit readNewTip(

@@ -3,10 +3,12 @@ package dev.legate.testing.catalog;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.legate.cli.client.RestClient;
+import dev.legate.testing.client.StockGit;
 import dev.legate.testing.client.WebSession;
 import dev.legate.testing.cluster.TestCluster;
 import dev.legate.testing.cluster.TestProject;
 import dev.legate.testing.cluster.TestUser;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.ExecutorService;
@@ -17,6 +19,7 @@ import java.util.function.Supplier;
 import org.awaitility.Awaitility;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /** The replica saves a setting while the primary's change of it is still crossing the link. */
 class ConcurrentEditTest {
@@ -116,6 +119,23 @@ class ConcurrentEditTest {
         prepareRequest("PUT", defaultsPath, Map.of("scope", "team", "site", "bangalore"));
     Map<String, String> body = Map.of("scope", "team", "site", "frankfurt");
     assertThat(raceWrites("PUT", defaultsPath, body, defaultsPath, edit)).isEqualTo(409);
+  }
+
+  @Test
+  void apiDoesNotUndoAReviewsDescription(@TempDir Path directory) {
+    StockGit git = StockGit.init(directory, cluster.primary().remoteUrl(owner, project));
+    git.commitFile("file", "first", "Add a file");
+    git.run("push", "origin", "main");
+    git.commitFile("file", "second", "Change the file");
+    git.run("push", "origin", "HEAD:refs/for/main");
+    String path =
+        project.apiPath("/pulls/" + primary.get(project.apiPath("/pulls")).at("/0/number"));
+    IntSupplier edit = prepareRequest("PATCH", path, Map.of("body", "Second"));
+
+    assertThat(raceWrites("PATCH", path, Map.of("body", "First"), path, edit)).isEqualTo(409);
+
+    assertThat(primary.get(path).path("body").asText()).isEqualTo("First");
+    assertThat(edit.getAsInt()).as("status once the replica has the change").isEqualTo(200);
   }
 
   private String createOrganization() {

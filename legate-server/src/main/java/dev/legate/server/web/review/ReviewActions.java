@@ -7,6 +7,7 @@ import dev.legate.core.proto.MergeOptions;
 import dev.legate.core.proto.Review;
 import dev.legate.core.proto.ReviewEdit;
 import dev.legate.server.http.HttpError;
+import dev.legate.core.review.ExpectedFields;
 import dev.legate.server.http.RequestContext;
 import dev.legate.server.http.Routes;
 import dev.legate.server.merge.MergeService;
@@ -95,10 +96,13 @@ public final class ReviewActions {
   }
 
   private void editReview(RequestContext request) {
-    Form form =
-        toFormValues(store.getReview(request.access(), getNumber(request))).readChanges(request);
+    Review stored = store.getReview(request.access(), getNumber(request));
+    ReviewEdit edit = parseEdit(request, toFormValues(stored).readChanges(request));
     reviews.editReview(
-        request.access(), getNumber(request), parseEdit(request, form), request.requestId());
+        request.access(),
+        getNumber(request),
+        ExpectedFields.addExpectation(edit, stored),
+        request.requestId());
   }
 
   private void setAttention(RequestContext request) {
