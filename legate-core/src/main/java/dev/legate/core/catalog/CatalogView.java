@@ -1,16 +1,14 @@
 package dev.legate.core.catalog;
 
-import dev.legate.core.kv.Table;
-import com.google.common.primitives.Longs;
-import java.util.Arrays;
-import java.util.ArrayList;
 import static dev.legate.core.catalog.CatalogTables.createNameKey;
 import static dev.legate.core.catalog.CatalogTables.createProjectKey;
 
+import com.google.common.primitives.Longs;
 import dev.legate.core.ProjectView;
 import dev.legate.core.RefusedException;
 import dev.legate.core.kv.Key;
 import dev.legate.core.kv.ScanOrder;
+import dev.legate.core.kv.Table;
 import dev.legate.core.kv.Tables;
 import dev.legate.core.proto.AccessToken;
 import dev.legate.core.proto.Account;
@@ -23,6 +21,8 @@ import dev.legate.core.proto.RescueNotice;
 import dev.legate.core.proto.Revocation;
 import dev.legate.core.proto.SshKey;
 import dev.legate.core.proto.Team;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;

@@ -3,13 +3,10 @@ package dev.legate.core.catalog;
 import static dev.legate.core.catalog.CatalogTables.PROJECT_IDS_BY_FORMER_NAME;
 import static dev.legate.core.catalog.CatalogTables.createProjectKey;
 
-import com.google.common.primitives.Longs;
 import dev.legate.core.ChangeContext;
 import dev.legate.core.ProjectView;
 import dev.legate.core.RefusedException;
 import dev.legate.core.kv.Key;
-import dev.legate.core.kv.ScanOrder;
-import dev.legate.core.kv.Table;
 import dev.legate.core.proto.Actor;
 import dev.legate.core.proto.CatalogChange;
 import dev.legate.core.proto.FormerName;
@@ -17,16 +14,13 @@ import dev.legate.core.proto.Grant;
 import dev.legate.core.proto.Project;
 import dev.legate.core.proto.Project.Lifecycle;
 import dev.legate.core.proto.Refusal.Code;
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.List;
 import java.util.Optional;
 
 /**
  * The names that projects had before a rename, a transfer or a deletion. Existing clones still use
  * them, so another project that took one would receive their pushes.
  */
-public final class FormerNames {
+final class FormerNames {
   /** Replaces the project ID of a released name. No project has the catalog's ID. */
   private static final long RELEASED = ProjectView.CATALOG_ID;
 

@@ -95,6 +95,7 @@ final class RouteVariables {
               .atMost(TestCluster.TIMEOUT)
               .until(() -> api.get(path), json -> !json.isEmpty());
       case "PUT" -> api.put(path, expandJson(resource.body()));
+      case "PATCH" -> api.patch(path, expandJson(resource.body()));
       case "DELETE" -> api.delete(path);
       default -> api.post(path, expandJson(resource.body()));
     };
