@@ -31,6 +31,31 @@ what was sent. The smallest connection time was 190.2 ms, and the emulator took 
 | BBR | 1% | 10 | 535 |
 | CUBIC | 1% | 30 | 24 |
 
+## First results
+
+Three runs each on a machine of their own; [Performance](../docs/performance.md#on-real-packets) has the commands. The drain ran on 19c51aa9 with only the
+benchmark's commit added ("Give the benchmarks a link of real packets", which applies to it cleanly). `link` ran on a build of format 6 whose
+transport is the same.
+
+| Drain of 3 GB | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|
+| Mbit/s | 247 | 328 | 270 |
+| Stock push p99 at the primary, connected and draining, ms | 67, 359 | 77, 449 | 72, 526 |
+| The same at the replica | 84, 248 | 75, 422 | 62, 1,045 |
+| Light client's push p99 at the primary, draining over connected | 10.5 | 11.0 | 29.0 |
+| The same for fetches | 4.7 | 4.9 | 6.8 |
+| The same for comments | 11.4 | 14.2 | 33.3 |
+
+- **Idle connections cost round trips.** A forwarded push of 100 KB takes 1.06 s, which is 5.6 round trips, where one of 2 KB takes 1.2. The
+  lag of 100 KB is the one-way delay and two more round trips. That fits a congestion window that starts from ten segments; I did not trace it.
+- **A flapping link carries almost nothing:** 2 to 4 MB in four intervals of 3 s. The heartbeats' reconnection and the slow start of new
+  connections probably use up the interval.
+- **Writes suffer more than reads in a drain,** and a comment as much as a push. That points to the log, its syncs or the apply thread, and less to
+  processors. It is the first thing to trace.
+- The connected phase of 12 s has only 96 stock pushes, so its p99 is the slowest one. Judge a ratio near 1 with a longer `--duration`.
+
+Not yet run: `--loss` with Legate, `--restart`, and updates of 12 MB. The benchmark does not trace what a slow push waited for.
+
 ## Limits
 
 - `--congestion-control` sets the route's algorithm. From memory of the kernel's source, a route's algorithm replaces one that a socket chose
