@@ -20,6 +20,7 @@ Going through what a clone can see found these further differences, by reading:
 | A resumed fetch from a shallow source skips refs, and exits with 0 | Refused |
 | `info/grafts` | Refused: a local clone gets the true parents, which the source does not show |
 | `url.*.insteadOf` could make Git verify another repository than the one pushed to | The importer lists the project itself |
+| A provisional branch has its name only for its creator | The importer creates none, and refuses while its user has one |
 | `lfs.allowIncompletePush`, `lfs.skipDownloadErrors` | The importer asks the server, and uploads the files itself |
 
 ## LFS objects without a clone

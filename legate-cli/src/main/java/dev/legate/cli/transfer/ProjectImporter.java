@@ -2,6 +2,7 @@ package dev.legate.cli.transfer;
 
 import static java.util.stream.Collectors.partitioningBy;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.Iterables;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.legate.cli.CommandException;
@@ -51,6 +52,7 @@ record ProjectImporter(RestClient api, GitProcess git, HostNumbers numbers, Opti
     ImportPlan plan = ImportPlan.create(advertised, options);
     boolean changed = createProjectIfMissing(source.project(), plan.chooseDefaultBranch());
     for (int copyCount = 0; ; copyCount++) {
+      requireNoAliases(source.project());
       RemoteRefs target = RemoteRefs.listProject(api, targetUrl);
       List<String> differences = new ArrayList<>(plan.listDifferences(target));
       Optional<HistorySummary> summary = HistorySummary.load(getPath(source, ".json"), plan);
@@ -148,6 +150,21 @@ record ProjectImporter(RestClient api, GitProcess git, HostNumbers numbers, Opti
     }
   }
 
+  /** An alias shows the importing user other branches than anybody else's clone gets. */
+  private void requireNoAliases(ProjectName project) {
+    JsonNode aliases = api.get(formatLegatePath(project) + "/aliases");
+    if (!aliases.isEmpty()) {
+      throw new CommandException(
+          "your branch %s is stored as %s; wait until it has its name, or dismiss its alias"
+              .formatted(aliases.at("/0/name").asText(), aliases.at("/0/storedName").asText()));
+    }
+  }
+
+  private static String formatLegatePath(ProjectName project) {
+    return "/api/legate/v1/repos/%s/%s"
+        .formatted(RestClient.encode(project.owner()), RestClient.encode(project.name()));
+  }
+
   private Path getPath(Source source, String extension) {
     return git.directory().resolve(RestClient.encode(source.formatProject()) + extension);
   }
@@ -173,12 +190,10 @@ record ProjectImporter(RestClient api, GitProcess git, HostNumbers numbers, Opti
   /** Returns the highest number, or 0. With {@code confirm}, every site must have skipped it. */
   @CanIgnoreReturnValue
   private int skipNumbers(Source source, ImportPlan plan, HistorySummary summary, boolean confirm) {
-    ProjectName project = source.project();
     List<Integer> lastNumbers = numbers.listLastNumbers(source, plan, summary);
     for (int number : lastNumbers) {
       api.post(
-          "/api/legate/v1/repos/%s/%s/review-numbers/skip"
-              .formatted(RestClient.encode(project.owner()), RestClient.encode(project.name())),
+          formatLegatePath(source.project()) + "/review-numbers/skip",
           Map.of("through", number, "confirm", confirm));
     }
     return lastNumbers.isEmpty() ? 0 : lastNumbers.getLast();

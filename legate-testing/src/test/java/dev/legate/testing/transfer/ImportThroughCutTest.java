@@ -1,5 +1,6 @@
 package dev.legate.testing.transfer;
 
+import static dev.legate.testing.transfer.ImportFixture.assertFailed;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.legate.testing.client.ProcessResult;
@@ -40,6 +41,26 @@ class ImportThroughCutTest {
     }
 
     assertThat(runImport().requireSuccess().stderr()).contains("numbered above 500");
+  }
+
+  @Test
+  void failsWhileABranchWouldBeProvisional() {
+    ImportFixture fixture = new ImportFixture(directory);
+    fixture.assertImportsExactly();
+    cluster.awaitConvergence();
+    fixture.source.run("branch", "topic");
+    String[] arguments = {
+      "project",
+      "import",
+      "--owner=" + fixture.user.login(),
+      "--work-dir=" + directory.resolve("work"),
+      fixture.source.directory().toString()
+    };
+    cluster.cutLinkAndAwaitDetection();
+
+    assertFailed(cluster.replica().runCli(fixture.user, arguments), "refs/heads/topic");
+    fixture.source.run("push", cluster.replica().remoteUrl(fixture.user, fixture.project), "topic");
+    assertFailed(cluster.replica().runCli(fixture.user, arguments), "stored as", "bangalore/topic");
   }
 
   private ProcessResult runImport() {
