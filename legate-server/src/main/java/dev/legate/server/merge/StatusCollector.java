@@ -79,12 +79,12 @@ public final class StatusCollector {
         reviews.stream().map(view::getOwner).collect(Collectors.toSet()));
   }
 
-  /** A site that has not joined the project has accepted no write. */
+  /** A site accepts no write until the project has admitted it. */
   private List<String> listRequiredSites(ProjectView project, Review review) {
     return Reviews.isOpen(review)
             && !mergeWhileDisconnected
             && project.isProtected(Reviews.getTargetRef(review))
-        ? federation.sites().stream().filter(site -> project.findSite(site).isPresent()).toList()
+        ? federation.sites().stream().filter(project::isCurrent).toList()
         : List.of();
   }
 
