@@ -3,13 +3,10 @@ package dev.legate.core.catalog;
 import static dev.legate.core.catalog.CatalogTables.PROJECT_IDS_BY_FORMER_NAME;
 import static dev.legate.core.catalog.CatalogTables.createProjectKey;
 
-import com.google.common.primitives.Longs;
 import dev.legate.core.ChangeContext;
 import dev.legate.core.ProjectView;
 import dev.legate.core.RefusedException;
 import dev.legate.core.kv.Key;
-import dev.legate.core.kv.ScanOrder;
-import dev.legate.core.kv.Table;
 import dev.legate.core.proto.Actor;
 import dev.legate.core.proto.CatalogChange;
 import dev.legate.core.proto.FormerName;
@@ -17,48 +14,17 @@ import dev.legate.core.proto.Grant;
 import dev.legate.core.proto.Project;
 import dev.legate.core.proto.Project.Lifecycle;
 import dev.legate.core.proto.Refusal.Code;
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.List;
 import java.util.Optional;
 
 /**
  * The names that projects had before a rename, a transfer or a deletion. Existing clones still use
  * them, so another project that took one would receive their pushes.
  */
-public final class FormerNames {
+final class FormerNames {
   /** Replaces the project ID of a released name. No project has the catalog's ID. */
   private static final long RELEASED = ProjectView.CATALOG_ID;
 
   private FormerNames() {}
-
-  /** Returns a project's reserved names, in lower case. It reads those of all projects. */
-  static List<FormerName> listNames(ProjectView catalog, long projectId) {
-    List<FormerName> names = new ArrayList<>();
-    int tableId = PROJECT_IDS_BY_FORMER_NAME.id();
-    byte[] start = Table.encodeBound(catalog.projectId(), tableId);
-    catalog
-        .tables()
-        .reader()
-        .scan(
-            start,
-            Table.encodeBound(catalog.projectId(), tableId + 1),
-            ScanOrder.ASCENDING,
-            (key, value) -> {
-              if (Longs.fromByteArray(value) == projectId) {
-                List<String> parts =
-                    Key.decodeStrings(Arrays.copyOfRange(key, start.length, key.length));
-                names.add(
-                    FormerName.newBuilder()
-                        .setProjectId(projectId)
-                        .setOwnerLogin(parts.getFirst())
-                        .setName(parts.getLast())
-                        .build());
-              }
-              return true;
-            });
-    return names;
-  }
 
   /** Refuses if {@code project} would take a name that is reserved for another project. */
   static void requireUnreserved(CatalogView catalog, Actor actor, Project project) {
