@@ -1,6 +1,5 @@
 package dev.legate.federation.admin;
 
-import dev.legate.storage.scheduler.PeriodicTask;
 import static dev.legate.core.ProjectView.CATALOG_ID;
 
 import com.google.protobuf.ByteString;
@@ -11,6 +10,7 @@ import dev.legate.core.RefusedException;
 import dev.legate.core.SiteSettings;
 import dev.legate.federation.link.Links;
 import dev.legate.federation.site.LocalSite;
+import dev.legate.storage.scheduler.PeriodicTask;
 import dev.legate.storage.scheduler.Scheduler;
 import java.time.Duration;
 import java.util.List;

@@ -1,10 +1,9 @@
 package dev.legate.federation.failover;
 
-import com.google.common.collect.Maps;
-import dev.legate.core.site.Incarnations;
 import static dev.legate.core.ProjectView.CATALOG_ID;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Maps;
 import com.google.protobuf.Empty;
 import dev.legate.cluster.SiteCluster;
 import dev.legate.cluster.concurrent.Parallel;
@@ -17,6 +16,7 @@ import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.proto.SiteState;
 import dev.legate.core.proto.Term;
 import dev.legate.core.proto.VersionVector;
+import dev.legate.core.site.Incarnations;
 import dev.legate.core.site.Promotions;
 import dev.legate.core.stream.VersionVectors;
 import dev.legate.federation.FederationConfig;

@@ -244,11 +244,19 @@ class ReplacedSiteTest {
   private static void assertPromotionNamesTheSurvivor(TestNode oldNode, TestUser admin) {
     waitUntil(
         "the promotion",
-        () -> oldNode.api(admin).post("/api/legate/v1/sites/frankfurt/promote", Map.of()).has("incarnation"));
+        () ->
+            oldNode
+                .api(admin)
+                .post("/api/legate/v1/sites/frankfurt/promote", Map.of())
+                .has("incarnation"));
     waitUntil(
         "the advice",
         () ->
-            oldNode.api(admin).get(Conditions.STATUS_PATH).path("reason").asText()
+            oldNode
+                .api(admin)
+                .get(Conditions.STATUS_PATH)
+                .path("reason")
+                .asText()
                 .contains("legate site promote --lost frankfurt --confirm bangalore"));
   }
 
