@@ -31,6 +31,10 @@ quickly the site then crashes.
   running. Only a holder now vouches for its shard.
 - An empty directory cannot mean a new witness, because an unmounted file system looks the same. The catalog therefore stores that the site has
   used a witness. Only `confirm-disks` and `restore --new-witness` accept an empty one afterwards.
+- I expected a site with current disks to serve at once. The history checker's first failover then lost an acknowledged push: the former
+  primary restarted, and took writes for the 200 ms before its first heartbeat told it of its seal. The push was a legitimate orphan, but an
+  avoidable one, so a node now waits for those heartbeats. The same run showed 42 branches under the rejoined site's name that had stayed
+  with the primary, so an admission now returns them.
 
 ## The last moments
 

@@ -1,5 +1,6 @@
 package dev.legate.core.site;
 
+import dev.legate.core.proto.Lease;
 import dev.legate.core.CommandContext;
 import dev.legate.core.ProjectView;
 import dev.legate.core.RefusedException;
@@ -111,6 +112,26 @@ public final class Rejoins {
     if (view.projectId() != ProjectView.CATALOG_ID) {
       ReviewNumbers.reserve(context, name, NumberReservations.planAdmission(view, name));
       Placement.advanceMove(context, Scopes.ofSite(name));
+      returnSiteBranches(context, name);
+    }
+  }
+
+  /**
+   * Gives {@code site} the branches under its name that the primary role holds. They were created
+   * while it was sealed or was the primary, and its users expect to write them in a cut.
+   */
+  private static void returnSiteBranches(CommandContext context, String site) {
+    ProjectView view = context.view();
+    for (Lease row : view.leases().listRowsBelow(Scopes.ofSite(site))) {
+      String name = row.getScope();
+      if (row.getSite().equals(context.site())
+          && row.getHomeSite().isEmpty()
+          && !row.getTemporary()
+          && view.refs().find(name).isPresent()
+          && view.leases().findPin(name).filter(pin -> pin.getSite().equals(site)).isPresent()
+          && Protection.findPatternBlockingGrant(view, name).isEmpty()) {
+        LeaseRows.setRow(context, name, site);
+      }
     }
   }
 

@@ -107,6 +107,19 @@ class FailoverTest extends TwoSiteFixture {
   }
 
   @Test
+  void rejoinedSiteOwnsTheBranchesUnderItsName() {
+    frankfurt.accept(frankfurt.buildPush("frankfurt/earlier", 2));
+    frankfurt.deliverTo(bangalore);
+    promoteSite(bangalore, FIRST, austin);
+    bangalore.accept(bangalore.buildPush("frankfurt/later", 3));
+
+    rejoinSite(frankfurt, bangalore);
+
+    assertThat(frankfurt.getOwner("frankfurt/earlier")).isEqualTo("frankfurt");
+    assertThat(frankfurt.getOwner("frankfurt/later")).isEqualTo("frankfurt");
+  }
+
+  @Test
   void releaseThatCrossesAPromotionEndsAtTheNewPrimary() {
     austin.accept(austin.buildPush("austin/topic", 2));
     promoteSite(bangalore, FIRST, austin);

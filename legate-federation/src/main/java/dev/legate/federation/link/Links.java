@@ -1,5 +1,8 @@
 package dev.legate.federation.link;
 
+import dev.legate.federation.site.Blocking;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import static dev.legate.core.ProjectView.CATALOG_ID;
 
 import com.github.benmanes.caffeine.cache.Cache;
@@ -49,6 +52,9 @@ import java.util.stream.Stream;
 public final class Links {
   /** Followed by a site's name: the addresses that an administrator gave when adding it. */
   public static final String ADDRESSES_PREFIX = "federation/addresses/";
+
+  private static final Logger logger = LoggerFactory.getLogger(Links.class);
+  private static final Duration SEAL_CHECK_INTERVAL = Duration.ofMillis(100);
 
   /** The heap holds each byte twice. The default heap allows 400 ms of 1 Gbit/s. */
   private final ByteBudget sendBudget = new ByteBudget(Runtime.getRuntime().maxMemory() / 20);
@@ -104,6 +110,7 @@ public final class Links {
     LoadSensor load = new LoadSensor(meters);
     Duration interval = config.heartbeatInterval();
     scheduler.repeat("follow-topology", interval, this::followTopology);
+    scheduler.start("ask the other sites for a seal", this::checkSeal);
     scheduler.repeat(
         "measure-congestion",
         interval,
@@ -221,6 +228,21 @@ public final class Links {
     site.loadReport();
     updateLinks(cluster.catalog());
     site.detachIfSealed();
+  }
+
+  /** A former primary that restarts would otherwise take writes until its first heartbeat. */
+  private void checkSeal() {
+    while (!site.isSealCheckComplete() && scheduler.isRunning()) {
+      try {
+        followTopology();
+        List.copyOf(linksByPeer.values()).forEach(PeerLink::awaitConnected);
+        followTopology();
+        site.completeSealCheck();
+      } catch (RuntimeException e) {
+        logger.debug("The check for a seal failed, and is repeated", e);
+        Blocking.sleep(SEAL_CHECK_INTERVAL);
+      }
+    }
   }
 
   /** Returns the key of the primary's setting that lets {@code replica} know its addresses. */

@@ -1,5 +1,7 @@
 package dev.legate.federation.site;
 
+import com.google.common.util.concurrent.Uninterruptibles;
+import java.util.concurrent.CountDownLatch;
 import static dev.legate.core.ProjectView.CATALOG_ID;
 import static dev.legate.core.RefusedException.requireAccepted;
 
@@ -47,6 +49,7 @@ public final class LocalSite {
   private final Duration startupTimeout;
   private final Map<String, SiteReport> reportsByPeer = new ConcurrentHashMap<>();
   private final Map<String, SiteReport> backlogsByPeer = new ConcurrentHashMap<>();
+  private final CountDownLatch sealCheck = new CountDownLatch(1);
   private volatile SiteReport loadedReport = SiteReport.getDefaultInstance();
   private volatile Topology topology;
 
@@ -242,13 +245,26 @@ public final class LocalSite {
   public void requireReadable() {
     // Reading the catalog first refuses promptly if the site has no majority.
     ProjectView catalog = cluster.catalog();
+    if (!isSealCheckComplete() && !Uninterruptibles.awaitUninterruptibly(sealCheck, startupTimeout)) {
+      throw new RefusedException(
+          Code.UNAVAILABLE, name() + " has restarted, and is asking the other sites for its role");
+    }
     if (!isReadable(cluster.witness().awaitDiskStatus(startupTimeout), catalog)) {
       requireWritable();
     }
   }
 
   public boolean isReadable() {
-    return isReadable(cluster.witness().getDiskStatus(), cluster.staleCatalog());
+    return isSealCheckComplete() && isReadable(cluster.witness().getDiskStatus(), cluster.staleCatalog());
+  }
+
+  /** Lets this node serve users, once each site that is reachable could report its seal. */
+  public void completeSealCheck() {
+    sealCheck.countDown();
+  }
+
+  public boolean isSealCheckComplete() {
+    return sealCheck.getCount() == 0;
   }
 
   private boolean isReadable(DiskStatus disks, ProjectView catalog) {

@@ -76,6 +76,11 @@ final class LeaseCheck extends Check {
   }
 
   private void checkOwner(LeaseTable table, Operation<MoveLease> lastMove) {
+    // A lease of the primary follows that role to another site.
+    if (history.faults().stream()
+        .anyMatch(fault -> fault.kind() == Fault.Kind.FAIL_OVER && fault.overlaps(lastMove))) {
+      return;
+    }
     MoveLease move = lastMove.action();
     Optional<Row> row =
         table.rows().stream().filter(other -> other.scope().equals(move.scope())).findFirst();
