@@ -142,7 +142,7 @@ public final class ReviewUploads {
         .getPushBuilder()
         .addUpdatesBuilder()
         .setName(refName)
-        .setOldId(view.refs().getObjectId(refName))
+        .setOldId(access.getAliases(view).refs().getObjectId(refName))
         .setNewId(newId.name())
         .setFastForward(true)
         .setReviewUpload(upload);
