@@ -135,10 +135,10 @@ public final class FederationNode implements Federation, AutoCloseable {
     reconciler = new ProjectReconciler(site, cluster, scheduler, links, calls, router);
     new ForwardReceiver(site, cluster, config, scheduler, router, handoffs).registerMethods(calls);
 
-    delegator = new Delegator(site, cluster, config, scheduler, clock, links, calls, reconciler);
-    personalScopes = new PersonalScopes(site, cluster, scheduler, clock, links, router, delegator);
+    delegator = new Delegator(site, cluster, config, scheduler, links, calls, reconciler);
+    personalScopes = new PersonalScopes(site, cluster, scheduler, clock, links, router);
     claimer = new BranchClaimer(site, cluster, scheduler, clock, links, router, watcher);
-    activity = new ActivityObserver(site, cluster, config, scheduler, delegator, meters);
+    activity = new ActivityObserver(site, cluster, scheduler, meters);
     leaseDefaults = new LeaseDefaults(site, cluster, scheduler, links, calls, router);
 
     leaseReconciler =

@@ -16,7 +16,6 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Reads the catalog's delegations, and finds those that a project must have a row for. */
@@ -43,10 +42,8 @@ public final class DelegationView {
         .orElseGet(() -> Delegation.newBuilder().setScope(scope).build());
   }
 
-  public Set<Delegation> listTransfers() {
-    return catalog.list(ENTRIES, Key.EMPTY).stream()
-        .filter(Delegation::hasTransfer)
-        .collect(Collectors.toSet());
+  public List<Delegation> listInEffect() {
+    return catalog.stream(ENTRIES, Key.EMPTY).filter(DelegationView::isInEffect).toList();
   }
 
   /** Returns the delegations that must be claimed before {@code command} is evaluated. */

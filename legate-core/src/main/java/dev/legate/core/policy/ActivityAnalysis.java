@@ -1,9 +1,7 @@
 package dev.legate.core.policy;
 
-import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
 import dev.legate.core.ProjectView;
-import dev.legate.core.catalog.CatalogView;
 import dev.legate.core.lease.Scopes;
 import dev.legate.core.number.ReviewNumbers;
 import dev.legate.core.proto.Change;
@@ -17,11 +15,8 @@ import dev.legate.core.proto.ReviewRate;
 import dev.legate.core.proto.SiteState;
 import dev.legate.core.ref.RefNames;
 import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 
 /**
  * Reads the part of a project's log that the primary has not analyzed yet, and plans the number
@@ -36,8 +31,6 @@ public final class ActivityAnalysis {
   private final ProjectView view;
   private final ProjectActivity.Builder activity;
   private final CreationScopes creations;
-
-  private final Map<String, Long> creatorIdsByNewBranch = new HashMap<>();
 
   public ActivityAnalysis(ProjectView view) {
     this.view = view;
@@ -94,17 +87,6 @@ public final class ActivityAnalysis {
         .toList();
   }
 
-  /** Returns the site of each portable scope that has a new branch and a clear majority here. */
-  public Map<String, String> planDelegations(CatalogView catalog) {
-    Set<String> scopes = new HashSet<>();
-    creatorIdsByNewBranch.forEach((branch, creatorId) ->
-        catalog
-            .findAccount(creatorId)
-            .flatMap(creator -> PortableScopes.findScope(branch, creator))
-            .ifPresent(scopes::add));
-    return Maps.filterKeys(creations.findMajoritySites(), scopes::contains);
-  }
-
   /** Returns the write that makes the next analysis, on any node, continue after this one. */
   public LocalWrite toLocalWrite() {
     ByteString value = activity.setCreations(creations.toHistory()).build().toByteString();
@@ -138,10 +120,9 @@ public final class ActivityAnalysis {
         .map(change -> change.getRef().getName())
         .filter(branch -> !view.isProtected(branch))
         .findFirst()
-        .ifPresent(branch -> {
-          creations.addCreation(view, branch, record.getActor().getLogin(), record.getWriterSite());
-          creatorIdsByNewBranch.put(branch, record.getActor().getUserId());
-        });
+        .ifPresent(branch ->
+            creations.addCreation(
+                view, branch, record.getActor().getLogin(), record.getWriterSite()));
   }
 
   /** An administrator's decision holds until the sites have created new branches against it. */

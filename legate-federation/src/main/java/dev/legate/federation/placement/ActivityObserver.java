@@ -14,7 +14,6 @@ import dev.legate.core.proto.Change;
 import dev.legate.core.proto.Command;
 import dev.legate.core.proto.ReserveNumbers;
 import dev.legate.core.stream.LoggedRecord;
-import dev.legate.federation.FederationConfig;
 import dev.legate.federation.site.LocalSite;
 import dev.legate.storage.scheduler.PeriodicTask;
 import dev.legate.storage.scheduler.Scheduler;
@@ -45,9 +44,8 @@ public final class ActivityObserver implements RecordListener {
 
   private final LocalSite site;
   private final SiteCluster cluster;
-  private final FederationConfig config;
+
   private final PeriodicTask worker;
-  private final Delegator delegator;
 
   private final Counter refillCounter;
   private final Counter overflowCounter;
@@ -66,19 +64,14 @@ public final class ActivityObserver implements RecordListener {
   private Iterator<Map.Entry<Long, ChangedProject>> cursor = Collections.emptyIterator();
 
   public ActivityObserver(
-      LocalSite site,
-      SiteCluster cluster,
-      FederationConfig config,
-      Scheduler scheduler,
-      Delegator delegator,
-      MeterRegistry meters) {
+      LocalSite site, SiteCluster cluster, Scheduler scheduler, MeterRegistry meters) {
+
     this.site = site;
     this.cluster = cluster;
-    this.config = config;
+
     this.worker =
         scheduler.createWorker(
             "analyze-project-activity", ANALYSIS_INTERVAL, this::analyzeChangedProjects);
-    this.delegator = delegator;
 
     this.refillCounter = meters.counter("legate.numbers.refills");
     this.overflowCounter = meters.counter("legate.numbers.overflow");
@@ -175,9 +168,7 @@ public final class ActivityObserver implements RecordListener {
             .setProjectId(projectId)
             .setLocalWrite(analysis.toLocalWrite())
             .build());
-    if (config.leases().adaptiveCreationScopes()) {
-      analysis.planDelegations(site.catalog()).forEach(delegator::requestDelegation);
-    }
+
     return commands;
   }
 }

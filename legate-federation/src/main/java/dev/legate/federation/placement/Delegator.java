@@ -5,7 +5,6 @@ import static dev.legate.core.RefusedException.requireAccepted;
 
 import com.google.common.collect.Sets;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
-import com.google.protobuf.Empty;
 import dev.legate.cluster.SiteCluster;
 import dev.legate.core.RefusedException;
 import dev.legate.core.lease.DelegationView;
@@ -16,112 +15,87 @@ import dev.legate.core.proto.DelegationList;
 import dev.legate.core.proto.DelegationTransfer;
 import dev.legate.core.proto.Refusal.Code;
 import dev.legate.federation.FederationConfig;
-import dev.legate.federation.SiteMethod;
 import dev.legate.federation.link.Links;
 import dev.legate.federation.project.ProjectReconciler;
 import dev.legate.federation.site.LocalSite;
 import dev.legate.federation.write.SiteCalls;
-import dev.legate.storage.scheduler.PeriodicTask;
 import dev.legate.storage.scheduler.Scheduler;
-import java.time.Clock;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ConcurrentMap;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
- * Moves delegations in the background. The primary marks them as in transfer, passes the {@link
- * DelegationBarrier}, and then names their new sites. One transfer serves many scopes.
+ * Revokes the delegations that formats 4 and 5 created. The primary marks them as in transfer,
+ * passes the {@link DelegationBarrier}, and then removes their sites. Until then they stay in
+ * force, because a delegate's backlog can hold claims.
  */
 public final class Delegator {
-  private static final SiteMethod<DelegationList, Empty> TRANSFER =
-      new SiteMethod<>("TransferDelegations", DelegationList.parser(), Empty.parser());
-  private static final Duration INTERVAL = Duration.ofSeconds(1);
-  private static final Duration RESUME_INTERVAL = Duration.ofSeconds(5);
-  private static final int MAX_SCOPES_PER_TRANSFER = 1000;
 
-  /** A scope that is used at two sites moves at most this often to each. */
-  private static final Duration MIN_TRANSFER_INTERVAL = Duration.ofHours(12);
+  private static final Duration INTERVAL = Duration.ofSeconds(5);
+  private static final int MAX_SCOPES_PER_TRANSFER = 1000;
 
   private final LocalSite site;
   private final SiteCluster cluster;
   private final Scheduler scheduler;
-  private final PeriodicTask worker;
-  private final Clock clock;
+
   private final Links links;
-  private final SiteCalls calls;
+
   private final DelegationBarrier barrier;
-  private final ConcurrentMap<String, String> requestedSitesByScope = new ConcurrentHashMap<>();
+
   private Set<Delegation> lastSeenTransfers = Set.of();
+  private boolean finished;
 
   public Delegator(
       LocalSite site,
       SiteCluster cluster,
       FederationConfig config,
       Scheduler scheduler,
-      Clock clock,
       Links links,
       SiteCalls calls,
       ProjectReconciler reconciler) {
     this.site = site;
     this.cluster = cluster;
     this.scheduler = scheduler;
-    this.worker = scheduler.createWorker("delegate-scopes", INTERVAL, this::sendRequests);
-    this.clock = clock;
+
     this.links = links;
-    this.calls = calls;
+
     this.barrier = new DelegationBarrier(site, cluster, config, calls, reconciler);
-    calls.register(TRANSFER, (_, _, requests) -> transferAtPrimary(requests));
   }
 
   public void start() {
-    worker.start();
-    scheduler.repeat("resume-transfers-of-delegations", RESUME_INTERVAL, this::resumeTransfers);
+
+    scheduler.repeat("revoke-delegations", INTERVAL, this::revokeBatch);
   }
 
   /** Revokes the delegations that cover the scope of a site that is about to join. */
   public void revokeForSite(String name) {
-    transferAtPrimary(
-        toList(
-            Scopes.listSelfAndAncestors(Scopes.ofSite(name)).stream()
-                .map(scope -> createRequest(scope, ""))));
+    revokeScopes(Scopes.listSelfAndAncestors(Scopes.ofSite(name)));
   }
 
-  /** Does not block. A request that a restart loses recurs with the activity that caused it. */
-  void requestDelegation(String scope, String nextSite) {
-    if (isDue(readDelegations().getEntry(scope), nextSite)) {
-      requestedSitesByScope.put(scope, nextSite);
-      worker.signal();
-    }
-  }
-
-  /** Returns whether any request remains. */
-  private boolean sendRequests() {
-    if (requestedSitesByScope.isEmpty()
-        || !site.topology().listPeers().stream().allMatch(links::isReachable)) {
-      return !requestedSitesByScope.isEmpty();
-    }
-    DelegationList requests =
-        toList(
-            requestedSitesByScope.entrySet().stream()
-                .limit(MAX_SCOPES_PER_TRANSFER)
-                .map(entry -> createRequest(entry.getKey(), entry.getValue())));
-    calls.call(site.topology().getPrimary(), CATALOG_ID, TRANSFER, requests);
-    requests
-        .getDelegationsList()
-        .forEach(request -> requestedSitesByScope.remove(request.getScope(), request.getSite()));
-    return !requestedSitesByScope.isEmpty();
-  }
-
-  /** Ends the transfers of a node that failed. If that node is only slow, one of the two wins. */
-  private void resumeTransfers() {
+  private void revokeBatch() {
     if (!site.isCoordinator() || !site.topology().isPrimary() || site.isRecovering()) {
       return;
     }
-    Set<Delegation> transfers = readDelegations().listTransfers();
+    if (finished || !site.topology().listPeers().stream().allMatch(links::isReachable)) {
+      return;
+    }
+    cluster.syncCatalog();
+    List<Delegation> remaining = readDelegations().listInEffect();
+    finished = remaining.isEmpty();
+    resumeTransfers(remaining.stream().filter(Delegation::hasTransfer).collect(Collectors.toSet()));
+    revokeScopes(
+        remaining.stream()
+            .filter(entry -> !entry.hasTransfer())
+            .map(Delegation::getScope)
+            .limit(MAX_SCOPES_PER_TRANSFER)
+            .toList());
+  }
+
+  /** Ends the transfers of a node that failed. If that node is only slow, one of the two wins. */
+  private void resumeTransfers(Set<Delegation> transfers) {
     List<Delegation> abandoned = List.copyOf(Sets.intersection(transfers, lastSeenTransfers));
     lastSeenTransfers = transfers;
     if (!abandoned.isEmpty()) {
@@ -129,32 +103,29 @@ public final class Delegator {
     }
   }
 
-  @CanIgnoreReturnValue
-  private Empty transferAtPrimary(DelegationList requests) {
-    if (!planTransfers(requests).isEmpty()) {
+  private void revokeScopes(List<String> scopes) {
+    if (!planTransfers(scopes).isEmpty()) {
       barrier.requirePassable();
-      List<Delegation> transfers = planTransfers(requests);
+      List<Delegation> transfers = planTransfers(scopes);
       finishTransfers(transfers, commitVersions(transfers.stream()).getSequence());
     }
-    return Empty.getDefaultInstance();
   }
 
-  private List<Delegation> planTransfers(DelegationList requests) {
+  private List<Delegation> planTransfers(List<String> scopes) {
     cluster.syncCatalog();
     List<Delegation> transfers = new ArrayList<>();
-    for (Delegation request : requests.getDelegationsList()) {
-      Delegation current = readDelegations().getEntry(request.getScope());
+    for (String scope : scopes) {
+      Delegation current = readDelegations().getEntry(scope);
       if (current.hasTransfer()) {
         throw new RefusedException(
             Code.UNAVAILABLE,
             "%s is moving between sites; try again".formatted(current.getScope()));
       }
-      if (isDue(current, request.getSite())) {
+      if (!current.getSite().isEmpty()) {
         transfers.add(
             toNextVersion(current)
                 .setTransfer(
                     DelegationTransfer.newBuilder()
-                        .setNextSite(request.getSite())
                         .setIncarnation(site.getIncarnation(site.name())))
                 .build());
       }
@@ -174,25 +145,7 @@ public final class Delegator {
               .map(entry -> toNextVersion(entry).build()));
       throw e;
     }
-    commitVersions(
-        transfers.stream()
-            .map(entry ->
-                toNextVersion(entry)
-                    .setSite(entry.getTransfer().getNextSite())
-                    .putReceivedAtMillis(entry.getTransfer().getNextSite(), clock.millis())
-                    .build()));
-  }
-
-  private boolean isDue(Delegation current, String nextSite) {
-    if (current.getSite().equals(nextSite)) {
-      return false;
-    }
-    List<String> sites = site.topology().listActiveSites();
-    long receivedAtMillis = current.getReceivedAtMillisOrDefault(nextSite, 0);
-    return nextSite.isEmpty()
-        || (sites.size() > 1
-            && sites.contains(nextSite)
-            && Intervals.hasElapsed(MIN_TRANSFER_INTERVAL, receivedAtMillis, clock.millis()));
+    commitVersions(transfers.stream().map(entry -> toNextVersion(entry).clearSite().build()));
   }
 
   @CanIgnoreReturnValue
@@ -208,10 +161,6 @@ public final class Delegator {
 
   private static Delegation.Builder toNextVersion(Delegation current) {
     return current.toBuilder().setVersion(current.getVersion() + 1).clearTransfer();
-  }
-
-  private static Delegation createRequest(String scope, String nextSite) {
-    return Delegation.newBuilder().setScope(scope).setSite(nextSite).build();
   }
 
   private static DelegationList toList(Stream<Delegation> delegations) {

@@ -14,7 +14,6 @@ import dev.legate.core.policy.CreationScopes;
 import dev.legate.core.proto.Command;
 import dev.legate.core.proto.CommandResult;
 import dev.legate.core.proto.LeasePin;
-import dev.legate.core.ref.RefNames;
 import dev.legate.federation.link.Links;
 import dev.legate.federation.site.Blocking;
 import dev.legate.federation.site.LocalSite;
@@ -29,10 +28,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.Semaphore;
 
-/**
- * Moves a user's personal scopes to the site where the user works: their rows in the project at
- * hand, and their delegations for the projects that have no such rows.
- */
+/** Moves a user's personal scopes in a project to the site where the user works. */
 public final class PersonalScopes {
   private static final String CLAIM_PREFIX = "federation/personal/";
 
@@ -51,7 +47,7 @@ public final class PersonalScopes {
   private final Clock clock;
   private final Links links;
   private final CommandRouter router;
-  private final Delegator delegator;
+
   private final Semaphore claimSlots = new Semaphore(MAX_CONCURRENT_CLAIMS);
   private final Set<ProjectUser> recentlyChecked =
       Collections.newSetFromMap(
@@ -67,15 +63,13 @@ public final class PersonalScopes {
       Scheduler scheduler,
       Clock clock,
       Links links,
-      CommandRouter router,
-      Delegator delegator) {
+      CommandRouter router) {
     this.site = site;
     this.cluster = cluster;
     this.scheduler = scheduler;
     this.clock = clock;
     this.links = links;
     this.router = router;
-    this.delegator = delegator;
   }
 
   /** Starts a claim if one may be due. One that is skipped or fails recurs at the next activity. */
@@ -94,7 +88,7 @@ public final class PersonalScopes {
           boolean finished = false;
           try {
             finished = tryClaim(user);
-            requestDelegations(login);
+
           } finally {
             claimSlots.release();
             if (!finished) {
@@ -102,16 +96,6 @@ public final class PersonalScopes {
             }
           }
         });
-  }
-
-  private void requestDelegations(String login) {
-    Scopes.listPersonalScopes(login)
-        .forEach(scope -> delegator.requestDelegation(scope, site.name()));
-    String namePrefix = RefNames.BRANCH_PREFIX + login + "-";
-    String scope = Scopes.ofNamesStartingWith(namePrefix);
-    if (Scopes.getNamePrefix(scope).equals(namePrefix)) {
-      delegator.requestDelegation(scope, site.name());
-    }
   }
 
   private boolean tryClaim(ProjectUser user) {

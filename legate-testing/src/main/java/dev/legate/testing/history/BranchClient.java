@@ -62,7 +62,7 @@ final class BranchClient {
     return prefix + getGeneration() + "-" + suffix;
   }
 
-  /** Returns a prefix that Legate may delegate by itself, of another form in each generation. */
+  /** Returns a prefix that Legate may move by itself, of another form in each generation. */
   String getSharedPrefix() {
     List<String> prefixes =
         List.of("shared/", "PAY-", user.login() + "/", "feature/PAY-", user.login() + "-");

@@ -2,6 +2,7 @@ package dev.legate.testing.compatibility;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.legate.cli.local.ClusterSpec;
@@ -51,6 +52,9 @@ class StoredDataSetTest {
         assertThat(cluster.sumMetric(node, "legate_cluster_snapshots_installed_total"))
             .isPositive();
       }
+      if (fileName.equals("format-5.zip")) {
+        awaitRevokedDelegation(cluster, "refs/heads/" + dataSet.user().login());
+      }
       cluster.awaitConvergence();
       cluster.primary().runCli(cluster.admin(), "site", "verify").requireSuccess();
     } finally {
@@ -79,6 +83,21 @@ class StoredDataSetTest {
       StoppedNodeStore.useStore(
           local, node, store -> assertThat(store.getFormatVersion()).isEqualTo(5));
     }
+  }
+
+  private static void awaitRevokedDelegation(ClusterClient cluster, String scope) {
+    await()
+        .atMost(ClusterClient.TIMEOUT)
+        .until(() ->
+            cluster
+                .primary()
+                .api(cluster.admin())
+                .getAllPages("/api/legate/v1/audit-log")
+                .findParents("scope")
+                .stream()
+                .anyMatch(event ->
+                    event.path("scope").asText().equals(scope)
+                        && event.path("site").asText().isEmpty()));
   }
 
   private LocalCluster createCluster() {
