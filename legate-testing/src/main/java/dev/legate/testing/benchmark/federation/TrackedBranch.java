@@ -1,5 +1,6 @@
 package dev.legate.testing.benchmark.federation;
 
+import dev.legate.cli.client.RestClient;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -113,7 +114,7 @@ public final class TrackedBranch {
   }
 
   JsonNode explainLease(Endpoint endpoint) {
-    return endpoint.api(user).get(project.legateApiPath("/leases/explain?scope=" + ref));
+    return endpoint.api(user).get(project.legateApiPath("/leases/explain?scope=" + RestClient.encode(ref)));
   }
 
   /** Waits until {@code endpoint} advertises the last acknowledged push. */
@@ -201,7 +202,7 @@ public final class TrackedBranch {
   public JsonNode readHistory(Endpoint endpoint) {
     return endpoint
         .api(user)
-        .getAllPages(project.legateApiPath("/ref-history?per_page=100&ref=" + ref));
+        .getAllPages(project.legateApiPath("/ref-history?per_page=100&ref=" + RestClient.encode(ref)));
   }
 
   /** Checks that the site has each acknowledged push once, in order, and no other. */
