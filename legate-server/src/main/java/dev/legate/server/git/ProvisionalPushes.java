@@ -8,12 +8,7 @@ import dev.legate.cluster.SiteLog;
 import dev.legate.core.ProjectView;
 import dev.legate.core.RefusedException;
 import dev.legate.core.alias.ClaimPlan;
-import dev.legate.core.alias.NameAvailability;
-import dev.legate.core.lease.SiteScopes;
 import dev.legate.core.proto.BranchAlias;
-import dev.legate.core.proto.CedeNames;
-import dev.legate.core.proto.Command;
-import dev.legate.core.proto.CommandResult;
 import dev.legate.core.ref.RefNames;
 import dev.legate.federation.Federation;
 import dev.legate.server.repository.AliasNotices;
@@ -21,16 +16,12 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.TreeSet;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 
 /** Waits for the claims that a push depends on, and tells its user about provisional branches. */
 record ProvisionalPushes(SiteLog cluster, Federation federation) {
   /** Lets the owner of a new name decide the push, for a script that uses a branch as a lock. */
   private static final String EXCLUSIVE_OPTION = "exclusive";
-
-  private static final String RESERVE_OPTION = "reserve";
 
   private static final int MAX_LISTED_ALIAS_COUNT = 5;
 
@@ -42,46 +33,6 @@ record ProvisionalPushes(SiteLog cluster, Federation federation) {
     return !push.request().options().contains(EXCLUSIVE_OPTION)
         && (staleView.refs().find(defaultRef).isPresent()
             || !federation.isConnected(federation.primary()));
-  }
-
-  /**
-   * With {@code -o reserve}, asks for the leases of the new names while the pack is uploaded. The
-   * result completes when they have arrived, or after two round trips.
-   */
-  CompletableFuture<?> reserveNames(IncomingPush push) {
-    if (!push.request().options().contains(RESERVE_OPTION)
-        || !federation.isConnected(federation.primary())) {
-      return CompletableFuture.completedFuture(null);
-    }
-    long projectId = push.access().projectId();
-    List<String> names =
-        cluster.readStale(
-            projectId,
-            view ->
-                push.request().listCreatedNames().stream()
-                    .filter(
-                        name -> RefNames.isBranch(name) && !SiteScopes.isUnderSiteName(view, name))
-                    .filter(name ->
-                        !NameAvailability.listMissingScopes(view, name, view.site()).isEmpty())
-                    .toList());
-    if (names.isEmpty()) {
-      return CompletableFuture.completedFuture(null);
-    }
-    Command cession =
-        Command.newBuilder()
-            .setProjectId(projectId)
-            .setCedeNames(CedeNames.newBuilder().setSite(federation.site()).addAllNames(names))
-            .build();
-    long roundTripMillis =
-        federation.peers().stream()
-            .mapToLong(peer -> peer.roundTripTime().toMillis())
-            .max()
-            .orElse(0);
-    return CompletableFuture.supplyAsync(
-            () -> federation.execute(cession), Thread::startVirtualThread)
-        .exceptionally(_ -> CommandResult.getDefaultInstance())
-        .completeOnTimeout(
-            CommandResult.getDefaultInstance(), 2 * roundTripMillis, TimeUnit.MILLISECONDS);
   }
 
   /** Lets a name that another user has just pushed be refused now, instead of colliding later. */

@@ -26,7 +26,6 @@ import java.io.OutputStream;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.eclipse.jgit.lib.ObjectId;
@@ -111,23 +110,13 @@ public final class PushService {
         RepeatablePush.createIfRepeatable(push, cluster, federation);
     Function<Command, CommandResult> executor =
         repeatable.isPresent() ? repeatable.get()::executePart : federation::execute;
-    CompletableFuture<?> reservation = provisionalPushes.reserveNames(push);
     boolean canCommit = true;
     try {
       runOptimistically(
           access.projectId(),
           !request.mayUploadReview(),
           input,
-          project ->
-              checkAndSubmit(
-                  push,
-                  command -> {
-                    reservation.join();
-                    return executor.apply(command);
-                  },
-                  project,
-                  input,
-                  output));
+          project -> checkAndSubmit(push, executor, project, input, output));
     } catch (RefusedException e) {
       report.rejectAll(e.getRefusal().getMessage());
       // Refusing the copies takes a commit, which would add to an overload or wait a second time.
