@@ -1,5 +1,7 @@
 # New branches during a cut
 
+[Provisional branches](provisional-branches.md) have since replaced the redirect and the delegations that this page describes.
+
 ## Problem
 
 A name that does not exist yet needs an owner before the cut. If that is always the primary,

@@ -7,3 +7,5 @@
 - **Fix:** The project's first record protects the branch. No site can claim a scope before that record, and `ProjectInitializer` repeats it.
 - **Cost:** A creation is refused if `default_branch` is in a replica's `SITE/` scope or has more than 255 characters. Both answered 504.
 - **Test:** `DelegationTest.projectThatIsCreatedInACutProtectsADelegatedDefaultBranch`.
+
+**Superseded.** Delegations are [no longer created](../provisional-branches.md#what-it-replaced), so `DelegationTest` is gone. `DelegationsTest` covers the stored ones.

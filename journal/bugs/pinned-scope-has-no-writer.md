@@ -16,3 +16,5 @@ not rule that out. Claiming in the background would add a row for each user to e
 has no writer until its first claim has arrived.
 
 **Test.** `DelegationsTest.delegateWritesAPinnedScopeInACutAndReturnsItAfterwards` and `DelegationTest`.
+
+**Superseded.** Delegations are [no longer created](../provisional-branches.md#what-it-replaced), so `DelegationTest` is gone. `DelegationsTest` covers the stored ones.

@@ -15,3 +15,5 @@ values (`RequestView.canAcknowledgeCopy`). Otherwise the outcome is unknown and 
 for a copy whose branch was deleted. They now require `outcome unknown`, and still require that the branch stays deleted.
 
 **Test.** `BranchRedirectTest.appliesEqualPushAgainAfterItsRedirectedBranchIsResetOrDeleted`.
+
+**Superseded.** [Provisional branches](../provisional-branches.md) replaced the redirect. `ProvisionalBranchTest`, `StoredRedirectsTest` and `TwoReplicaPushTest` have its scenarios.

@@ -12,3 +12,5 @@ same push if the owner is stopped.
 **Cost.** One new method between sites.
 
 **Tests.** `TwoReplicaPushTest.redirectsWhileTheOwnerRecovers`.
+
+**Superseded.** [Provisional branches](../provisional-branches.md) replaced the redirect. `ProvisionalBranchTest`, `StoredRedirectsTest` and `TwoReplicaPushTest` have its scenarios.

@@ -17,3 +17,5 @@ longer kept its user from overwriting a colleague's branch. It now counts from i
 reads the ref's history.
 
 **Test.** `BranchRedirectTest.redirectEndsWithItsBranch`, and `UpgradedRedirectTest`, which was seen to fail first.
+
+**Superseded.** [Provisional branches](../provisional-branches.md) replaced the redirect. `ProvisionalBranchTest`, `StoredRedirectsTest` and `TwoReplicaPushTest` have its scenarios.

@@ -14,3 +14,6 @@ a branch `bangalore` from before `legate site add`.
 **Limit.** `legate site add` does not look for such branches. Until the branch is renamed or deleted, its project can have no branch under the site's name.
 
 **Test.** `AddedSiteTest.pushInACutIsRefusedAlthoughABranchHasTheSiteName`, written with the fix.
+
+**Fixed.** The limit is gone: the primary pins `SITE-provisional` to a site whose name is a branch, and the site stores its
+[provisional branches](../provisional-branches.md) there. The test is now `AddedSiteTest.pushInACutSucceedsAlthoughABranchHasTheSiteName`.
