@@ -3,6 +3,7 @@ package dev.legate.server.git;
 import static dev.legate.core.ref.RefNames.shortenBranch;
 import static dev.legate.server.git.ShellWords.quoteWord;
 
+import com.google.common.collect.Lists;
 import dev.legate.cluster.ProjectHandle;
 import dev.legate.cluster.SiteLog;
 import dev.legate.core.ProjectView;
@@ -16,7 +17,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.TreeSet;
-import java.util.function.Predicate;
 
 /** Waits for the claims that a push depends on, and tells its user about provisional branches. */
 record ProvisionalPushes(SiteLog cluster, Federation federation) {
@@ -35,15 +35,23 @@ record ProvisionalPushes(SiteLog cluster, Federation federation) {
             || !federation.isConnected(federation.primary()));
   }
 
-  /** Lets a name that another user has just pushed be refused now, instead of colliding later. */
+  /**
+   * Lets a name that another user has just pushed be refused now, instead of colliding later. An
+   * atomic push also waits for its user's own claims, because a provisional branch cannot be lent.
+   */
   void awaitCompetingClaims(IncomingPush push, ProjectView staleView) {
-    NavigableSet<String> names = new TreeSet<>(push.request().listCreatedNames());
-    Predicate<BranchAlias> isCompeting =
-        alias ->
-            alias.getUserId() != push.access().principal().id()
-                && RefNames.findOverlappingName(names, alias.getName()).isPresent();
+    PushRequest request = push.request();
+    NavigableSet<String> names =
+        new TreeSet<>(
+            request.isAtomic()
+                ? Lists.transform(request.commands(), PushRequest.RefCommand::name)
+                : request.listCreatedNames());
     if (!names.isEmpty()) {
-      federation.awaitClaims(staleView, isCompeting);
+      federation.awaitClaims(
+          staleView,
+          alias ->
+              (request.isAtomic() || alias.getUserId() != push.access().principal().id())
+                  && RefNames.findOverlappingName(names, alias.getName()).isPresent());
     }
   }
 

@@ -100,6 +100,7 @@ public final class WebhookReceiver implements AutoCloseable {
   /** Returns the new IDs in the accepted push events of {@code ref}, in order of arrival. */
   public List<String> listPushedIds(String ref) {
     return listDistinct(200).stream()
+        .filter(delivery -> delivery.getEvent().equals("push"))
         .map(delivery -> delivery.parseAs(GHEventPayload.Push.class))
         .filter(push -> push.getRef().equals(ref))
         .map(GHEventPayload.Push::getHead)

@@ -117,6 +117,18 @@ class ProvisionalBranchTest {
   }
 
   @Test
+  void atomicPushWithATagCanFollowTheCreationAtOnce() {
+    git.run("push", "origin", BRANCH);
+    String tipId = git.commitFile("a.txt", "b\n", "Release");
+
+    git.run("push", "--atomic", "origin", BRANCH, "HEAD:refs/tags/v1");
+
+    assertThat(git.listRemoteRefs("origin"))
+        .containsEntry(REF, tipId)
+        .containsEntry("refs/tags/v1", tipId);
+  }
+
+  @Test
   void exclusivePushIsDecidedByTheOwnerOfTheName() {
     assertThat(git.run("push", "-o", "exclusive", "origin", "HEAD:refs/heads/lock-1").stderr())
         .contains("forwarded");

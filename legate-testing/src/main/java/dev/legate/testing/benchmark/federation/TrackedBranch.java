@@ -1,12 +1,12 @@
 package dev.legate.testing.benchmark.federation;
 
-import dev.legate.cli.client.RestClient;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.base.Stopwatch;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import dev.legate.cli.client.RestClient;
 import dev.legate.testing.benchmark.Latencies;
 import dev.legate.testing.benchmark.Parallel;
 import dev.legate.testing.client.PackBuilder;
@@ -114,7 +114,9 @@ public final class TrackedBranch {
   }
 
   JsonNode explainLease(Endpoint endpoint) {
-    return endpoint.api(user).get(project.legateApiPath("/leases/explain?scope=" + RestClient.encode(ref)));
+    return endpoint
+        .api(user)
+        .get(project.legateApiPath("/leases/explain?scope=" + RestClient.encode(ref)));
   }
 
   /** Waits until {@code endpoint} advertises the last acknowledged push. */
@@ -202,7 +204,8 @@ public final class TrackedBranch {
   public JsonNode readHistory(Endpoint endpoint) {
     return endpoint
         .api(user)
-        .getAllPages(project.legateApiPath("/ref-history?per_page=100&ref=" + RestClient.encode(ref)));
+        .getAllPages(
+            project.legateApiPath("/ref-history?per_page=100&ref=" + RestClient.encode(ref)));
   }
 
   /** Checks that the site has each acknowledged push once, in order, and no other. */
