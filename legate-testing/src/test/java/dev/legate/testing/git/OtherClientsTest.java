@@ -4,9 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.legate.testing.client.StockGit;
 import dev.legate.testing.cluster.TestCluster;
+import dev.legate.testing.cluster.TestProject;
 import dev.legate.testing.cluster.TestUser;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import org.eclipse.jgit.api.Git;
 import org.eclipse.jgit.transport.RefSpec;
 import org.junit.jupiter.api.Test;
@@ -20,7 +22,8 @@ class OtherClientsTest {
 
   private final TestCluster cluster = TestCluster.shared();
   private final TestUser user = cluster.createUser("asha");
-  private final String url = cluster.replica().remoteUrl(user, cluster.createProject(user));
+  private final TestProject project = cluster.createProject(user);
+  private final String url = cluster.replica().remoteUrl(user, project);
   private final StockGit origin;
   private final StockGit clone;
 
@@ -58,6 +61,27 @@ class OtherClientsTest {
   @ValueSource(strings = {"0", "2"})
   void jgitUsesAProvisionalBranchUnderItsName(String protocolVersion) throws Exception {
     checkProvisionalBranch(new JGitClient(protocolVersion));
+  }
+
+  @Test
+  void libgit2FollowsAFormerName() throws Exception {
+    checkFormerName(new Libgit2Client());
+  }
+
+  @Test
+  void jgitFollowsAFormerName() throws Exception {
+    checkFormerName(new JGitClient("2"));
+  }
+
+  private void checkFormerName(Client client) throws Exception {
+    pushCommits(1);
+    cluster.replica().api(user).patch(project.apiPath(""), Map.of("name", "renamed"));
+
+    client.cloneProject(0);
+    String commitId = clone.commitFile("file", "change", "Change");
+    client.pushRefs("refs/heads/main:refs/heads/bangalore/topic", List.of());
+
+    assertThat(origin.listRemoteRefs(url)).containsEntry("refs/heads/bangalore/topic", commitId);
   }
 
   private void checkProvisionalBranch(Client client) throws Exception {

@@ -76,6 +76,33 @@ class SettingsPageTest {
   }
 
   @Test
+  void releasesAFormerName() {
+    TestProject project = cluster.createProject(user);
+    RestClient api = cluster.replica().api(user);
+    api.patch(project.apiPath(""), Map.of("name", "renamed"));
+    Page page =
+        chromium.openPage(cluster.replica(), user, "/" + user.login() + "/renamed/settings");
+
+    submitForm(page, "Release name");
+
+    assertThat(page.locator("main")).not().containsText("Former name");
+    assertThat(api.send("GET", project.apiPath(""), null).status()).isEqualTo(404);
+  }
+
+  @Test
+  void namesTheSiteThatLacksAMembersRemoval() {
+    TestProject project = cluster.createProject(user, cluster.createUser("ravi"));
+    cluster.cutLinkAndAwaitDetection();
+    Page page =
+        chromium.openPage(cluster.primary(), user, "/" + project.fullName() + "/settings/members");
+
+    submitForm(page, "Remove");
+
+    assertThat(chromium.listQuestions()).last().asString().contains("has not reached bangalore");
+    assertThat(page.locator(".item-list")).containsText("No user or team has been added.");
+  }
+
+  @Test
   void listsSuspendedUsers() {
     Page page =
         chromium.openPage(
