@@ -150,10 +150,10 @@ public final class FederationNode implements Federation, AutoCloseable {
     repairer = new ContentRepairer(site, cluster, scheduler, transport, router);
     cluster.addRecordListener(repairer);
     new OrphanReceiver(cluster, router).registerMethods(transport);
-    delegator = new Delegator(site, cluster, config, scheduler, clock, links, calls, reconciler);
-    personalScopes = new PersonalScopes(site, cluster, scheduler, clock, links, router, delegator);
+    delegator = new Delegator(site, cluster, config, scheduler, links, calls, reconciler);
+    personalScopes = new PersonalScopes(site, cluster, scheduler, clock, links, router);
     claimer = new BranchClaimer(site, cluster, scheduler, clock, links, router, watcher);
-    activity = new ActivityObserver(site, cluster, config, scheduler, delegator, meters);
+    activity = new ActivityObserver(site, cluster, scheduler, meters);
     leaseDefaults = new LeaseDefaults(site, cluster, scheduler, links, calls, router);
 
     leaseReconciler =

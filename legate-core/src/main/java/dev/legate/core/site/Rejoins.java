@@ -1,6 +1,5 @@
 package dev.legate.core.site;
 
-import dev.legate.core.proto.Lease;
 import dev.legate.core.CommandContext;
 import dev.legate.core.ProjectView;
 import dev.legate.core.RefusedException;
@@ -13,6 +12,7 @@ import dev.legate.core.policy.NumberReservations;
 import dev.legate.core.proto.Acknowledge;
 import dev.legate.core.proto.AdmitSite;
 import dev.legate.core.proto.Command;
+import dev.legate.core.proto.Lease;
 import dev.legate.core.proto.OutboxState;
 import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.proto.SiteChange;

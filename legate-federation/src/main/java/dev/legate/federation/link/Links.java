@@ -1,8 +1,5 @@
 package dev.legate.federation.link;
 
-import dev.legate.federation.site.Blocking;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import static dev.legate.core.ProjectView.CATALOG_ID;
 
 import com.github.benmanes.caffeine.cache.Cache;
@@ -29,6 +26,7 @@ import dev.legate.federation.proto.HeartbeatReply;
 import dev.legate.federation.proto.RelayRequest;
 import dev.legate.federation.proto.RelayResponse;
 import dev.legate.federation.proto.SiteAddresses;
+import dev.legate.federation.site.Blocking;
 import dev.legate.federation.site.LocalSite;
 import dev.legate.federation.site.Topology;
 import dev.legate.storage.scheduler.Scheduler;
@@ -44,6 +42,8 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Keeps one {@link PeerLink} for each peer in the topology, and answers heartbeats. Links to the

@@ -1,11 +1,10 @@
 package dev.legate.federation.site;
 
-import com.google.common.util.concurrent.Uninterruptibles;
-import java.util.concurrent.CountDownLatch;
 import static dev.legate.core.ProjectView.CATALOG_ID;
 import static dev.legate.core.RefusedException.requireAccepted;
 
 import com.google.common.collect.Streams;
+import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.legate.cluster.SiteCluster;
 import dev.legate.cluster.witness.DiskStatus;
@@ -34,6 +33,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CountDownLatch;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -245,7 +245,8 @@ public final class LocalSite {
   public void requireReadable() {
     // Reading the catalog first refuses promptly if the site has no majority.
     ProjectView catalog = cluster.catalog();
-    if (!isSealCheckComplete() && !Uninterruptibles.awaitUninterruptibly(sealCheck, startupTimeout)) {
+    if (!isSealCheckComplete()
+        && !Uninterruptibles.awaitUninterruptibly(sealCheck, startupTimeout)) {
       throw new RefusedException(
           Code.UNAVAILABLE, name() + " has restarted, and is asking the other sites for its role");
     }
@@ -255,7 +256,8 @@ public final class LocalSite {
   }
 
   public boolean isReadable() {
-    return isSealCheckComplete() && isReadable(cluster.witness().getDiskStatus(), cluster.staleCatalog());
+    return isSealCheckComplete()
+        && isReadable(cluster.witness().getDiskStatus(), cluster.staleCatalog());
   }
 
   /** Lets this node serve users, once each site that is reachable could report its seal. */
