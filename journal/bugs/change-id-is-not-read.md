@@ -5,6 +5,9 @@
 - **Cause:** Git puts a trailer above final comment lines and `Conflicts:`, and the server read only the last paragraph. The hook also took
   a trailer `Change:` for a Change-Id.
 - **Fix:** If the last paragraph has no Change-Id, the server skips those lines. The hook compares the whole key.
-- **Open:** The hook adds nothing to a message of only comment lines, such as `#123 fix`, which it takes for an empty one. No fix was tried.
+- **Open at first:** The hook adds nothing to a message of only comment lines, such as `#123 fix`, which it takes for an empty one. No fix was tried.
 - **Cost:** Such a commit that was uploaded before the upgrade opens a new review. An installed hook must be downloaded again.
-- **Test:** `UploadedCommitsTest`; its `messageOfOnlyCommentLinesGetsChangeId` is expected to fail.
+- **Test:** `UploadedCommitsTest`; its `messageOfOnlyCommentLinesGetsChangeId` was expected to fail.
+
+**Fixed.** Git sets `GIT_EDITOR=:` when it uses no editor, and then keeps comment lines, so the hook appends the trailer to such a message.
+The server also reads a trailer above a scissors line (`UploadedCommitsTest`).

@@ -17,3 +17,7 @@ kept.
 
 **Test.** `MissedStatusesTest`. The tester's script needs a merge in a cut, and passes with
 `federation.mergeWhileDisconnected`.
+
+**Fixed.** A snapshot's merges that the site had not applied are checked with its last chunk
+(`MissedStatusesTest.flagsMergeThatArrivesInASnapshot`). A restored site that gets its own later statuses in that snapshot can flag a
+failure that followed the merge (read).

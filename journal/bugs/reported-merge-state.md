@@ -15,3 +15,6 @@ combines the latest statuses, as on GitHub.
 votes cannot be classified, for lack of memory or of an object, has no badges.
 
 **Test.** `MergeStateReportTest.checksAreTheStatusesThatCount` and `badgesAreTheApprovalsThatCount`.
+
+**Fixed.** With a third site down, a replica reported no blocker and the merge got 503. The primary's heartbeat replies now name the sites
+that it does not reach, so both use one rule (`ThirdSiteMergeTest`).

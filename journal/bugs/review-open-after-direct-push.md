@@ -11,3 +11,6 @@
 - **Test:** `ReviewTargetTest.reviewIsMergedWhenItsCommitsArePushedToTheTarget` and `reviewIsMergedIfOnePushMergesAndDeletesItsBranch`.
 - **Cost:** One background walk of the new commits for each update of a branch that such reviews target. After a deletion, the review is
   briefly closed, and sends a second `closed` webhook when it becomes merged.
+
+**Fixed.** A push that reworded the head and brought it to the target left the review open, because a rewritten commit was recognized by
+its message. It is now also recognized by its change (`ReviewFactsTest.onePushThatRewordsAndMergesAReviewMarksItAsMerged`).

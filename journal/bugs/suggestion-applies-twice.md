@@ -9,3 +9,7 @@
 - **Cost:** A thread that was resolved by hand must be reopened before its suggestion applies to a changed file. After a reply has reopened
   the thread, a repeated line still applies again, as a third tester showed, and so can a deletion or an edited insertion (read).
 - **Test:** `suggestionThatKeepsItsLineAppliesOnce` and `suggestionsAroundEqualLinesApplyExactlyOnce` in `CommentTest`, seen to fail.
+
+**Fixed.** A revision stores the comments that it applied, and they are refused unless the file is again the commented one
+(`ReviewFactsTest.suggestionAppliesOnceAfterAReplyHasReopenedItsThread`). The two older checks remain for suggestions that were applied by
+hand or before the upgrade.

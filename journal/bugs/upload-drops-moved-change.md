@@ -15,3 +15,7 @@
 - **Cost:** Up to two merges in memory for each such commit, and the diffs of the outdated commits. It is also refused if the target has
   gained a part of it, or if the pusher and the colleague each removed an equal line from their change of one file.
 - **Limit:** If the colleague also rewrote every moved line or renamed its file, an amended tip replaces that edit, as it does any other.
+
+**Fixed.** A commit that updates a review is refused above an outdated commit on which that review's current revision is not based. No
+lines are compared, so the limit and `OmittedEdits` are gone. Two harmless uploads that the tests accepted are now refused. Refusing every
+stack with an outdated commit would also stop new work on top of a colleague's review, which can drop nothing.

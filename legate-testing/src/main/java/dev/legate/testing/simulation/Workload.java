@@ -1,5 +1,6 @@
 package dev.legate.testing.simulation;
 
+import dev.legate.core.proto.RevisionList;
 import dev.legate.core.ProjectView;
 import dev.legate.core.lease.Scopes;
 import dev.legate.core.mergequeue.MergeQueueView;
@@ -191,6 +192,8 @@ final class Workload {
     Comment comment = comments.isEmpty() ? Comment.getDefaultInstance() : choose(comments);
     ReviewCommand.Builder command = ReviewCommand.newBuilder().setNumber(review.getNumber());
     return switch (random.nextInt(14)) {
+      case 11 ->
+          command.setPublishFacts(RevisionList.newBuilder().addRevisions(review.getCurrentRevision()));
       case 12 -> command.setFollowTarget(true);
       case 13 ->
           command.setRecordDirectMerge(
