@@ -1767,6 +1767,7 @@ components:
         base_shas: {type: array, items: {type: string}, description: The diff starts at the merge of these commits.}
         target: {type: string}
         kind: {type: string, enum: [rework, trivial_rebase, no_code_change]}
+        facts_stored: {type: boolean, description: False until the review's owner has stored the base and the other facts.}
         contributors: {type: array, items: {type: string}, description: The other users whose pushed code the revision contains.}
     ReviewEvent:
       type: object

@@ -110,7 +110,8 @@ final class ReviewJson {
             .put("head_sha", revision.getHeadId())
             .put("base_sha", baseIds.isEmpty() ? null : baseIds.getFirst())
             .put("target", revision.getTargetBranch())
-            .put("kind", formatEnum(facts.getKind()));
+            .put("kind", formatEnum(facts.getKind()))
+            .put("facts_stored", revision.hasFacts());
     baseIds.forEach(json.putArray("base_shas")::add);
     facts.getContributorLoginsList().forEach(json.putArray("contributors")::add);
     return json;

@@ -1,6 +1,5 @@
 package dev.legate.testing.simulation;
 
-import dev.legate.core.proto.RevisionList;
 import dev.legate.core.ProjectView;
 import dev.legate.core.lease.Scopes;
 import dev.legate.core.mergequeue.MergeQueueView;
@@ -22,6 +21,7 @@ import dev.legate.core.proto.Review;
 import dev.legate.core.proto.ReviewCommand;
 import dev.legate.core.proto.ReviewEdit;
 import dev.legate.core.proto.Revision;
+import dev.legate.core.proto.RevisionList;
 import dev.legate.core.proto.ThreadResolution;
 import dev.legate.core.proto.Verdict;
 import dev.legate.core.proto.WriteStamp;
@@ -193,7 +193,8 @@ final class Workload {
     ReviewCommand.Builder command = ReviewCommand.newBuilder().setNumber(review.getNumber());
     return switch (random.nextInt(14)) {
       case 11 ->
-          command.setPublishFacts(RevisionList.newBuilder().addRevisions(review.getCurrentRevision()));
+          command.setPublishFacts(
+              RevisionList.newBuilder().addRevisions(review.getCurrentRevision()));
       case 12 -> command.setFollowTarget(true);
       case 13 ->
           command.setRecordDirectMerge(

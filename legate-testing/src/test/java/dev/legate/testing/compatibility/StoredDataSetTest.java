@@ -1,5 +1,6 @@
 package dev.legate.testing.compatibility;
 
+import static dev.legate.testing.federation.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
@@ -39,6 +40,13 @@ class StoredDataSetTest {
 
       for (TestSite site : cluster.sites()) {
         assertHasDataAndTakesWrites(site, dataSet);
+        waitUntil(
+            "the facts of the stored review are published",
+            () ->
+                site.api(dataSet.user())
+                    .get(dataSet.project().legateApiPath("/reviews/1/revisions"))
+                    .at("/0/facts_stored")
+                    .asBoolean());
         for (TestNode node : site.nodes()) {
           assertThat(
                   node.api(dataSet.user())

@@ -62,6 +62,7 @@ record LogConsumers(
         entry("federation.project", this::checkDeletionNotices),
         entry("server.audit", this::checkFlaggedWrite),
         entry("server.merge", this::checkMergeWhenReady),
+        entry("server.review", this::checkPublishedFacts),
         entry("server.email", this::checkEmail),
         entry("server.search", this::checkSearch),
         entry("server.transfer", this::checkConfirmedSkip),
@@ -171,6 +172,35 @@ record LogConsumers(
     waitUntilAsserted(() ->
         assertThat(getApi().get(project.apiPath("/pulls/" + number)).path("merged").asBoolean())
             .isTrue());
+  }
+
+  /** An update through the API for refs has no predicted facts. */
+  private void checkPublishedFacts() {
+    TestProject project = large.project;
+    String baseId = large.history.base.name();
+    getApi()
+        .post(
+            project.apiPath("/git/refs"), Map.of("ref", "refs/heads/facts-target", "sha", baseId));
+    getApi()
+        .post(
+            project.apiPath("/git/refs"),
+            Map.of("ref", "refs/heads/facts", "sha", large.history.tips.get("binary").name()));
+    JsonNode number =
+        getApi()
+            .post(
+                project.apiPath("/pulls"),
+                Map.of("head", "facts", "base", "facts-target", "title", "a"))
+            .path("number");
+    getApi()
+        .patch(
+            project.apiPath("/git/refs/heads/facts"),
+            Map.of("sha", large.history.tips.get("lines").name(), "force", true));
+    waitUntilAsserted(() ->
+        assertThat(
+                getApi()
+                    .get(project.legateApiPath("/reviews/" + number + "/revisions"))
+                    .findValuesAsText("facts_stored"))
+            .containsExactly("true", "true"));
   }
 
   private void checkEmail() {
