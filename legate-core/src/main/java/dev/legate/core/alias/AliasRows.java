@@ -26,6 +26,13 @@ public final class AliasRows {
             Key.of(alias.getUserId()).add(alias.getName()).add(alias.getStoredRef()),
             alias,
             present);
+    context
+        .tables()
+        .putOrDelete(
+            AliasView.UNCLAIMED_BY_NAME,
+            Key.of(alias.getName()).add(alias.getStoredRef()),
+            alias,
+            alias.getState() == State.UNCLAIMED);
     PendingClaims.update(context.tables(), alias, alias.getState() == State.PROVISIONAL);
   }
 

@@ -4,6 +4,7 @@ import static java.util.Comparator.comparing;
 
 import dev.legate.core.ProjectView;
 import dev.legate.core.kv.Key;
+import dev.legate.core.kv.ScanOrder;
 import dev.legate.core.kv.Table;
 import dev.legate.core.proto.BranchAlias;
 import dev.legate.core.proto.BranchAlias.State;
@@ -23,6 +24,9 @@ public record AliasView(ProjectView view, long userId, String site) {
   /** Keyed by (user ID, name, stored ref). A user can push one name at several sites. */
   static final Table<BranchAlias> BY_USER = Table.ofMessages(0x6a, BranchAlias.parser());
 
+  /** Keyed by (name, stored ref). It has only the rows of failed claims whose branches exist. */
+  static final Table<BranchAlias> UNCLAIMED_BY_NAME = Table.ofMessages(0x6b, BranchAlias.parser());
+
   public AliasView(ProjectView view, long userId) {
     this(view, userId, view.site());
   }
@@ -30,6 +34,16 @@ public record AliasView(ProjectView view, long userId, String site) {
   /** Returns the row of {@code storedRef}, whether or not it is in effect. */
   public static Optional<BranchAlias> findByStoredRef(ProjectView view, String storedRef) {
     return view.tables().find(BY_STORED_REF, Key.of(storedRef));
+  }
+
+  /** Returns a branch of any user that could not get its name, which overlaps {@code name}. */
+  public static Optional<BranchAlias> findCollidingBranch(ProjectView view, String name) {
+    return Stream.concat(
+            RefNames.listSelfAndAncestors(name).stream().map(Key::of),
+            Stream.of(Key.ofPrefix(name + "/")))
+        .flatMap(prefix ->
+            view.tables().findFirst(UNCLAIMED_BY_NAME, prefix, ScanOrder.ASCENDING).stream())
+        .findFirst();
   }
 
   /** Returns the aliases by name. No two of them conflict. */

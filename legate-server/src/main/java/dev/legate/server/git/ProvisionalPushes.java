@@ -8,6 +8,7 @@ import dev.legate.cluster.ProjectHandle;
 import dev.legate.cluster.SiteLog;
 import dev.legate.core.ProjectView;
 import dev.legate.core.RefusedException;
+import dev.legate.core.alias.AliasView;
 import dev.legate.core.alias.ClaimPlan;
 import dev.legate.core.proto.BranchAlias;
 import dev.legate.core.ref.RefNames;
@@ -55,7 +56,10 @@ record ProvisionalPushes(SiteLog cluster, Federation federation) {
     }
   }
 
-  /** Adds the push's provisional branches in a cut, and the user's failed claims, to the report. */
+  /**
+   * Adds the push's provisional branches in a cut, and the collisions that concern its user, to the
+   * report.
+   */
   void reportAliases(IncomingPush push) {
     try (ProjectHandle project = cluster.readStale(push.access().projectId())) {
       ProjectView view = project.view();
@@ -69,6 +73,13 @@ record ProvisionalPushes(SiteLog cluster, Federation federation) {
           .filter(alias -> alias.getState() != BranchAlias.State.PROVISIONAL)
           .limit(MAX_LISTED_ALIAS_COUNT)
           .forEach(alias -> push.report().addParagraph(describeUnclaimed(push, view, alias)));
+      push.request().commands().stream()
+          .map(PushRequest.RefCommand::name)
+          .filter(name -> RefNames.isBranch(name) && push.report().isAccepted(name))
+          .limit(MAX_LISTED_ALIAS_COUNT)
+          .flatMap(name -> AliasView.findCollidingBranch(view, name).stream())
+          .filter(alias -> alias.getUserId() != push.access().principal().id())
+          .forEach(alias -> push.report().addParagraph(describeCollision(alias)));
     } catch (RefusedException e) {
       // The outcome of the push is settled, and the next push repeats the notices.
     }
@@ -78,6 +89,15 @@ record ProvisionalPushes(SiteLog cluster, Federation federation) {
     return List.of(
         "The name %s is provisional until the link returns. Keep using it; others see the branch as %s until then."
             .formatted(shortenBranch(alias.getName()), shortenBranch(alias.getStoredRef())));
+  }
+
+  private static List<String> describeCollision(BranchAlias alias) {
+    return List.of(
+        "%s also created a branch named %s. It is saved as %s, and nothing was merged."
+            .formatted(
+                alias.getLogin(),
+                shortenBranch(alias.getName()),
+                shortenBranch(alias.getStoredRef())));
   }
 
   private static List<String> describeUnclaimed(

@@ -178,7 +178,7 @@ class ProvisionalBranchTest {
   }
 
   @Test
-  void collisionKeepsBothBranchesAndTellsTheCreator() {
+  void collisionKeepsBothBranchesAndTellsTheirCreators() {
     cluster.awaitConvergence();
     StockGit colleague = cloneAs(fixture.ben, fixture.primary);
     cluster.cutLinkAndAwaitDetection();
@@ -202,6 +202,11 @@ class ProvisionalBranchTest {
     assertThat(listValues(api.get(fixture.project.legateApiPath("/aliases")), "/state"))
         .containsExactly("unclaimed");
 
+    String laterId = colleague.commitFile("b.txt", "c\n", "Continue");
+    assertThat(colleague.run("push").stderr())
+        .contains(fixture.asha.login() + " also created", "bangalore/" + BRANCH);
+    cluster.awaitConvergence();
+
     git.runInShell(
             notice
                 .lines()
@@ -218,7 +223,7 @@ class ProvisionalBranchTest {
         Map.of("_csrf", pages.readCsrfToken(branchesPath), "branch", BRANCH));
     git.run("pull", "--ff-only");
     assertThat(git.resolveRevision("HEAD")).isEqualTo(tipId);
-    assertThat(git.resolveRevision("origin/" + BRANCH)).isEqualTo(colleagueId);
+    assertThat(git.resolveRevision("origin/" + BRANCH)).isEqualTo(laterId);
   }
 
   @Test
