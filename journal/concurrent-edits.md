@@ -39,4 +39,4 @@ An author's two edits of one comment, grants and pins of leases, and a webhook b
 
 ## Tests
 
-`ConcurrentEditTest`. It was written after the fix.
+`ConcurrentEditTest`. It was written with the fix. Its five cases of catalog and protection conflicts were then seen to fail without it.

@@ -33,5 +33,5 @@ of projects that were deleted before the upgrade are free.
 
 ## Tests
 
-`FormerNameTest` and `SshTest.printsTheNewUrlOfARenamedProject`, written after the fix. The older tests that reuse a name
+`FormerNameTest` and `SshTest.printsTheNewUrlOfARenamedProject`, written with the fix, and cases in `OtherClientsTest`. The first was then seen to fail without it. The older tests that reuse a name
 now release it first.

@@ -16,7 +16,10 @@ then waits until any replica has applied it, for at most five seconds. Otherwise
 | Wait only after a command with an effect | The natural way to ask again is to repeat the request, which changes nothing and would get 204. Removals and suspensions wait even then. |
 
 A revocation at the primary costs one more round trip. A repeated reduction that is no removal, or the repeated deletion of a token, does not
-wait (read). A normal answer does not name a third site that is disconnected. Test: `RevocationDeliveryTest`.
+wait (read). A normal answer does not name a third site that is disconnected. Test: `RevocationDeliveryTest`, seen to fail without the fix.
+
+The wait broke `ForwardAfterRevocationTest`, which revokes in a cut and must then forward requests before the replica detects it. The test now sends
+its revocations concurrently.
 
 ## Hooks of revoked users
 

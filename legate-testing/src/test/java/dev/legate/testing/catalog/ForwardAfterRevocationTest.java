@@ -66,10 +66,17 @@ class ForwardAfterRevocationTest {
 
     // The replica's requests reach the primary, while the revocations cannot reach the replica.
     cluster.cutLinkOneWay(cluster.primary(), cluster.replica());
-    admin.delete(organization + "/members/" + member.login());
-    admin.delete(tokens + "/" + token.path("id"));
     List<Future<RestResponse>> responses;
     try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+      // A revocation's answer waits for the replica, which detects the cut in the meantime.
+      executor.execute(() -> admin.delete(organization + "/members/" + member.login()));
+      executor.execute(() -> admin.delete(tokens + "/" + token.path("id")));
+      await("the revocations at the primary")
+          .atMost(TestCluster.TIMEOUT)
+          .pollInterval(Duration.ofMillis(5))
+          .until(() ->
+              admin.get(organization + "/members").size() == 1
+                  && !admin.get(tokens).findValues("id").contains(token.path("id")));
       responses = requests.stream().map(executor::submit).toList();
       RestClient observer = cluster.replica().api(cluster.admin());
       await()
