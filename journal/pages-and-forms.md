@@ -42,10 +42,10 @@ or of one protection rule, within a replication delay therefore still end with t
 The request ID of a published draft was a hash of the batch, so any change of the summary published its comments again. The
 state machine now remembers each draft's ID with a hash of its text. One case remained: the vote has reached the owner, the link
 is down, and the user publishes the same comments locally without a vote. Merging such duplicates after healing would have to
-merge their threads too. The draft is instead marked unconfirmed, and its comments wait for the owner.
+merge their threads too. The draft is instead marked unconfirmed, and its comments wait for the owner. [Vote registers](vote-registers.md) later removed all of this.
 
 ## Open pages
 
 Rendering a whole page again at each poll would repeat its diff, and would need to preserve text, focus and expanded context.
 Controls instead name the site that they need, and small parts name their own URL. The merge form's expected head is never
-updated, because the button would then merge a revision that the user has not seen.
+updated, because the button would then merge a revision that the user has not seen. [Live reviews](live-reviews.md) later added the conversation.

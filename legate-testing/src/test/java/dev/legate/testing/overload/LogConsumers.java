@@ -19,11 +19,14 @@ import dev.legate.testing.benchmark.federation.TrackedBranch;
 import dev.legate.testing.client.PackBuilder;
 import dev.legate.testing.client.RefCommand;
 import dev.legate.testing.client.SmartHttpClient;
+import dev.legate.testing.client.WebSession;
 import dev.legate.testing.cluster.TestCluster;
 import dev.legate.testing.cluster.TestProject;
 import dev.legate.testing.email.SmtpServer;
 import jakarta.mail.internet.MimeMessage;
 import java.io.IOException;
+import java.net.http.HttpResponse;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
@@ -59,6 +62,7 @@ record LogConsumers(
         entry("federation.placement", this::checkLeasePlacement),
         entry("federation.admin", this::awaitReplication),
         entry("server.git", this::checkRefListing),
+        entry("server.web.review", this::checkChangeToken),
         entry("federation.project", this::checkDeletionNotices),
         entry("server.audit", this::checkFlaggedWrite),
         entry("server.merge", this::checkMergeWhenReady),
@@ -201,6 +205,19 @@ record LogConsumers(
                     .get(project.legateApiPath("/reviews/" + number + "/revisions"))
                     .findValuesAsText("facts_stored"))
             .containsExactly("true", "true"));
+  }
+
+  private void checkChangeToken() {
+    String number = large.reviewNumbers.getFirst();
+    String path = "/%s/pull/%s/change-token".formatted(large.project.fullName(), number);
+    WebSession session = WebSession.signIn(cluster.primary().url(), large.owner.token());
+    HttpResponse<String> before = session.get(path);
+
+    getApi().post(large.project.apiPath("/issues/" + number + "/labels"), List.of("changed"));
+
+    HttpResponse<String> after = session.get(path);
+    assertThat(List.of(before.statusCode(), after.statusCode())).containsOnly(200);
+    assertThat(after.body()).isNotEqualTo(before.body());
   }
 
   private void checkEmail() {

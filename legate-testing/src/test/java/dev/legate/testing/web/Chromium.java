@@ -9,7 +9,6 @@ import com.microsoft.playwright.BrowserType;
 import com.microsoft.playwright.Locator;
 import com.microsoft.playwright.Page;
 import com.microsoft.playwright.Playwright;
-import com.microsoft.playwright.Route;
 import com.microsoft.playwright.assertions.PlaywrightAssertions;
 import com.microsoft.playwright.options.AriaRole;
 import dev.legate.testing.cluster.Endpoint;
@@ -82,7 +81,13 @@ final class Chromium implements BeforeAllCallback, AfterEachCallback, AfterAllCa
             .newContext(new Browser.NewContextOptions().setBaseURL(site.url().toString()))
             .newPage();
     if (liveUpdatesDisabled) {
-      page.route("**/change-token", Route::abort);
+      // With Page.route, a check that is in flight makes the closing of the context fail.
+      page.addInitScript(
+          """
+          const send = window.fetch;
+          window.fetch = (url, options) =>
+            String(url).endsWith("/change-token") ? Promise.reject(new Error()) : send(url, options);
+          """);
     }
     page.setDefaultTimeout(TIMEOUT_MILLIS);
     page.onDialog(dialog -> {
