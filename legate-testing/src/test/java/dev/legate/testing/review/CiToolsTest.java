@@ -66,6 +66,7 @@ class CiToolsTest {
     RestClient outsider = fixture.replica.api(fixture.cluster.createUser("outsider"));
     assertThat(outsider.send("GET", path, null).status()).isEqualTo(404);
 
+    asha.delete(fixture.project.legateApiPath("/former-names/" + fixture.project.fullName()));
     long id =
         asha.post("/api/v3/user/repos", Map.of("name", fixture.project.name())).path("id").asLong();
     for (TestNode node : fixture.replica.nodes()) {
