@@ -21,6 +21,7 @@ import dev.legate.core.proto.Review;
 import dev.legate.core.proto.ReviewCommand;
 import dev.legate.core.proto.ReviewEdit;
 import dev.legate.core.proto.Revision;
+import dev.legate.core.proto.RevisionList;
 import dev.legate.core.proto.ThreadResolution;
 import dev.legate.core.proto.Verdict;
 import dev.legate.core.proto.WriteStamp;
@@ -191,6 +192,9 @@ final class Workload {
     Comment comment = comments.isEmpty() ? Comment.getDefaultInstance() : choose(comments);
     ReviewCommand.Builder command = ReviewCommand.newBuilder().setNumber(review.getNumber());
     return switch (random.nextInt(14)) {
+      case 11 ->
+          command.setPublishFacts(
+              RevisionList.newBuilder().addRevisions(review.getCurrentRevision()));
       case 12 -> command.setFollowTarget(true);
       case 13 ->
           command.setRecordDirectMerge(
