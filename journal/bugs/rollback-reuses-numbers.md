@@ -22,7 +22,7 @@ rule can detect the rollback, and a number can be issued twice. The tester's scr
 [A catalog with two histories](catalog-stays-stopped.md) needs more steps.
 
 **Cost.** After a restart of a whole site, readiness waits for one round trip for each 256 projects, or for `federation.linkTimeout` in a
-cut. A tester measured 6.4 s for 3,000 projects. A rolled-back site is unavailable until it has recovered. [Operating sites](../../docs/sites.md#a-project-has-two-histories) lists what a
+cut. A tester measured 6.4 s for 3,000 projects. A rolled-back site is unavailable until it has recovered. The manual listed what a
 rescue omits.
 
 **Test.** `RollbackTest`, `ReviewRescueTest.divergedHistoryKeepsItsRevisionAndVetoOnce` and

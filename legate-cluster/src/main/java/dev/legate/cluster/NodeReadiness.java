@@ -46,7 +46,7 @@ final class NodeReadiness {
         && !isIsolated();
   }
 
-  /** The only survivor of a forced recovery reaches no peer either, but refreshes its catalog. */
+  /** The only member of the metadata shard may reach no peer either, but refreshes its catalog. */
   private boolean isIsolated() {
     return context.topology().get().getNodesCount() > 1
         && context.consensus().health().getOwnHealth().getLinkLatencyMicrosCount() == 0

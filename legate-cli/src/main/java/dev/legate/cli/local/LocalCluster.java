@@ -90,7 +90,7 @@ public final class LocalCluster {
     return layout;
   }
 
-  /** Starts whatever is not running, and returns once every site takes writes. */
+  /** Starts whatever is not running, and returns once every site takes writes or is detached. */
   public void start(Lifetime lifetime) {
     ManagedProcess network = getNetworkProcess();
     if (!network.isRunning() && listNodeProcesses().stream().noneMatch(ManagedProcess::isRunning)) {
@@ -120,7 +120,7 @@ public final class LocalCluster {
       RestClient client =
           new RestClient(ClusterLayout.toUrl(node.httpPort()), adminToken)
               .withTimeout(Duration.ofSeconds(5));
-      probes.put(getNodeProcess(node.name()), () -> isTakingWrites(client));
+      probes.put(getNodeProcess(node.name()), () -> isTakingWrites(client) || isDetached(client));
     }
     awaitStartup(probes);
   }
@@ -302,6 +302,38 @@ public final class LocalCluster {
     commandLine.add(mainClass.getName());
     commandLine.addAll(arguments);
     process.start(commandLine, environmentByNode.getOrDefault(process.getName(), Map.of()));
+  }
+
+  /** Returns whether the node's site waits for a rejoin or a promotion. */
+  private static boolean isDetached(RestClient node) {
+    try {
+      return node.send("GET", "/readyz", null).body().startsWith("detached");
+    } catch (CommandException e) {
+      return false;
+    }
+  }
+
+  /** Writes the roles that the running sites report to {@code cluster.json}. */
+  void updateRoles() {
+    ClusterDescriptor descriptor = getDescriptor();
+    Map<String, ClusterDescriptor.Site> sites = new LinkedHashMap<>(descriptor.sites());
+    sites.replaceAll((_, site) ->
+        new ClusterDescriptor.Site(
+            readRole(site, descriptor.adminToken()), site.url(), site.nodes()));
+    LocalFiles.writeJson(
+        directory.descriptorFile(),
+        new ClusterDescriptor(descriptor.adminUser(), descriptor.adminToken(), sites));
+  }
+
+  private static String readRole(ClusterDescriptor.Site site, String adminToken) {
+    RestClient client = new RestClient(site.url(), adminToken).withTimeout(Duration.ofSeconds(3));
+    try {
+      return isDetached(client)
+          ? "detached"
+          : client.get("/api/legate/v1/status").path("role").asText();
+    } catch (CommandException e) {
+      return site.role();
+    }
   }
 
   private boolean isTakingWrites(RestClient client) {

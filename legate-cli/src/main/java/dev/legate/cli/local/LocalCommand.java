@@ -65,6 +65,9 @@ public final class LocalCommand {
   @Command(name = "status", description = "Show the nodes, the link and the backlog.")
   void printStatus() {
     LocalCluster cluster = openCluster();
+    if (cluster.getNetworkProcess().isRunning()) {
+      cluster.updateRoles();
+    }
     ClusterDescriptor descriptor = cluster.getDescriptor();
     TextTable table = new TextTable("NODE", "ROLE", "STATE", "PID", "URL", "SSH PORT");
     for (ClusterDescriptor.Site site : descriptor.sites().values()) {

@@ -74,6 +74,7 @@ final class UpCommand extends LocalSubcommand implements Callable<Integer> {
       }
       throw e;
     }
+    cluster.updateRoles();
     Path demoTokensFile = cluster.getDirectory().demoTokensFile();
     if (isDemo && !Files.exists(demoTokensFile)) {
       LocalFiles.writeJson(demoTokensFile, new DemoInstaller(cluster.getDescriptor()).install());

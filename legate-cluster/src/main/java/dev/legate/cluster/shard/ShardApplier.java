@@ -250,7 +250,7 @@ public final class ShardApplier implements LogApplier {
     Optional<PartialEntry> partial = tables.find(PARTIAL_ENTRY, Key.EMPTY);
     BatchResult.Builder result =
         partial
-            // A restore or a forced recovery drops the rest of an entry.
+            // A restore drops the rest of an entry.
             .filter(
                 found -> found.getTerm() == entry.getTerm() && found.getIndex() == entry.getIndex())
             .map(found -> found.getResult().toBuilder())

@@ -157,7 +157,7 @@ public final class TransferService {
           Refusal.Code.UNAVAILABLE,
           lineage == 0
               ? "the node's copy is not open yet"
-              : "a restore or a forced recovery separated the node's copy: lineage=%d, expected=%d"
+              : "a restore separated the node's copy: lineage=%d, expected=%d"
                   .formatted(lineage, expectedLineage));
     }
   }

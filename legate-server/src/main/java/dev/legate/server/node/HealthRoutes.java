@@ -1,11 +1,13 @@
 package dev.legate.server.node;
 
+import dev.legate.cluster.witness.DiskStatus;
 import dev.legate.server.auth.TokenScope;
 import dev.legate.server.http.AccessRule;
 import dev.legate.server.http.RequestContext;
 import dev.legate.server.http.Routes;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 
 /** The endpoints for load balancers and Prometheus. */
 final class HealthRoutes {
@@ -13,10 +15,13 @@ final class HealthRoutes {
   static final String READINESS_PATH = "/readyz";
 
   private final BooleanSupplier readiness;
+  private final Supplier<DiskStatus> diskStatus;
   private final PrometheusMeterRegistry meters;
 
-  HealthRoutes(BooleanSupplier readiness, PrometheusMeterRegistry meters) {
+  HealthRoutes(
+      BooleanSupplier readiness, Supplier<DiskStatus> diskStatus, PrometheusMeterRegistry meters) {
     this.readiness = readiness;
+    this.diskStatus = diskStatus;
     this.meters = meters;
   }
 
@@ -30,7 +35,9 @@ final class HealthRoutes {
     if (readiness.getAsBoolean()) {
       request.http().result("ready\n");
     } else {
-      request.http().status(503).result("not ready\n");
+      // A site with empty disks knows no token, so only this can say that it needs an operator.
+      boolean isDetached = diskStatus.get().state() == DiskStatus.State.OUTDATED;
+      request.http().status(503).result(isDetached ? "detached\n" : "not ready\n");
     }
   }
 

@@ -208,7 +208,7 @@ public final class LegateNode implements AutoCloseable {
             new WebModule(cluster, federation, config.federation(), diffs, scheduler, clock));
 
     BooleanSupplier readiness = () -> !stopping && cluster.isReady() && federation.isReadable();
-    new HealthRoutes(readiness, meters).register(routes);
+    new HealthRoutes(readiness, cluster.witness()::getDiskStatus, meters).register(routes);
     git.registerRoutes(routes);
     LfsModule lfs = new LfsModule(store, cluster, federation, catalog, meters, clock);
     lfs.registerRoutes(routes);
