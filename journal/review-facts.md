@@ -26,6 +26,24 @@ A base that is unavailable is never stored, because another site may still have 
 A new shard leader reads each review's row once to find missing facts. An index of them would differ between sites, which apply an
 old record on different sides of their upgrades. That scan was not measured on a large shard.
 
+## The cost for a push
+
+Stock Git pushed one small commit over HTTP to a replica, with one node for each site, all on four cores of a busy 32-core machine. The
+project had 2,000 files and 2,000 commits. A run interleaved the four kinds, and timed 100 pushes of each after 60 untimed ones. The
+builds before and after "Store a revision's facts, and give each branch an identity" ran alternately. Each cell has the medians of the
+three runs, in ms.
+
+| Push | Before | After | Added, relative to the same run's plain push |
+|---|---|---|---|
+| To a branch without a review | 34.0, 34.5, 33.2 | 35.5, 30.5, 34.1 | |
+| To a review that is up to date | 34.5, 35.4, 34.2 | 40.0, 34.5, 37.9 | 3 to 4 |
+| A clean rebase of a review | 36.0, 36.4, 35.9 | 39.8, 35.6, 39.4 | 2 to 3 |
+| To a review 2,000 commits behind its target | 33.1, 34.4, 33.1 | 53.7, 46.1, 51.3 | 16 to 19 |
+
+The worst p95 of an up-to-date review rose from 41 to 53 ms, and of the one that is behind from 42 to 65. That last cost is the walk to
+the merge base, which the first reader used to pay on each node, so it grows with the distance. The split of the 3 to 4 ms between
+the evaluation without effect and the analysis was not measured. Only the author pushed, so no run includes the merges for contributors.
+
 ## Several merge bases
 
 The diff started at the newest merge base, and the merge at Git's virtual one. They could differ, so a check refused merges that Git
