@@ -13,7 +13,8 @@ import java.util.Optional;
 
 /**
  * Reads the redirects that formats 4 and 5 stored in a site's settings, as aliases without a claim.
- * Their users may have moved to the stored name, so the branches are not renamed.
+ * Their users may have moved to the stored name, so the branches are not renamed. The aliases have
+ * no site, so none hides a branch that its own user has created since.
  */
 final class StoredRedirects {
   private StoredRedirects() {}
@@ -60,7 +61,6 @@ final class StoredRedirects {
                         : BranchAlias.State.UNCLAIMED)
                 .setUserId(userId)
                 .setLogin(first.getUser())
-                .setSite(view.site())
                 .setCreatedAtMillis(first.getTimeMillis())
                 .setFirstVersion(firstVersion));
   }

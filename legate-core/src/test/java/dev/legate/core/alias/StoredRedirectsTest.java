@@ -42,6 +42,16 @@ class StoredRedirectsTest extends AliasFixture {
     assertThat(getVisibleId(bangalore, ASHA, "fix")).isEqualTo(formatId(3));
   }
 
+  @Test
+  void redirectYieldsToABranchThatItsUserCreatedSince() {
+    storeRedirect("refs/heads/bangalore/fix 1");
+    push(bangalore, ASHA, "bangalore/fix", 2);
+    push(frankfurt, ASHA, "fix", 3);
+    exchangeRecords();
+
+    assertThat(getVisibleId(bangalore, ASHA, "fix")).isEqualTo(formatId(3));
+  }
+
   private void storeRedirect(String value) {
     bangalore.accept(
         Command.newBuilder()
