@@ -22,6 +22,8 @@ import dev.legate.core.ref.RefNames;
 import dev.legate.core.review.ReviewStateMachine;
 import dev.legate.core.review.ReviewView;
 import java.util.Optional;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
  * Gives a provisional branch its name in two steps: the owners of the name cede its leases, and the
@@ -48,7 +50,8 @@ public final class BranchClaims {
       for (String scope : listMissingScopes(view, name, claimant)) {
 
         if (view.leases().getOwner(scope).equals(context.site())
-            && !PendingClaims.isHeldForClaim(view, scope)) {
+            && !isHeldForClaim(view, scope)
+            && (scope.equals(name) || !isClaimedByOtherSite(view, scope, claimant))) {
           Leases.cede(context, scope, claimant, /* permanent= */ scope.equals(name));
         }
         if (!view.leases().getOwner(scope).equals(claimant)) {
@@ -89,6 +92,31 @@ public final class BranchClaims {
       throw new RefusedException(
           Code.CONFLICT, "%s has not been ceded to %s".formatted(alias.getName(), context.site()));
     }
+  }
+
+  /**
+   * Returns whether this site keeps {@code scope} for a claim of its own: of that name, of a name
+   * in it, or of a directory of it that needs nothing more. Any other claim of a directory yields,
+   * so no two sites wait for each other.
+   */
+  private static boolean isHeldForClaim(ProjectView view, String scope) {
+    Predicate<BranchAlias> ownsBranchAndName =
+        alias ->
+            Stream.of(alias.getStoredRef(), alias.getName())
+                .map(view.leases()::getOwner)
+                .allMatch(view.site()::equals);
+    return PendingClaims.streamByName(view, scope).anyMatch(ownsBranchAndName)
+        || PendingClaims.streamBelow(view, scope).anyMatch(ownsBranchAndName)
+        || RefNames.listSelfAndAncestors(scope).stream()
+            .flatMap(directory -> PendingClaims.streamByName(view, directory))
+            .filter(ownsBranchAndName)
+            .anyMatch(alias -> listMissingScopes(view, alias.getName(), view.site()).isEmpty());
+  }
+
+  /** A name that passes through the primary to a third site must not turn back on its way. */
+  private static boolean isClaimedByOtherSite(ProjectView view, String scope, String claimant) {
+    return PendingClaims.streamByName(view, scope)
+        .anyMatch(alias -> !view.leases().getOwner(alias.getStoredRef()).equals(claimant));
   }
 
   private static void abandonClaim(CommandContext context, BranchAlias alias) {

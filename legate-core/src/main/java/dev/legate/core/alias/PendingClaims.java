@@ -9,7 +9,6 @@ import dev.legate.core.kv.ScanOrder;
 import dev.legate.core.kv.Table;
 import dev.legate.core.kv.Tables;
 import dev.legate.core.proto.BranchAlias;
-import dev.legate.core.ref.RefNames;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -52,7 +51,7 @@ public final class PendingClaims {
   /** Returns the project's provisional branches from {@code timeMillis} on, oldest first. */
   public static List<BranchAlias> listSince(ProjectView view, long timeMillis) {
     Key project = Key.of(view.projectId());
-    return new Tables(view.tables().reader(), ShardView.SHARD_TABLES_ID)
+    return openShard(view)
         .listRange(
             BY_TIME,
             project.add(Math.max(0, timeMillis)),
@@ -70,29 +69,18 @@ public final class PendingClaims {
             .toList();
   }
 
-  /**
-   * Returns whether this site keeps {@code scope} for a claim of its own: of that name, of a name
-   * in it, or of a directory of it that needs nothing more. Any other claim of a directory yields,
-   * so no two sites wait for each other.
-   */
-  static boolean isHeldForClaim(ProjectView view, String scope) {
-    Key project = Key.of(view.projectId());
-    return streamOwn(view, project.add(scope)).findAny().isPresent()
-        || streamOwn(view, project.addPrefix(scope + "/")).findAny().isPresent()
-        || RefNames.listSelfAndAncestors(scope).stream()
-            .flatMap(directory -> streamOwn(view, project.add(directory)))
-            .anyMatch(alias ->
-                NameAvailability.listMissingScopes(view, alias.getName(), view.site()).isEmpty());
+  /** Streams the provisional branches of all sites that claim {@code name}. */
+  static Stream<BranchAlias> streamByName(ProjectView view, String name) {
+    return openShard(view).stream(BY_NAME, Key.of(view.projectId()).add(name));
   }
 
-  /** Streams the claims for which this site has the leases of both the branch and its name. */
-  private static Stream<BranchAlias> streamOwn(ProjectView view, Key prefix) {
-    return new Tables(view.tables().reader(), ShardView.SHARD_TABLES_ID)
-        .stream(BY_NAME, prefix)
-            .filter(alias ->
-                Stream.of(alias.getStoredRef(), alias.getName())
-                    .map(view.leases()::getOwner)
-                    .allMatch(view.site()::equals));
+  /** Streams those that claim a name in {@code directory}. */
+  static Stream<BranchAlias> streamBelow(ProjectView view, String directory) {
+    return openShard(view).stream(BY_NAME, Key.of(view.projectId()).addPrefix(directory + "/"));
+  }
+
+  private static Tables openShard(ProjectView view) {
+    return new Tables(view.tables().reader(), ShardView.SHARD_TABLES_ID);
   }
 
   /** Rebuilds the entries of a project that arrived without records, or removes them. */
