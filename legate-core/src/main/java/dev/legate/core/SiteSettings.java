@@ -4,7 +4,6 @@ import com.google.common.base.Splitter;
 import com.google.protobuf.ByteString;
 import dev.legate.core.kv.Key;
 import dev.legate.core.kv.Table;
-import dev.legate.core.proto.Change;
 import dev.legate.core.proto.ProjectRecordOrBuilder;
 import dev.legate.core.proto.SiteSetting;
 import dev.legate.core.proto.SiteState;
@@ -82,15 +81,6 @@ public final class SiteSettings {
   /** Returns the site whose setting {@code record} changes. */
   public static String getSite(ProjectRecordOrBuilder record, SiteSetting setting) {
     return setting.getSite().isEmpty() ? record.getOrigin() : setting.getSite();
-  }
-
-  /** Writes an orphan's setting for its site, unless this history has a later value. */
-  public static void rescue(CommandContext context, SiteSetting late) {
-    if (new SiteSettings(context.view())
-        .findRow(late.getSite(), late.getKey()).stream()
-            .allMatch(current -> current.getLogicalTime() < late.getLogicalTime())) {
-      context.emit(Change.newBuilder().setSetting(late));
-    }
   }
 
   /** Returns the values whose key starts with {@code prefix}, in key order. */

@@ -16,6 +16,7 @@ import dev.legate.core.proto.OrphanBatch;
 import dev.legate.core.proto.OrphanSetting;
 import dev.legate.core.proto.RefChange;
 import dev.legate.core.proto.Revocation;
+import dev.legate.core.proto.SiteSetting;
 import dev.legate.core.ref.RefNames;
 import dev.legate.core.review.ReviewRescue;
 import dev.legate.core.stream.EarlyRecords;
@@ -74,7 +75,7 @@ public final class Rescue {
         CatalogEntities.getCreationMillis(
             new CatalogView(rescue.context().view()), SiteSettings.getEntityId(late.getSetting()));
     if (creationMillis == 0 || creationMillis == late.getEntityCreatedAtMillis()) {
-      SiteSettings.rescue(rescue.context(), late.getSetting());
+      rescueSetting(rescue.context(), late.getSetting());
     } else {
       rescue.listUnappliedEdit("setting " + late.getSetting().getKey());
     }
@@ -118,5 +119,14 @@ public final class Rescue {
         .filter(change -> change.getOldId().isEmpty() && RefNames.isBranch(change.getName()))
         .map(RefChange::getName)
         .toList();
+  }
+
+  /** Writes an orphan's setting for its site, unless this history has a later value. */
+  private static void rescueSetting(CommandContext context, SiteSetting late) {
+    if (new SiteSettings(context.view())
+        .findRow(late.getSite(), late.getKey()).stream()
+            .allMatch(current -> current.getLogicalTime() < late.getLogicalTime())) {
+      context.emit(Change.newBuilder().setSetting(late));
+    }
   }
 }
