@@ -75,7 +75,7 @@ class UnreachableNodeTest {
   }
 
   @Test
-  @ExpectedFailure(journal = "bugs/faulty-node-stays-ready.md", message = "readiness without peers")
+  @ExpectedFailure(journal = "bugs/faulty-node-stays-ready.md", message = "readiness without peers.*be false but was true")
   void nodeIsNotReadyOnceItReachesNoPeer() throws IOException {
     // The delay is a tenth of this value plus a second.
     ClusterConfig config = createConfig(/* maxCatalogStaleness= */ Duration.ofMinutes(20));

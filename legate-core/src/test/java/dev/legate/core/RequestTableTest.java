@@ -277,7 +277,9 @@ class RequestTableTest extends TwoSiteFixture {
   }
 
   @Test
-  @ExpectedFailure(journal = "bugs/reruns-never-succeed.md", message = "the new run")
+  @ExpectedFailure(
+      journal = "bugs/reruns-never-succeed.md",
+      message = "the new run.*be false but was true")
   void appliesARevertedPushThatIsRunAgainAfterFourGenerations() {
     for (String branch : List.of("a", "b", "c", "d")) {
       frankfurt.accept(buildNewRun(branch));

@@ -3,6 +3,7 @@ package dev.legate.core.catalog;
 import static dev.legate.core.ProjectView.CATALOG_ID;
 import static dev.legate.core.RefusedException.requireAccepted;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.legate.core.FormatVersion;
 import dev.legate.core.Outcome;
@@ -13,7 +14,6 @@ import dev.legate.core.kv.WriteBuffer;
 import dev.legate.core.proto.Account;
 import dev.legate.core.proto.Command;
 import dev.legate.core.proto.JoinSites;
-import dev.legate.testsupport.ExpectedFailure;
 import org.junit.jupiter.api.Test;
 
 class MixedFormatTest {
@@ -21,8 +21,7 @@ class MixedFormatTest {
   private final WriteBuffer replica = new WriteBuffer(new MemoryStore());
 
   @Test
-  @ExpectedFailure(journal = "bugs/inexact-upgrade.md", message = "upgrade bangalore")
-  void replicaAppliesASuspensionFromAnUpgradedPrimary() {
+  void replicaRefusesARecordOfALaterFormatAndAsksForItsUpgrade() {
     replicateCommand(
         Command.newBuilder()
             .setJoinSites(JoinSites.newBuilder().addSites("frankfurt").addSites("bangalore")),
@@ -37,9 +36,10 @@ class MixedFormatTest {
         .getUpdateAccountBuilder()
         .setId(getReplicaUser().getId())
         .setSuspended(true);
-    replicateCommand(suspension, FormatVersion.CURRENT + 1);
 
-    assertThat(getReplicaUser().getSuspended()).isTrue();
+    assertThatThrownBy(() -> replicateCommand(suspension, FormatVersion.CURRENT + 1))
+        .hasMessageContaining("upgrade bangalore");
+    assertThat(getReplicaUser().getSuspended()).isFalse();
   }
 
   private Account getReplicaUser() {

@@ -47,7 +47,9 @@ class UpgradedReviewTest extends TwoSiteFixture {
   }
 
   @Test
-  @ExpectedFailure(journal = "bugs/inexact-upgrade.md", message = "resolved despite the reply")
+  @ExpectedFailure(
+      journal = "bugs/inexact-upgrade.md",
+      message = "resolved despite the reply.*be false but was true")
   void unseenReplyBeforeTheResolutionReopensTheThread() {
     long threadId = raceReplyWithResolution(/* replyTimeMillis= */ 2000);
 
@@ -88,7 +90,9 @@ class UpgradedReviewTest extends TwoSiteFixture {
   }
 
   @Test
-  @ExpectedFailure(journal = "bugs/inexact-upgrade.md", message = "the stored row")
+  @ExpectedFailure(
+      journal = "bugs/inexact-upgrade.md",
+      message = "the stored row.*to contain:.*body: \"Why\\?\".*but did not")
   void sitesStoreTheSameRowForACommentThatCrossesTheUpgrade() {
     Comment comment = addFormat3Comment();
     Key key = Key.of(number).add(comment.getId());

@@ -71,7 +71,7 @@ class SlowTransferTest {
   @Test
   @ExpectedFailure(
       journal = "bugs/forward-result-times-out.md",
-      message = "ref history at the replica after the refusal")
+      message = "ref history at the replica after the refusal.*Expected size: 1 but was: 2")
   void refusalDoesNotWaitForAnUnrelatedFile(@TempDir Path directory) {
     try (TestCluster cluster =
         TestCluster.builder().nodesPerSite(1).config("federation.progressTimeout", "8s").start()) {
