@@ -164,6 +164,11 @@ public final class ClusterNode implements SiteCluster, AutoCloseable {
     this.serverStarted = serverStarted;
   }
 
+  /** Returns whether leaders still avoid this node as their successor. */
+  boolean isStarting() {
+    return context.consensus().isStarting();
+  }
+
   /** Opens the ports and begins recovery, without waiting for other nodes. */
   public void start() throws IOException {
     context.consensus().start();

@@ -315,6 +315,7 @@ class RecoveryTest {
     site.stop(followers.getFirst());
     site.start(node -> node.deferLeadershipUntil(() -> false), followers.getFirst());
     site.awaitReady(followers.getFirst());
+    TestSite.waitUntil(() -> !site.getNode(followers.getLast()).isStarting());
 
     site.getNode(leader).drain();
     site.stop(leader);
