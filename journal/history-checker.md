@@ -231,3 +231,38 @@ The variants above ran on Ratis. These ran later:
   to create branches, so existing branches outside a site's own scope are exempt.
 - A class data archive cut a node's start from 21 to 16 s of CPU on a loaded host, in a comparison that also changed
   from first start to restart. That did not justify a training run for each build.
+
+## Runs on format version 5
+
+- The cost of all fixes together, from `scripts/benchmark latency --cores 3 --servers legate --warm-up 1000 --pushes 150 --link-pushes 10`
+  in three alternating runs: a push's median was 61.4, 40.6 and 41.7 ms on `820cfae4`, against 50.9, 43.8 and 38.5 ms on `9f4fdfa5`.
+  With the link, of ten pushes each, it was 114, 60 and 64 ms against 114, 76 and 55.
+- **No run of the history checker longer than 25 minutes has passed.** Apart from two missing notices, each violation concerned
+  availability or the time of a recovery;
+  aborted runs had no final comparison. The runs shared the machine, at load averages of up to 450.
+
+  | Commit | Cluster | Minutes | Operations | Faults | Violations |
+  |---|---|---|---|---|---|
+  | `e0b37580` | Default | 57 of 60 | 256,550 | 599 | 8: a recovery of 263 s, five failed writes, two moves that a backup held |
+  | `e63c6661` | [Short retention](short-retention-checker.md) | 20, aborted | 89,513 | 261 | 1: a recovery of 197 s |
+  | `e63c6661` | Three sites | 20 | 81,772 | 344 | 2, undiagnosed: a push failed while a node was rolled back, and a move did not end |
+  | Before `d5ee5c08` | Five nodes | 4 | 23,188 | 39 | 0 |
+  | `fcd0a4cf` | Default | 13 of 60 | 71,735 | 193 | 1: a recovery of 212 s |
+  | With `7f6adde8`'s fix and more logging | Default | 14 | 83,104 | 247 | 0 |
+  | `c70ce253` | Five nodes | 20, aborted | 96,370 | 171 | 27: a recovery that had not ended, and [25 requests that waited for it](bugs/call-waits-for-recovery.md) |
+  | `f4312fca` | Default | 22 of 60 | 103,927 | 308 | 2: a recovery of 223 s, and a node that got SIGTERM |
+  | With `22327831`'s fix | Short retention | 17, stopped unchecked | | | A recovery had not ended after 166 s |
+  | `3f8ef8a9` | Default | 60 | 297,456 | 640 | 14: four recoveries of up to 374 s, five writes that failed while two nodes were separated, a move that did not end, and [two pushes without a notice](bugs/push-before-closing-gets-no-notice.md) at each site |
+  | `3f8ef8a9` with more logging | Default | 25 | 114,215 | 302 | 0 |
+  | `ea3c80e2` with more logging | Short retention | 20 | 60,864 | 190 | 2: a recovery of 310 s, and a large push that was unknown while a node was delayed |
+  | `6331c947` | Three sites | 20 | 76,427 | 306 | 0 |
+  | `69216333` | Five nodes | 10, stopped unchecked | | | |
+  | `e34bc77f` | Only separated nodes and moves | 6 | 29,418 | 104 | 0 |
+  | `e34bc77f` | Default | 60 | 294,590 | 707 | 2: recoveries of 376 and 472 s |
+  | `e44c6e7f` | Five nodes | 20 | 98,455 | 161 | 0 |
+
+- Testers' own checkers found no violation in 69,121 pushes under 103 faults inside a site, or in 15,774 ref updates under 58 faults
+  and cuts with pruning confirmed on every node. Both ran on `827079dc`. On `fcd0a4cf`, another found none in 27,154 pushes under 56
+  faults, with pruning, emulated power losses and up to seven nodes a site. All 96 final clones passed `git fsck`. On `3f8ef8a9`, so did
+  117 clones after 12,322 pushes under 37 faults with short retention. On `e34bc77f`, a checker of refs found none in 29,180 operations,
+  and one of all features only the repeated `created` event in 9,365. None of its atomic pushes was accepted, so that check was vacuous.

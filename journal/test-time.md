@@ -1,0 +1,46 @@
+# The time of the test suite
+
+## Problem
+
+`scripts/test` took 29 to 38 minutes on 32 cores, and every change waited for it. Ten went to the modules' tests, one module after
+another. Seventeen went to the cluster tests, in seven JVMs on mostly idle processors. Their classes add up to 5,808 s, and the longest takes 215 s.
+
+## Changes
+
+One run each, on a machine that other builds shared. No test changed.
+
+| Change | Gain alone |
+|---|---|
+| Twelve JVMs for the cluster tests instead of seven | 17 minutes to 9:49, at a load average near 35 |
+| The modules' tests and the release test beside them | They leave the critical path: about twelve minutes |
+| Three JVMs for `legate-cluster`, which had become the longest job | 661 s to 317 s |
+| The longest classes first | Not isolated. Before, a class of 117 s ended last. |
+| Error Prone in a second build directory, beside the tests | The build before the tests takes 50 to 61 s. With the linters, it had reached the fourth of seven modules after 55 s. |
+| A class archive for the `legate` command in tests | Not isolated |
+
+| Option | Result |
+|---|---|
+| `mvn -T` | Not tried. A module waits for its dependencies' tests, and ours form a chain. |
+| Our own runner on the JUnit launcher | Not built. It would repeat Surefire's forks and reports. |
+| **One Maven for each module, with the goals `jar:jar surefire:test`** | Chosen. The first goal changes no file, and lets Maven resolve the packaged modules. |
+| Overlapping the tests of one class | Not built. They share a cluster whose link they cut. |
+
+## A failure that the harness caused
+
+In one run, `PromisesUnderFaultsTest` lost a node with exit status 129, in the second in which the shell that had started the suite in the
+background exited. A test had paused a node. When a process group with a stopped member is orphaned, the kernel sends SIGHUP to all of it. Start
+long runs with `setsid`. This may also explain [a node that exited after a freeze](bugs/node-exited-during-fault-test.md).
+
+## A test that the higher load exposed
+
+`RecoveryTest.plannedStopHandsNoShardToNodeThatIsStillStarting` failed once, 1.8 s after its site was created. It assumes that the other follower has
+finished starting, and never waited for that; a leader with two starting followers may choose either. It now waits. The run left no log, so that
+cause is inferred. The linters now run under `nice`.
+
+## Two tests that were changed after they failed
+
+A model that wrote neither change read both; it ran no mutation.
+
+- `2481e4a6` raised a progress timeout from 6 to 12 s. Each hop still takes 16 s, so the push outlasts the timeout, which is what the test is about.
+  That a healthy stream reports no progress for 4.5 s is a weakness of the product, which the change hides.
+- `033e2f59` asks a staying node whether the removal has ended, and adds a read. The old condition, that the removed node learns of it, is not promised.
