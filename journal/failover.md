@@ -30,8 +30,10 @@ value that is keyed by the incarnation (fences of delegations, applied specifica
 
 ## Departures from the model
 
-- The model discards orphans only by installing a snapshot that contains their rescue. The code erases the copy's rows once the primary has committed the
-  rescue, and keeps the objects. A snapshot erases the rows in its first chunk too, so neither gives a second copy until the transfer ends.
+- The model discards orphans only by installing a snapshot that contains their rescue, in one step. A real snapshot erases the rows in its first chunk. The
+  first version therefore erased the copy once the primary had committed the rescue, so a loss of the primary during the transfer lost the orphans, and with two
+  sites the whole project. The rows now move to a site-local table of the project, which moves and backups carry, until the admission. Receiving the new copy
+  beside the old one instead would have needed a second key space in every reader.
 - Replicas still trim what only the primary has acknowledged. The simulator found that a candidate and a survivor can then each need the other's snapshot.
   That needs two sites to lag by more than the retention, and it stops the promotion without losing anything.
 
@@ -56,4 +58,6 @@ Not measured: 140,000 projects, large transfers, a promotion with three sites, a
   260 ms. A forward then waited for 20 s.
 - A site that had promoted itself accepted the Promote record of its rival as the start of a new stream, and stopped on an invariant. A copy now accepts
   that record only while it is fenced or rejoining.
+- The first test of whether a request to merge when ready still counts was whether its stream had ended, which also voided those of the promoted survivor.
+  A site's row now says since which incarnation it has lost no record.
 - A wiped site reports incarnation 0, so its heartbeats were ignored as those of replaced nodes, and the primary showed no state for it.

@@ -31,7 +31,7 @@ public final class ProjectView {
   public static final long CATALOG_ID = 0;
 
   /** Sorts last among the shared tables, so a project exists only once its snapshot is whole. */
-  static final Table<ProjectState> STATE =
+  public static final Table<ProjectState> STATE =
       Table.ofMessages(Table.FIRST_LOCAL_ID - 1, ProjectState.parser());
 
   static final Table<LfsObject> LFS_OBJECTS = Table.ofMessages(0x07, LfsObject.parser());
@@ -142,6 +142,21 @@ public final class ProjectView {
             member.getRetired()
                 || !Streams.getNameOfIncarnation(origin, member.getIncarnation())
                     .equals(Streams.getName(origin, sequence)))
+        .isPresent();
+  }
+
+  /**
+   * Returns whether {@code origin} may have written records after {@code sequence} that this history
+   * lacks. The promotion of a running site ends its stream, but loses none.
+   */
+  public boolean mayLackLaterRecords(String origin, long sequence) {
+    return findSite(origin)
+        .filter(
+            member ->
+                member.getRetired()
+                    || sequence
+                        < Streams.getBase(
+                            Streams.getNameOfIncarnation(origin, member.getFirstIncarnation())))
         .isPresent();
   }
 

@@ -1,5 +1,7 @@
 package dev.legate.core;
 
+import dev.legate.core.site.SavedCopies;
+
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNullElse;
 
@@ -127,7 +129,12 @@ public final class ShardStateMachine {
       }
       case STORE_RECORD_PART -> RecordParts.store(tables, site, command.getStoreRecordPart());
       case TRIM_LOG -> LogRetention.trim(tables, command.getTrimLog());
-      case PRUNE_OBJECTS -> log.advancePruneEpoch(command.getPruneObjects());
+      case PRUNE_OBJECTS -> {
+        if (SavedCopies.exists(new ProjectView(tables, site))) {
+          throw new RefusedException(Code.CONFLICT, "a saved copy of the project may need the objects");
+        }
+        log.advancePruneEpoch(command.getPruneObjects());
+      }
       case LOCAL_WRITE -> {
         if (requests.admitLocalWrite(command)) {
           LocalView.write(tables, command.getLocalWrite());
@@ -153,7 +160,8 @@ public final class ShardStateMachine {
       case PROMOTE -> {
         return runHandler(tables, command, Promotions::promote);
       }
-      case DISCARD_HISTORY -> LogRetention.discardHistory(buffer, site, command);
+      case DISCARD_HISTORY -> SavedCopies.discardHistory(buffer, site, command);
+      case SETTLE_SAVED_COPY -> SavedCopies.settle(buffer, site, command);
       case RESCUE_ORPHANS -> {
         return rescueOrphans(tables, command);
       }

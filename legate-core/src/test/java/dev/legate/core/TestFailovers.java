@@ -39,6 +39,7 @@ public final class TestFailovers {
   }
 
   public static void admitSite(TestSite site, TestSite primary) {
+    settleSavedCopy(site);
     VersionVector applied = site.view().log().getApplied();
     if (Rejoins.hasOrphans(primary.view(), applied)) {
       TestRescues.rescueSite(site, primary);
@@ -48,6 +49,11 @@ public final class TestFailovers {
     }
     primary.accept(buildAdmission(site));
     primary.deliverTo(site);
+    settleSavedCopy(site);
+  }
+
+  public static void settleSavedCopy(TestSite site) {
+    while (!site.apply(Command.newBuilder().setSettleSavedCopy(true)).hasRefusal()) {}
   }
 
   public static Command.Builder buildAdmission(TestSite site) {

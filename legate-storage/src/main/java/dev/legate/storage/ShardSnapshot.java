@@ -1,5 +1,9 @@
 package dev.legate.storage;
 
+import dev.legate.core.proto.LfsObject;
+import dev.legate.core.site.SavedCopies;
+import java.util.function.Consumer;
+
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import com.google.common.primitives.Longs;
@@ -154,11 +158,14 @@ public final class ShardSnapshot implements AutoCloseable {
    */
   Set<StoredFile> listReferencedFiles(long projectId) {
     Set<StoredFile> files = listReferencedPacks(projectId);
-    getProjectView(projectId)
-        .scanLfsObjects(object -> {
-          files.add(FileStore.describeLfsObject(object.getSha256(), object.getSize()));
-          return true;
-        });
+    ProjectView view = getProjectView(projectId);
+    Consumer<LfsObject> addObject =
+        object -> files.add(FileStore.describeLfsObject(object.getSha256(), object.getSize()));
+    view.scanLfsObjects(object -> {
+      addObject.accept(object);
+      return true;
+    });
+    SavedCopies.forEachLfsObject(view, addObject);
     return files;
   }
 

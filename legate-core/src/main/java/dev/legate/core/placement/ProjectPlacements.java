@@ -160,7 +160,8 @@ public final class ProjectPlacements {
     }
   }
 
-  private static void setIndexed(MutableTables project, boolean indexed) {
+  /** Enters a project in all of the shard's indexes, or removes it from them. */
+  public static void setIndexed(MutableTables project, boolean indexed) {
     LogRetention.setIndexed(project, indexed);
     RequestTable.setIndexed(project, indexed);
     ReviewShardIndexes.setIndexed(project, indexed);

@@ -1,5 +1,8 @@
 package dev.legate.core.rescue;
 
+import com.google.common.hash.Hashing;
+import com.google.protobuf.ByteString;
+
 import com.google.common.collect.Iterators;
 import com.google.common.collect.Lists;
 import dev.legate.core.ProjectView;
@@ -50,7 +53,7 @@ final class OrphanRows {
         .sorted(
             Comparator.comparingLong(ProjectRecord::getLogicalTime)
                 .thenComparingLong(ProjectRecord::getSequence))
-        .forEach(record -> visitor.accept(Orphans.computeHash(record.toByteString()), record));
+        .forEach(record -> visitor.accept(computeHash(record.toByteString()), record));
   }
 
   /**
@@ -124,7 +127,7 @@ final class OrphanRows {
 
   private Orphan addHeader(Orphan.Builder orphan) {
     orphan.setSite(copy.site());
-    return orphan.setId(Orphans.computeHash(orphan.build().toByteString())).build();
+    return orphan.setId(computeHash(orphan.build().toByteString())).build();
   }
 
   private void addRefUpdates(String name) {
@@ -173,5 +176,9 @@ final class OrphanRows {
     return records.computeIfAbsent(
         new RecordId(site, sequence),
         _ -> ProjectRecord.newBuilder().setOrigin(site).setSequence(sequence));
+  }
+
+  static String computeHash(ByteString encoded) {
+    return Hashing.sha256().hashBytes(encoded.toByteArray()).toString();
   }
 }

@@ -1,7 +1,6 @@
 package dev.legate.core.rescue;
 
 import com.google.common.base.Splitter;
-import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
 import dev.legate.core.Messages;
 import dev.legate.core.ProjectView;
@@ -77,9 +76,7 @@ public final class Orphans {
     return Splitter.on('/').splitToList(orphanId).getFirst();
   }
 
-  static String computeHash(ByteString encoded) {
-    return Hashing.sha256().hashBytes(encoded.toByteArray()).toString();
-  }
+
 
   private long countLoggedRecords() {
     AtomicLong count = new AtomicLong();
@@ -112,6 +109,6 @@ public final class Orphans {
         }
       }
     }
-    visitor.accept(computeHash(encoded), record);
+    visitor.accept(OrphanRows.computeHash(encoded), record);
   }
 }

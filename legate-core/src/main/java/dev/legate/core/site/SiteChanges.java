@@ -49,7 +49,7 @@ public final class SiteChanges {
                     .setRetired(true)
                     .setJoiningIncarnation(change.getSealed().getJoiningIncarnation()));
       }
-      case ADMITTED -> startIncarnation(context, name, change.getAdmitted());
+      case ADMITTED -> startIncarnation(context, name, change.getAdmitted(), /* continuous= */ false);
       case PROMOTED -> applyPromotion(context, change);
       case RESCUED_SEQUENCE ->
           context.updateSite(name, site -> site.setRescuedSequence(change.getRescuedSequence()));
@@ -71,7 +71,7 @@ public final class SiteChanges {
       context.updateState(state ->
           state.addSites(SiteState.newBuilder().setName(name).setIndex(change.getPromotedIndex())));
     }
-    startIncarnation(context, name, incarnation);
+    startIncarnation(context, name, incarnation, change.getPromotedContinuously());
     NumberSpan span = NumberSpan.ofPromotion(change.getPromotedIndex(), incarnation);
     context.updateState(state ->
         state
@@ -80,7 +80,7 @@ public final class SiteChanges {
   }
 
   /** Makes {@code incarnation} current. It has nothing to confirm in a project that is closed. */
-  private static void startIncarnation(ChangeContext context, String name, int incarnation) {
+  private static void startIncarnation(ChangeContext context, String name, int incarnation, boolean continuous) {
     checkStreamEnded(context, name);
     boolean closed = context.view().isClosed();
     context.updateSite(
@@ -88,7 +88,7 @@ public final class SiteChanges {
         site ->
             clearBlocks(site)
                 .setIncarnation(incarnation)
-                .setClosed(closed)
+                .setFirstIncarnation(continuous ? site.getFirstIncarnation() : incarnation).setClosed(closed)
                 .clearRetired()
                 .clearJoiningIncarnation()
                 .clearRescuedSequence());

@@ -1,7 +1,6 @@
 package dev.legate.core.stream;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
-import dev.legate.core.LocalView;
 import dev.legate.core.ProjectView;
 import dev.legate.core.RefusedException;
 import dev.legate.core.ShardView;
@@ -96,50 +95,34 @@ public final class LogRetention {
     deleteSomeRows(buffer, tables);
   }
 
-  /**
-   * Erases a bounded part of a rejoining site's rows, which then arrive again. Its objects stay.
-   * Refuses once that is done, or if the copy has changed since it was rescued.
-   */
-  public static void discardHistory(WriteBuffer buffer, String site, Command command) {
-    MutableTables tables = new MutableTables(buffer, command.getProjectId());
-    LogState log = new LogView(tables).state();
-    boolean started = isDiscarding(log);
-    if (!started
-        && (new LogView(tables).isAdopted(command.getIncarnation())
-            || !log.getApplied().equals(command.getDiscardHistory()))) {
-      throw new RefusedException(
-          Code.CONFLICT, "%s does not have the rescued history".formatted(site));
-    }
-    if (!started) {
-      hideProject(buffer, tables);
-    }
-    // The catalog's local entries describe the site itself, such as its nodes and shards.
-    boolean finished =
-        command.getProjectId() == ProjectView.CATALOG_ID
-            ? buffer.deleteRangeStart(
-                Table.encodeBound(ProjectView.CATALOG_ID, 0),
-                Table.encodeBound(ProjectView.CATALOG_ID, LocalView.TABLE_ID))
-            : deleteSomeRows(buffer, tables);
+  /** Empties the log of a copy whose rows are being replaced. It stays stopped unless {@code usable}. */
+  public static void resetLog(MutableTables tables, LogState previous, boolean usable) {
     // Caches identify a project's state by its position and its epoch, so neither may repeat.
     tables.put(
         LogView.STATE,
         Key.EMPTY,
         LogState.newBuilder()
-            .setPosition(log.getPosition())
-            .setTrimmedPosition(log.getPosition())
-            .setPayloadTrimmedPosition(log.getPosition())
-            .setPruneEpoch(log.getPruneEpoch() + 1)
-            .setStreamFault(finished ? "" : DISCARD_FAULT)
+            .setPosition(previous.getPosition())
+            .setTrimmedPosition(previous.getPosition())
+            .setPayloadTrimmedPosition(previous.getPosition())
+            .setPruneEpoch(previous.getPruneEpoch() + 1)
+            .setStreamFault(usable ? "" : DISCARD_FAULT)
             .build());
   }
 
-  /** Returns whether {@link #discardHistory} has erased only a part of the copy. */
+  /** Replaces the state of a log whose entries have returned. */
+  public static void reinstateLog(MutableTables tables, LogState saved, LogState previous) {
+    tables.put(
+        LogView.STATE, Key.EMPTY, saved.toBuilder().setPruneEpoch(previous.getPruneEpoch() + 1).build());
+  }
+
+  /** Returns whether the rows of the copy are being replaced. */
   public static boolean isDiscarding(LogState log) {
     return log.getStreamFault().equals(DISCARD_FAULT);
   }
 
   /** Afterwards the project does not exist, however many of its keys remain. */
-  private static void hideProject(WriteBuffer buffer, MutableTables tables) {
+  public static void hideProject(WriteBuffer buffer, MutableTables tables) {
     setIndexed(tables, false);
     ReviewShardIndexes.setIndexed(tables, false);
     PendingClaims.setIndexed(tables, false);

@@ -1,5 +1,13 @@
 package dev.legate.core.site;
 
+import dev.legate.core.TestFailovers;
+import dev.legate.core.proto.MergeOptions;
+import dev.legate.core.proto.ProjectState;
+import dev.legate.core.rescue.TestRescues;
+import dev.legate.core.stream.LogRetention;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
 import static dev.legate.core.TestFailovers.admitSite;
 import static dev.legate.core.TestFailovers.buildAdmission;
 import static dev.legate.core.TestFailovers.buildFence;
@@ -224,6 +232,93 @@ class FailoverTest extends TwoSiteFixture {
     rejoinSite(frankfurt, bangalore);
 
     assertThat(frankfurt.view().isClosedEverywhere()).isTrue();
+  }
+
+  @Test
+  void orphansSurviveThePrimarysLossBeforeTheirRescueReturns() {
+    austin.accept(austin.buildPush("austin/topic", 2));
+    setCopyAside(austin, frankfurt);
+    austin.accept(frankfurt.buildDeliveries(austin).getFirst());
+
+    promoteSite(bangalore, FIRST + 1);
+    rejoinSite(austin, bangalore);
+
+    assertThat(getTip(bangalore, "austin/topic")).isEqualTo(formatId(2));
+    assertThat(getTip(austin, "austin/topic")).isEqualTo(formatId(2));
+    assertThat(SavedCopies.exists(austin.view())).isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 1000})
+  void lastSiteIsPromotedWithTheCopyThatItWasSettingAside(int maxStepCount) {
+    for (int index = 0; index < 4000; index++) {
+      austin.accept(austin.buildPush("austin/topic" + index, 2));
+    }
+    int number = austin.openReview();
+    ProjectState state = austin.view().state();
+    sealSite(austin, frankfurt);
+    Command.Builder discard = Command.newBuilder().setDiscardHistory(austin.view().log().getApplied());
+    int stepCount = 0;
+    while (stepCount < maxStepCount && !austin.apply(discard).hasRefusal()) {
+      stepCount++;
+    }
+    assertThat(LogRetention.isDiscarding(austin.view().log().state())).isEqualTo(maxStepCount == 1);
+
+    austin.incarnation++;
+    TestFailovers.settleSavedCopy(austin);
+
+    assertThat(austin.view().state()).isEqualTo(state);
+    promoteSite(austin, austin.incarnation);
+    assertThat(austin.view().refs().list("refs/heads/austin/")).hasSize(4000);
+    assertThat(new ReviewView(austin.view()).findReview(number)).isPresent();
+    austin.accept(austin.buildPush("main", 3));
+  }
+
+  @Test
+  void savedCopyStaysUntilTheAdmissionArrives() {
+    austin.accept(austin.buildPush("austin/topic", 2));
+    setCopyAside(austin, frankfurt);
+    frankfurt.deliverTo(austin);
+
+    austin.expectRefusal(Command.newBuilder().setSettleSavedCopy(true), Code.CONFLICT);
+    frankfurt.accept(buildAdmission(austin));
+    frankfurt.deliverTo(austin);
+    TestFailovers.settleSavedCopy(austin);
+
+    assertThat(SavedCopies.exists(austin.view())).isFalse();
+    assertThat(austin.view().state()).isEqualTo(frankfurt.view().state());
+  }
+
+  @Test
+  void onlyASiteThatMayHaveLostRecordsLosesItsRequestsToMergeWhenReady() {
+    int number = frankfurt.openReview();
+    for (TestSite site : List.of(bangalore, austin)) {
+      frankfurt.deliverTo(site);
+    }
+    for (TestSite site : List.of(bangalore, austin)) {
+      Command.Builder request = Command.newBuilder().setActor(TestSite.ADMIN);
+      request.getReviewBuilder().setNumber(number).setEnableAutoMerge(MergeOptions.getDefaultInstance());
+      site.accept(request);
+      site.deliverTo(frankfurt);
+    }
+    frankfurt.deliverTo(austin);
+
+    promoteSite(bangalore, FIRST, austin);
+    assertThat(listRequestingSites(number)).containsExactlyInAnyOrder("bangalore", "austin");
+    rejoinSite(austin, bangalore);
+
+    assertThat(listRequestingSites(number)).containsExactly("bangalore");
+  }
+
+  private List<String> listRequestingSites(int number) {
+    ReviewView reviews = new ReviewView(bangalore.view());
+    return reviews.listAutoMerges(reviews.getReview(number)).stream().map(request -> request.getStamp().getSite()).toList();
+  }
+
+  private static void setCopyAside(TestSite site, TestSite primary) {
+    sealSite(site, primary);
+    TestRescues.rescueSite(site, primary);
+    site.accept(Command.newBuilder().setDiscardHistory(site.view().log().getApplied()));
   }
 
   private static String getTip(TestSite site, String branch) {

@@ -1,5 +1,13 @@
 package dev.legate.federation.failover;
 
+import dev.legate.cluster.SiteLog;
+import dev.legate.core.proto.Command;
+import dev.legate.core.proto.CommandResult;
+import dev.legate.core.proto.Refusal.Code;
+import dev.legate.core.site.SavedCopies;
+import java.util.ArrayList;
+import static dev.legate.core.RefusedException.requireAccepted;
+
 import dev.legate.cluster.SiteCluster;
 import dev.legate.cluster.rpc.RpcMethod;
 import dev.legate.core.ProjectView;
@@ -16,10 +24,12 @@ import java.util.List;
 /** Reads the state of this site's copies of many projects, with one request for each node. */
 public final class Copies {
   private final LocalSite site;
+  private final SiteLog cluster;
   private final ShardQueries<CopyList, CopyList> queries;
 
   public Copies(LocalSite site, SiteCluster cluster, FederationConfig config) {
     this.site = site;
+    this.cluster = cluster;
     this.queries =
         new ShardQueries<>(
             site,
@@ -46,7 +56,7 @@ public final class Copies {
         .setSnapshotIncomplete(view.log().isInstallingSnapshot())
         .setTerm(view.getTerm())
         .setEffectiveTerm(view.getEffectiveTerm())
-        .setFencedVector(log.getFencedVector())
+        .setFencedVector(log.getFencedVector()).setSettlementDue(SavedCopies.isSettlementDue(view, incarnation))
         .build();
   }
 
@@ -63,6 +73,35 @@ public final class Copies {
         .stream()
         .flatMap(response -> response.getCopiesList().stream())
         .toList();
+  }
+
+  /** Like {@link #readCopies}, after deleting or reinstating what earlier steps have saved. */
+  List<ProjectCopy> readSettledCopies(Collection<Long> projectIds, int incarnation) {
+    List<ProjectCopy> copies = readCopies(projectIds);
+    List<Long> dueIds = listIds(Collections2.filter(copies, ProjectCopy::getSettlementDue));
+    if (dueIds.isEmpty()) {
+      return copies;
+    }
+    settleSavedCopies(dueIds, incarnation);
+    return readCopies(projectIds);
+  }
+
+  void settleSavedCopies(List<Long> projectIds, int incarnation) {
+    List<Command> steps =
+        projectIds.stream()
+            .map(id -> site.newCommand(id).setIncarnation(incarnation).setSettleSavedCopy(true).build())
+            .toList();
+    while (!steps.isEmpty()) {
+      List<CommandResult> results = cluster.submitAll(steps);
+      List<Command> unfinished = new ArrayList<>();
+      for (int index = 0; index < steps.size(); index++) {
+        if (results.get(index).getRefusal().getCode() != Code.CONFLICT) {
+          requireAccepted(results.get(index));
+          unfinished.add(steps.get(index));
+        }
+      }
+      steps = unfinished;
+    }
   }
 
   static List<Long> listIds(Collection<ProjectCopy> copies) {

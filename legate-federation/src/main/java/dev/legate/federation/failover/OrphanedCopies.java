@@ -24,7 +24,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentMap;
 import java.util.concurrent.Semaphore;
 
-/** Has the orphans of a rejoining site's copy rescued, and then discards the copy. */
+/** Has the orphans of a rejoining site's copy rescued, and then sets the copy aside. */
 public final class OrphanedCopies {
   private static final SiteMethod<Empty, Empty> REPLACE =
       new SiteMethod<>("ReplaceOrphanedCopy", Empty.parser(), Empty.parser());

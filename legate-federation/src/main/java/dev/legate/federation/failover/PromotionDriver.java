@@ -1,5 +1,7 @@
 package dev.legate.federation.failover;
 
+import static dev.legate.core.RefusedException.requireAccepted;
+
 import static dev.legate.core.ProjectView.CATALOG_ID;
 import static java.util.Objects.requireNonNull;
 
@@ -140,7 +142,7 @@ public final class PromotionDriver implements ProjectSweep.Operation {
     Term term = getTerm(identity);
     Set<Long> doneIds = new HashSet<>(projectIds);
     List<ProjectCopy> waiting =
-        copies.readCopies(projectIds).stream()
+        copies.readSettledCopies(projectIds, identity.getIncarnation()).stream()
             .filter(copy -> !copy.getTerm().equals(term))
             .toList();
     if (waiting.isEmpty()) {

@@ -97,6 +97,8 @@ public final class PromotionService {
    * the projects follow in the background. A repeat can name further lost sites.
    */
   public int promote(Actor actor, Set<String> lostSites) {
+    // An unfinished rejoin may have set the catalog aside.
+    copies.settleSavedCopies(List.of(CATALOG_ID), Incarnations.NONE);
     SiteReport self = site.syncReport(site.name());
     ProjectView catalog = cluster.catalog();
     if (!catalog.exists()) {

@@ -87,9 +87,11 @@ public final class RejoinDriver implements ProjectSweep.Operation {
   public Set<Long> advanceProjects(SiteIdentity identity, List<Long> projectIds, boolean urgent) {
     Set<Long> doneIds = new HashSet<>();
     Map<Long, ProjectCopy> waiting = new HashMap<>();
-    for (ProjectCopy copy : copies.readCopies(projectIds)) {
-      if (copy.getAdmitted()) {
-        doneIds.add(copy.getProjectId());
+    for (ProjectCopy copy : copies.readSettledCopies(projectIds, identity.getIncarnation())) {
+      if (copy.getSettlementDue()) {
+        continue;
+      }
+      if (copy.getAdmitted()) { doneIds.add(copy.getProjectId());
       } else {
         waiting.put(copy.getProjectId(), copy);
       }

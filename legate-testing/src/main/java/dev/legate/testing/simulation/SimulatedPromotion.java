@@ -1,5 +1,7 @@
 package dev.legate.testing.simulation;
 
+import dev.legate.core.site.Incarnations;
+
 import static dev.legate.core.ProjectView.CATALOG_ID;
 import static dev.legate.testing.simulation.SimulatedSite.PROJECT_ID;
 
@@ -37,6 +39,7 @@ record SimulatedPromotion(
   /** Does what {@code legate site promote} does, and returns whether the site accepted it. */
   @CanIgnoreReturnValue
   boolean start(Set<String> lostSites) {
+    SimulatedRejoin.settleSavedCopy(installation, site, CATALOG_ID, Incarnations.NONE);
     SiteReport self = site.getReport(site);
     if (!site.catalog().exists()) {
       return false;
@@ -73,8 +76,9 @@ record SimulatedPromotion(
   void advance() {
     if (!site.catalog().getTerm().equals(getTerm())) {
       advanceCatalog();
-      return;
-    }
+ return;
+ }
+    SimulatedRejoin.settleSavedCopy(installation, site, PROJECT_ID, getTerm().getIncarnation());
     if (Promotions.isSuperseded(getTerm(), site.view().getTerm(), site.view().getEffectiveTerm())
         && site.isPrimary()) {
       site.detach();

@@ -1,5 +1,7 @@
 package dev.legate.testing.simulation;
 
+import dev.legate.core.site.SavedCopies;
+
 import static dev.legate.core.ProjectView.CATALOG_ID;
 import static dev.legate.testing.simulation.SimulatedSite.PROJECT_ID;
 
@@ -81,7 +83,9 @@ record SimulatedRejoin(
   /** Takes the next step in the catalog, or else in the project. */
   void advance() {
     int incarnation = site.identity().getIncarnation();
+    settleSavedCopy(installation, site, CATALOG_ID, incarnation);
     long projectId = site.catalog().isAdmitted(incarnation) ? PROJECT_ID : CATALOG_ID;
+    settleSavedCopy(installation, site, projectId, incarnation);
     ProjectCopy copy = Copies.describeCopy(site.view(projectId), incarnation);
     SimulatedSite primary = installation.getSite(site.identity().getRejoin().getSite());
     if (copy.getAdmitted()) {
@@ -99,6 +103,12 @@ record SimulatedRejoin(
         while (!installation.execute(site, projectId, discard).result().hasRefusal()) {}
       }
     }
+  }
+
+  static void settleSavedCopy(Installation installation, SimulatedSite site, long projectId, int incarnation) {
+    Command.Builder step = Command.newBuilder().setIncarnation(incarnation).setSettleSavedCopy(true);
+    while (SavedCopies.isSettlementDue(site.view(projectId), incarnation)
+        && !installation.execute(site, projectId, step).result().hasRefusal()) {}
   }
 
   private RejoinStep takePrimarySteps(SimulatedSite primary, ProjectCopy copy) {

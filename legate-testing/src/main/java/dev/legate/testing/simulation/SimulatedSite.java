@@ -232,7 +232,7 @@ final class SimulatedSite {
 
   private Outcome evaluate(WriteBuffer buffer, long projectId, Command.Builder command) {
     // A delivery keeps the incarnation under which it was planned.
-    if (!command.hasSender()) {
+    if (!command.hasSender() && !command.hasSettleSavedCopy()) {
       command.setIncarnation(getWritingIncarnation());
     }
     return (projectId == CATALOG_ID ? catalogStateMachine : shards.stateMachine())
