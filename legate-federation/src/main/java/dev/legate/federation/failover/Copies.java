@@ -1,5 +1,6 @@
 package dev.legate.federation.failover;
 
+import com.google.common.collect.Collections2;
 import dev.legate.cluster.SiteLog;
 import dev.legate.core.proto.Command;
 import dev.legate.core.proto.CommandResult;
