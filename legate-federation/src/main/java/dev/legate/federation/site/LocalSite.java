@@ -4,6 +4,7 @@ import static dev.legate.core.ProjectView.CATALOG_ID;
 import static dev.legate.core.RefusedException.requireAccepted;
 
 import com.google.common.collect.Streams;
+import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.legate.cluster.SiteCluster;
 import dev.legate.cluster.witness.DiskStatus;
@@ -32,6 +33,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CountDownLatch;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -47,6 +49,7 @@ public final class LocalSite {
   private final Duration startupTimeout;
   private final Map<String, SiteReport> reportsByPeer = new ConcurrentHashMap<>();
   private final Map<String, SiteReport> backlogsByPeer = new ConcurrentHashMap<>();
+  private final CountDownLatch sealCheck = new CountDownLatch(1);
   private volatile SiteReport loadedReport = SiteReport.getDefaultInstance();
   private volatile Topology topology;
 
@@ -242,13 +245,28 @@ public final class LocalSite {
   public void requireReadable() {
     // Reading the catalog first refuses promptly if the site has no majority.
     ProjectView catalog = cluster.catalog();
+    if (!isSealCheckComplete()
+        && !Uninterruptibles.awaitUninterruptibly(sealCheck, startupTimeout)) {
+      throw new RefusedException(
+          Code.UNAVAILABLE, name() + " has restarted, and is asking the other sites for its role");
+    }
     if (!isReadable(cluster.witness().awaitDiskStatus(startupTimeout), catalog)) {
       requireWritable();
     }
   }
 
   public boolean isReadable() {
-    return isReadable(cluster.witness().getDiskStatus(), cluster.staleCatalog());
+    return isSealCheckComplete()
+        && isReadable(cluster.witness().getDiskStatus(), cluster.staleCatalog());
+  }
+
+  /** Lets this node serve users, once each site that is reachable could report its seal. */
+  public void completeSealCheck() {
+    sealCheck.countDown();
+  }
+
+  public boolean isSealCheckComplete() {
+    return sealCheck.getCount() == 0;
   }
 
   private boolean isReadable(DiskStatus disks, ProjectView catalog) {
