@@ -146,17 +146,16 @@ public final class ProjectView {
   }
 
   /**
-   * Returns whether {@code origin} may have written records after {@code sequence} that this history
-   * lacks. The promotion of a running site ends its stream, but loses none.
+   * Returns whether {@code origin} may have written records after {@code sequence} that this
+   * history lacks. The promotion of a running site ends its stream, but loses none.
    */
   public boolean mayLackLaterRecords(String origin, long sequence) {
     return findSite(origin)
-        .filter(
-            member ->
-                member.getRetired()
-                    || sequence
-                        < Streams.getBase(
-                            Streams.getNameOfIncarnation(origin, member.getFirstIncarnation())))
+        .filter(member ->
+            member.getRetired()
+                || sequence
+                    < Streams.getBase(
+                        Streams.getNameOfIncarnation(origin, member.getFirstIncarnation())))
         .isPresent();
   }
 

@@ -1,7 +1,5 @@
 package dev.legate.core;
 
-import dev.legate.core.site.SavedCopies;
-
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNullElse;
 
@@ -32,6 +30,7 @@ import dev.legate.core.review.ReviewLoans;
 import dev.legate.core.site.Membership;
 import dev.legate.core.site.Promotions;
 import dev.legate.core.site.Rejoins;
+import dev.legate.core.site.SavedCopies;
 import dev.legate.core.status.MissedStatuses;
 import dev.legate.core.stream.ArrivalStamp;
 import dev.legate.core.stream.Divergence;
@@ -131,7 +130,8 @@ public final class ShardStateMachine {
       case TRIM_LOG -> LogRetention.trim(tables, command.getTrimLog());
       case PRUNE_OBJECTS -> {
         if (SavedCopies.exists(new ProjectView(tables, site))) {
-          throw new RefusedException(Code.CONFLICT, "a saved copy of the project may need the objects");
+          throw new RefusedException(
+              Code.CONFLICT, "a saved copy of the project may need the objects");
         }
         log.advancePruneEpoch(command.getPruneObjects());
       }

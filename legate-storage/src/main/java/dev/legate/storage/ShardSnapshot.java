@@ -1,9 +1,5 @@
 package dev.legate.storage;
 
-import dev.legate.core.proto.LfsObject;
-import dev.legate.core.site.SavedCopies;
-import java.util.function.Consumer;
-
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import com.google.common.primitives.Longs;
@@ -11,7 +7,9 @@ import dev.legate.core.ProjectView;
 import dev.legate.core.ShardView;
 import dev.legate.core.kv.KeyValueReader;
 import dev.legate.core.kv.ScanOrder;
+import dev.legate.core.proto.LfsObject;
 import dev.legate.core.proto.StoredFile;
+import dev.legate.core.site.SavedCopies;
 import dev.legate.storage.db.DatabaseSnapshot;
 import dev.legate.storage.db.DatabaseView;
 import dev.legate.storage.db.Keyspace;
@@ -29,6 +27,7 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
+import java.util.function.Consumer;
 
 /** The state of a shard after one commit. It is cheap and does not block later commits. */
 public final class ShardSnapshot implements AutoCloseable {

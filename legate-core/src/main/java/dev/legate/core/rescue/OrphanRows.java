@@ -1,10 +1,9 @@
 package dev.legate.core.rescue;
 
-import com.google.common.hash.Hashing;
-import com.google.protobuf.ByteString;
-
 import com.google.common.collect.Iterators;
 import com.google.common.collect.Lists;
+import com.google.common.hash.Hashing;
+import com.google.protobuf.ByteString;
 import dev.legate.core.ProjectView;
 import dev.legate.core.SiteSettings;
 import dev.legate.core.catalog.CatalogView;

@@ -76,8 +76,6 @@ public final class Orphans {
     return Splitter.on('/').splitToList(orphanId).getFirst();
   }
 
-
-
   private long countLoggedRecords() {
     AtomicLong count = new AtomicLong();
     scanLog(_ -> count.incrementAndGet());

@@ -482,7 +482,8 @@ public final class ReviewView {
   }
 
   private boolean isActive(Review review, AutoMerge request) {
-    return !project.mayLackLaterRecords(request.getStamp().getSite(), request.getStamp().getSequence())
+    return !project.mayLackLaterRecords(
+            request.getStamp().getSite(), request.getStamp().getSequence())
         && !request.getCanceled()
         && request.getMergeEpoch() == review.getMergeEpoch();
   }

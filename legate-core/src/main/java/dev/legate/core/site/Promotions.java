@@ -77,7 +77,8 @@ public final class Promotions {
         context.site(),
         SiteChange.newBuilder()
             .setPromoted(term.getIncarnation())
-            .setPromotedIndex(self.getIndex()).setPromotedContinuously(view.isAdmitted()));
+            .setPromotedIndex(self.getIndex())
+            .setPromotedContinuously(view.isAdmitted()));
     if (!formerPrimary.equals(context.site())) {
       Membership.seal(context, formerPrimary, /* joiningIncarnation= */ 0);
     }

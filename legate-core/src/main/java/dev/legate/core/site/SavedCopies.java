@@ -16,6 +16,8 @@ import dev.legate.core.proto.LfsObject;
 import dev.legate.core.proto.LogState;
 import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.proto.SavedCopy;
+import dev.legate.core.proto.SavedCopy.Phase;
+import dev.legate.core.proto.SavedCopyOrBuilder;
 import dev.legate.core.proto.SnapshotEntry;
 import dev.legate.core.review.ReviewFeed;
 import dev.legate.core.stream.LogRetention;
@@ -26,22 +28,17 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
-import dev.legate.core.proto.SavedCopy.Phase;
-import dev.legate.core.proto.SavedCopyOrBuilder;
-
 /**
  * Sets aside a rejoining site's copy that has orphans, to make room for the primary's history. The
- * rows are deleted only after the admission, which follows their rescue. If the primary is lost before
- * that, they return, and are rescued again or promoted.
+ * rows are deleted only after the admission, which follows their rescue. If the primary is lost
+ * before that, they return, and are rescued again or promoted.
  */
 public final class SavedCopies {
-  
+
   private static final Table<SavedCopy> COPY = Table.ofMessages(0xe0, SavedCopy.parser());
 
   /** Keyed by a counter. */
   private static final Table<SnapshotEntry> ROWS = Table.ofMessages(0xe1, SnapshotEntry.parser());
-
-  
 
   // These bound the time for which one command occupies the shard.
   private static final int MAX_ROWS_PER_STEP = 20_000;
@@ -57,11 +54,10 @@ public final class SavedCopies {
   public static boolean isSettlementDue(ProjectView view, int incarnation) {
     return view.tables()
         .find(COPY, Key.EMPTY)
-        .filter(
-            saved ->
-                saved.getIncarnation() < incarnation
-                    || saved.getPhaseValue() > Phase.SAVED_VALUE
-                    || isReplaced(view, saved))
+        .filter(saved ->
+            saved.getIncarnation() < incarnation
+                || saved.getPhaseValue() > Phase.SAVED_VALUE
+                || isReplaced(view, saved))
         .isPresent();
   }
 
@@ -78,7 +74,9 @@ public final class SavedCopies {
             });
   }
 
-  /** Saves a bounded part. Refuses once all is saved, or if the copy has changed since its rescue. */
+  /**
+   * Saves a bounded part. Refuses once all is saved, or if the copy has changed since its rescue.
+   */
   public static void discardHistory(WriteBuffer buffer, String site, Command command) {
     MutableTables tables = new MutableTables(buffer, command.getProjectId());
     ProjectView view = new ProjectView(tables, site);
@@ -94,12 +92,11 @@ public final class SavedCopies {
     SavedCopy.Builder saved =
         stored
             .map(SavedCopy::toBuilder)
-            .orElseGet(
-                () ->
-                    SavedCopy.newBuilder()
-                        .setIncarnation(command.getIncarnation())
-                        .setState(view.state())
-                        .setLog(log));
+            .orElseGet(() ->
+                SavedCopy.newBuilder()
+                    .setIncarnation(command.getIncarnation())
+                    .setState(view.state())
+                    .setLog(log));
     if (stored.isEmpty()) {
       LogRetention.hideProject(buffer, tables);
     }
@@ -119,7 +116,10 @@ public final class SavedCopies {
     LogState log = view.log().state();
     if (saved.getPhase() == Phase.DELETING || isReplaced(view, saved)) {
       tables.putOrDelete(
-          COPY, Key.EMPTY, saved.setPhase(Phase.DELETING).build(), !takeSomeSavedRows(buffer, tables, _ -> {}));
+          COPY,
+          Key.EMPTY,
+          saved.setPhase(Phase.DELETING).build(),
+          !takeSomeSavedRows(buffer, tables, _ -> {}));
       return;
     }
     if (saved.getPhase() == Phase.SAVED) {
@@ -135,9 +135,12 @@ public final class SavedCopies {
         saved.setPhase(Phase.REINSTATING);
       }
     } else if (takeSomeSavedRows(
-        buffer, tables, row -> buffer.put(row.getKey().toByteArray(), row.getValue().toByteArray()))) {
+        buffer,
+        tables,
+        row -> buffer.put(row.getKey().toByteArray(), row.getValue().toByteArray()))) {
       tables.delete(COPY, Key.EMPTY);
-      tables.putOrDelete(ProjectView.STATE, Key.EMPTY, saved.getState(), saved.getState().getSitesCount() > 0);
+      tables.putOrDelete(
+          ProjectView.STATE, Key.EMPTY, saved.getState(), saved.getState().getSitesCount() > 0);
       LogRetention.reinstateLog(tables, saved.getLog(), log);
       ProjectPlacements.setIndexed(tables, true);
       return;
@@ -153,11 +156,14 @@ public final class SavedCopies {
         .isPresent();
   }
 
-  private static boolean saveSomeRows(WriteBuffer buffer, MutableTables tables, SavedCopy.Builder saved) {
+  private static boolean saveSomeRows(
+      WriteBuffer buffer, MutableTables tables, SavedCopy.Builder saved) {
     return takeSomeRows(
         buffer,
         tables,
-        row -> tables.put(ROWS, Key.of(saved.setRowCount(saved.getRowCount() + 1).getRowCount()), row));
+        row ->
+            tables.put(
+                ROWS, Key.of(saved.setRowCount(saved.getRowCount() + 1).getRowCount()), row));
   }
 
   /** Passes on and deletes some rows of the visible copy. Returns whether none is left. */
@@ -174,7 +180,10 @@ public final class SavedCopies {
     return ReviewFeed.removeSomeReviews(tables)
         && takeRange(buffer, start, Table.encodeBound(projectId, COPY.id()), consumer)
         && takeRange(
-            buffer, Table.encodeBound(projectId, ROWS.id() + 1), Table.encodeBound(projectId + 1, 0), consumer);
+            buffer,
+            Table.encodeBound(projectId, ROWS.id() + 1),
+            Table.encodeBound(projectId + 1, 0),
+            consumer);
   }
 
   private static boolean takeSomeSavedRows(

@@ -49,7 +49,8 @@ public final class SiteChanges {
                     .setRetired(true)
                     .setJoiningIncarnation(change.getSealed().getJoiningIncarnation()));
       }
-      case ADMITTED -> startIncarnation(context, name, change.getAdmitted(), /* continuous= */ false);
+      case ADMITTED ->
+          startIncarnation(context, name, change.getAdmitted(), /* continuous= */ false);
       case PROMOTED -> applyPromotion(context, change);
       case RESCUED_SEQUENCE ->
           context.updateSite(name, site -> site.setRescuedSequence(change.getRescuedSequence()));
@@ -80,7 +81,8 @@ public final class SiteChanges {
   }
 
   /** Makes {@code incarnation} current. It has nothing to confirm in a project that is closed. */
-  private static void startIncarnation(ChangeContext context, String name, int incarnation, boolean continuous) {
+  private static void startIncarnation(
+      ChangeContext context, String name, int incarnation, boolean continuous) {
     checkStreamEnded(context, name);
     boolean closed = context.view().isClosed();
     context.updateSite(
@@ -88,7 +90,8 @@ public final class SiteChanges {
         site ->
             clearBlocks(site)
                 .setIncarnation(incarnation)
-                .setFirstIncarnation(continuous ? site.getFirstIncarnation() : incarnation).setClosed(closed)
+                .setFirstIncarnation(continuous ? site.getFirstIncarnation() : incarnation)
+                .setClosed(closed)
                 .clearRetired()
                 .clearJoiningIncarnation()
                 .clearRescuedSequence());

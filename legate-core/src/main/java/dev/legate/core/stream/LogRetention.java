@@ -95,7 +95,10 @@ public final class LogRetention {
     deleteSomeRows(buffer, tables);
   }
 
-  /** Empties the log of a copy whose rows are being replaced. It stays stopped unless {@code usable}. */
+  /**
+   * Empties the log of a copy whose rows are being replaced. It stays stopped unless {@code
+   * usable}.
+   */
   public static void resetLog(MutableTables tables, LogState previous, boolean usable) {
     // Caches identify a project's state by its position and its epoch, so neither may repeat.
     tables.put(
@@ -113,7 +116,9 @@ public final class LogRetention {
   /** Replaces the state of a log whose entries have returned. */
   public static void reinstateLog(MutableTables tables, LogState saved, LogState previous) {
     tables.put(
-        LogView.STATE, Key.EMPTY, saved.toBuilder().setPruneEpoch(previous.getPruneEpoch() + 1).build());
+        LogView.STATE,
+        Key.EMPTY,
+        saved.toBuilder().setPruneEpoch(previous.getPruneEpoch() + 1).build());
   }
 
   /** Returns whether the rows of the copy are being replaced. */

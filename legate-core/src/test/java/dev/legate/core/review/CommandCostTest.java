@@ -74,7 +74,8 @@ class CommandCostTest extends TwoSiteFixture {
             KindCase.STORE_RECORD_PART,
             KindCase.TRIM_LOG,
             KindCase.PURGE_PROJECT,
-            KindCase.ADMIT_SITE, KindCase.SETTLE_SAVED_COPY,
+            KindCase.ADMIT_SITE,
+            KindCase.SETTLE_SAVED_COPY,
             KindCase.DISCARD_HISTORY,
             KindCase.INSTALL_SNAPSHOT,
             KindCase.PLACEMENT_STEP));

@@ -1,13 +1,5 @@
 package dev.legate.core.site;
 
-import dev.legate.core.TestFailovers;
-import dev.legate.core.proto.MergeOptions;
-import dev.legate.core.proto.ProjectState;
-import dev.legate.core.rescue.TestRescues;
-import dev.legate.core.stream.LogRetention;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
-
 import static dev.legate.core.TestFailovers.admitSite;
 import static dev.legate.core.TestFailovers.buildAdmission;
 import static dev.legate.core.TestFailovers.buildFence;
@@ -21,12 +13,15 @@ import static dev.legate.core.site.Incarnations.FIRST;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.legate.core.ShardView;
+import dev.legate.core.TestFailovers;
 import dev.legate.core.TestSite;
 import dev.legate.core.TwoSiteFixture;
 import dev.legate.core.kv.MemoryStore;
 import dev.legate.core.proto.Command;
 import dev.legate.core.proto.JoinSites;
+import dev.legate.core.proto.MergeOptions;
 import dev.legate.core.proto.ProjectSpec;
+import dev.legate.core.proto.ProjectState;
 import dev.legate.core.proto.ProtectionRule;
 import dev.legate.core.proto.RefHistoryEntry;
 import dev.legate.core.proto.RefState;
@@ -34,10 +29,14 @@ import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.proto.ScopeList;
 import dev.legate.core.proto.Term;
 import dev.legate.core.ref.RefNames;
+import dev.legate.core.rescue.TestRescues;
 import dev.legate.core.review.ReviewView;
+import dev.legate.core.stream.LogRetention;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class FailoverTest extends TwoSiteFixture {
   private final TestSite austin = new TestSite("austin");
@@ -270,7 +269,8 @@ class FailoverTest extends TwoSiteFixture {
     int number = austin.openReview();
     ProjectState state = austin.view().state();
     sealSite(austin, frankfurt);
-    Command.Builder discard = Command.newBuilder().setDiscardHistory(austin.view().log().getApplied());
+    Command.Builder discard =
+        Command.newBuilder().setDiscardHistory(austin.view().log().getApplied());
     int stepCount = 0;
     while (stepCount < maxStepCount && !austin.apply(discard).hasRefusal()) {
       stepCount++;
@@ -310,7 +310,10 @@ class FailoverTest extends TwoSiteFixture {
     }
     for (TestSite site : List.of(bangalore, austin)) {
       Command.Builder request = Command.newBuilder().setActor(TestSite.ADMIN);
-      request.getReviewBuilder().setNumber(number).setEnableAutoMerge(MergeOptions.getDefaultInstance());
+      request
+          .getReviewBuilder()
+          .setNumber(number)
+          .setEnableAutoMerge(MergeOptions.getDefaultInstance());
       site.accept(request);
       site.deliverTo(frankfurt);
     }
@@ -325,7 +328,9 @@ class FailoverTest extends TwoSiteFixture {
 
   private List<String> listRequestingSites(int number) {
     ReviewView reviews = new ReviewView(bangalore.view());
-    return reviews.listAutoMerges(reviews.getReview(number)).stream().map(request -> request.getStamp().getSite()).toList();
+    return reviews.listAutoMerges(reviews.getReview(number)).stream()
+        .map(request -> request.getStamp().getSite())
+        .toList();
   }
 
   private static void setCopyAside(TestSite site, TestSite primary) {

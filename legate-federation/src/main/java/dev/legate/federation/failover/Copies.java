@@ -1,24 +1,24 @@
 package dev.legate.federation.failover;
 
-import com.google.common.collect.Collections2;
-import dev.legate.cluster.SiteLog;
-import dev.legate.core.proto.Command;
-import dev.legate.core.proto.CommandResult;
-import dev.legate.core.proto.Refusal.Code;
-import dev.legate.core.site.SavedCopies;
-import java.util.ArrayList;
 import static dev.legate.core.RefusedException.requireAccepted;
 
+import com.google.common.collect.Collections2;
 import dev.legate.cluster.SiteCluster;
+import dev.legate.cluster.SiteLog;
 import dev.legate.cluster.rpc.RpcMethod;
 import dev.legate.core.ProjectView;
+import dev.legate.core.proto.Command;
+import dev.legate.core.proto.CommandResult;
 import dev.legate.core.proto.LogState;
+import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.proto.Term;
+import dev.legate.core.site.SavedCopies;
 import dev.legate.federation.FederationConfig;
 import dev.legate.federation.admin.ShardQueries;
 import dev.legate.federation.proto.CopyList;
 import dev.legate.federation.proto.ProjectCopy;
 import dev.legate.federation.site.LocalSite;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 
@@ -57,7 +57,8 @@ public final class Copies {
         .setSnapshotIncomplete(view.log().isInstallingSnapshot())
         .setTerm(view.getTerm())
         .setEffectiveTerm(view.getEffectiveTerm())
-        .setFencedVector(log.getFencedVector()).setSettlementDue(SavedCopies.isSettlementDue(view, incarnation))
+        .setFencedVector(log.getFencedVector())
+        .setSettlementDue(SavedCopies.isSettlementDue(view, incarnation))
         .build();
   }
 
@@ -90,7 +91,8 @@ public final class Copies {
   void settleSavedCopies(List<Long> projectIds, int incarnation) {
     List<Command> steps =
         projectIds.stream()
-            .map(id -> site.newCommand(id).setIncarnation(incarnation).setSettleSavedCopy(true).build())
+            .map(id ->
+                site.newCommand(id).setIncarnation(incarnation).setSettleSavedCopy(true).build())
             .toList();
     while (!steps.isEmpty()) {
       List<CommandResult> results = cluster.submitAll(steps);

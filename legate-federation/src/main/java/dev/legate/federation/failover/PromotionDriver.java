@@ -1,7 +1,5 @@
 package dev.legate.federation.failover;
 
-import static dev.legate.core.RefusedException.requireAccepted;
-
 import static dev.legate.core.ProjectView.CATALOG_ID;
 import static java.util.Objects.requireNonNull;
 

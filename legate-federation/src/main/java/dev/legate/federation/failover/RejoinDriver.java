@@ -91,7 +91,8 @@ public final class RejoinDriver implements ProjectSweep.Operation {
       if (copy.getSettlementDue()) {
         continue;
       }
-      if (copy.getAdmitted()) { doneIds.add(copy.getProjectId());
+      if (copy.getAdmitted()) {
+        doneIds.add(copy.getProjectId());
       } else {
         waiting.put(copy.getProjectId(), copy);
       }

@@ -1,7 +1,5 @@
 package dev.legate.testing.simulation;
 
-import dev.legate.core.site.Incarnations;
-
 import static dev.legate.core.ProjectView.CATALOG_ID;
 import static dev.legate.testing.simulation.SimulatedSite.PROJECT_ID;
 
@@ -16,6 +14,7 @@ import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.proto.SiteState;
 import dev.legate.core.proto.Term;
 import dev.legate.core.proto.VersionVector;
+import dev.legate.core.site.Incarnations;
 import dev.legate.core.site.Promotions;
 import dev.legate.core.stream.LogView;
 import dev.legate.core.stream.VersionVectors;
@@ -76,8 +75,8 @@ record SimulatedPromotion(
   void advance() {
     if (!site.catalog().getTerm().equals(getTerm())) {
       advanceCatalog();
- return;
- }
+      return;
+    }
     SimulatedRejoin.settleSavedCopy(installation, site, PROJECT_ID, getTerm().getIncarnation());
     if (Promotions.isSuperseded(getTerm(), site.view().getTerm(), site.view().getEffectiveTerm())
         && site.isPrimary()) {

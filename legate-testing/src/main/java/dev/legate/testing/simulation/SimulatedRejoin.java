@@ -1,7 +1,5 @@
 package dev.legate.testing.simulation;
 
-import dev.legate.core.site.SavedCopies;
-
 import static dev.legate.core.ProjectView.CATALOG_ID;
 import static dev.legate.testing.simulation.SimulatedSite.PROJECT_ID;
 
@@ -20,6 +18,7 @@ import dev.legate.core.proto.Term;
 import dev.legate.core.rescue.Fork;
 import dev.legate.core.rescue.Orphans;
 import dev.legate.core.rescue.Rescue;
+import dev.legate.core.site.SavedCopies;
 import dev.legate.federation.failover.Copies;
 import dev.legate.federation.failover.RejoinService;
 import dev.legate.federation.failover.RejoinSteps;
@@ -105,8 +104,10 @@ record SimulatedRejoin(
     }
   }
 
-  static void settleSavedCopy(Installation installation, SimulatedSite site, long projectId, int incarnation) {
-    Command.Builder step = Command.newBuilder().setIncarnation(incarnation).setSettleSavedCopy(true);
+  static void settleSavedCopy(
+      Installation installation, SimulatedSite site, long projectId, int incarnation) {
+    Command.Builder step =
+        Command.newBuilder().setIncarnation(incarnation).setSettleSavedCopy(true);
     while (SavedCopies.isSettlementDue(site.view(projectId), incarnation)
         && !installation.execute(site, projectId, step).result().hasRefusal()) {}
   }
