@@ -7,7 +7,9 @@ import dev.legate.core.ProjectView;
 import dev.legate.core.ShardView;
 import dev.legate.core.kv.KeyValueReader;
 import dev.legate.core.kv.ScanOrder;
+import dev.legate.core.proto.LfsObject;
 import dev.legate.core.proto.StoredFile;
+import dev.legate.core.site.SavedCopies;
 import dev.legate.storage.db.DatabaseSnapshot;
 import dev.legate.storage.db.DatabaseView;
 import dev.legate.storage.db.Keyspace;
@@ -25,6 +27,7 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
+import java.util.function.Consumer;
 
 /** The state of a shard after one commit. It is cheap and does not block later commits. */
 public final class ShardSnapshot implements AutoCloseable {
@@ -154,11 +157,14 @@ public final class ShardSnapshot implements AutoCloseable {
    */
   Set<StoredFile> listReferencedFiles(long projectId) {
     Set<StoredFile> files = listReferencedPacks(projectId);
-    getProjectView(projectId)
-        .scanLfsObjects(object -> {
-          files.add(FileStore.describeLfsObject(object.getSha256(), object.getSize()));
-          return true;
-        });
+    ProjectView view = getProjectView(projectId);
+    Consumer<LfsObject> addObject =
+        object -> files.add(FileStore.describeLfsObject(object.getSha256(), object.getSize()));
+    view.scanLfsObjects(object -> {
+      addObject.accept(object);
+      return true;
+    });
+    SavedCopies.forEachLfsObject(view, addObject);
     return files;
   }
 
