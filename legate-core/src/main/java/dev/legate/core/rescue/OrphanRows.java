@@ -2,6 +2,8 @@ package dev.legate.core.rescue;
 
 import com.google.common.collect.Iterators;
 import com.google.common.collect.Lists;
+import com.google.common.hash.Hashing;
+import com.google.protobuf.ByteString;
 import dev.legate.core.ProjectView;
 import dev.legate.core.SiteSettings;
 import dev.legate.core.catalog.CatalogView;
@@ -50,7 +52,7 @@ final class OrphanRows {
         .sorted(
             Comparator.comparingLong(ProjectRecord::getLogicalTime)
                 .thenComparingLong(ProjectRecord::getSequence))
-        .forEach(record -> visitor.accept(Orphans.computeHash(record.toByteString()), record));
+        .forEach(record -> visitor.accept(computeHash(record.toByteString()), record));
   }
 
   /**
@@ -124,7 +126,7 @@ final class OrphanRows {
 
   private Orphan addHeader(Orphan.Builder orphan) {
     orphan.setSite(copy.site());
-    return orphan.setId(Orphans.computeHash(orphan.build().toByteString())).build();
+    return orphan.setId(computeHash(orphan.build().toByteString())).build();
   }
 
   private void addRefUpdates(String name) {
@@ -173,5 +175,9 @@ final class OrphanRows {
     return records.computeIfAbsent(
         new RecordId(site, sequence),
         _ -> ProjectRecord.newBuilder().setOrigin(site).setSequence(sequence));
+  }
+
+  static String computeHash(ByteString encoded) {
+    return Hashing.sha256().hashBytes(encoded.toByteArray()).toString();
   }
 }

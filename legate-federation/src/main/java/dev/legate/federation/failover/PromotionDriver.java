@@ -140,7 +140,7 @@ public final class PromotionDriver implements ProjectSweep.Operation {
     Term term = getTerm(identity);
     Set<Long> doneIds = new HashSet<>(projectIds);
     List<ProjectCopy> waiting =
-        copies.readCopies(projectIds).stream()
+        copies.readSettledCopies(projectIds, identity.getIncarnation()).stream()
             .filter(copy -> !copy.getTerm().equals(term))
             .toList();
     if (waiting.isEmpty()) {
