@@ -76,7 +76,7 @@ interrupted, and a new site whose name is delegated, without a solution.
 
 ## Wrong guesses
 
-The model search and the simulator found five faults in the first version.
+The model search and the simulator found six faults in the first version.
 
 | Guess | What happened |
 |---|---|
@@ -84,6 +84,7 @@ The model search and the simulator found five faults in the first version.
 | An owner can cede every row that it does not need for the same name | Two claims of `a` took a row below it from each other forever, and the search overflowed its stack. Rows now move in order, and stop at the first that cannot. |
 | A claim of a directory can always yield | With three sites it yielded a row just before its rename, in every round. A claim that has all of its leases now keeps them. |
 | The primary can lend any row below a claimed name | It lent back a name that was on its way to a third site's claim, in every round, in 1 of 6,000 seeds. |
+| A merge reads only its review's branches | It deleted a provisional branch ahead of the backlog that held the colliding one, and so dropped the alias. The call now depends on the claimed name too. |
 | One overlapping ref shows whether the user created the name elsewhere | A user's alias `a` from another site hid the same user's `a/c`, because a colleague's `a/b` sorted first. |
 
 The history checker's contended branches use `-o exclusive`, because its checks assume one history for each name. A client of its own makes the plain pushes.

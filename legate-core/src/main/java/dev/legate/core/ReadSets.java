@@ -1,6 +1,7 @@
 package dev.legate.core;
 
 import com.google.common.collect.Sets;
+import dev.legate.core.alias.AliasView;
 import dev.legate.core.kv.MutableTables;
 import dev.legate.core.kv.WriteBuffer;
 import dev.legate.core.lease.Scopes;
@@ -93,6 +94,9 @@ public final class ReadSets {
       if (!branch.isEmpty()) {
         readName(view.project(), RefNames.BRANCH_PREFIX + branch);
         var _ = view.listOpenBySource(branch);
+        // Deleting a provisional branch keeps its alias if another branch has the name.
+        AliasView.findByStoredRef(view.project(), RefNames.BRANCH_PREFIX + branch)
+            .ifPresent(alias -> readName(view.project(), alias.getName()));
       }
     }
   }

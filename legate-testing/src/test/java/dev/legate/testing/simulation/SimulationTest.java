@@ -77,7 +77,7 @@ class SimulationTest {
   @Test
   void keepsPromisesWithProvisionalBranches() {
     assertThat(
-            LongStream.range(0, 200)
+            LongStream.concat(LongStream.range(0, 200), LongStream.of(4187))
                 .parallel()
                 .mapToInt(Simulation::runWithProvisionalBranches)
                 .sum())
