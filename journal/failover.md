@@ -60,4 +60,6 @@ Not measured: 140,000 projects, large transfers, a promotion with three sites, a
   that record only while it is fenced or rejoining.
 - The first test of whether a request to merge when ready still counts was whether its stream had ended, which also voided those of the promoted survivor.
   A site's row now says since which incarnation it has lost no record.
+- The simulator restored two sites, one from a backup with records beyond its later seal. The candidate waited for those records forever, or, with the roles
+  exchanged, stopped at the seal. A site that is only a source is now skipped in a project where either copy has orphans of the other.
 - A wiped site reports incarnation 0, so its heartbeats were ignored as those of replaced nodes, and the primary showed no state for it.

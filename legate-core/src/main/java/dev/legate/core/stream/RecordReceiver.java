@@ -89,6 +89,11 @@ public final class RecordReceiver {
           "record %d of %s arrived before records that it depends on"
               .formatted(record.getSequence(), origin));
     }
+    if (Senders.sealsAppliedRecords(view, record)) {
+      throw new RefusedException(
+          Code.STREAM_GAP,
+          "record %d of %s seals a stream of which %s has applied more".formatted(record.getSequence(), origin, view.site()));
+    }
     if (Senders.isOrphan(view, record)) {
       throw new RefusedException(
           Code.STREAM_GAP,

@@ -1,5 +1,7 @@
 package dev.legate.core.stream;
 
+import dev.legate.core.proto.Change;
+
 import dev.legate.core.ProjectView;
 import dev.legate.core.kv.MutableTables;
 import dev.legate.core.proto.Command;
@@ -48,6 +50,24 @@ public final class Senders {
     }
     return view.findSite(record.getOrigin()).isEmpty()
         || view.isSealed(record.getOrigin(), record.getSequence());
+  }
+
+  /**
+   * Returns whether {@code record} would make orphans of records that a candidate has applied. The
+   * record then comes from a site with another history.
+   */
+  static boolean sealsAppliedRecords(ProjectView view, ProjectRecord record) {
+    return view.isFenced()
+        && view.getEffectiveTerm().getSite().equals(view.site())
+        && record.getChangesList().stream()
+            .map(Change::getSite)
+            .filter(change -> change.hasSealed() || change.hasRetired() || change.hasPromoted())
+            .flatMap(change -> view.findSite(change.getSite()).stream())
+            .map(member -> Streams.getNameOfIncarnation(member.getName(), member.getIncarnation()))
+            .anyMatch(
+                stream ->
+                    view.log().getAppliedSequence(stream)
+                        > record.getDependenciesOrDefault(stream, Streams.getBase(stream)));
   }
 
   /** Returns {@code site} with the incarnation that {@code command} reports for its sender. */

@@ -1,5 +1,8 @@
 package dev.legate.federation.failover;
 
+import com.google.common.collect.Lists;
+import dev.legate.core.proto.SiteState;
+
 import static dev.legate.core.RefusedException.requireAccepted;
 
 import com.google.common.collect.Collections2;
@@ -58,6 +61,10 @@ public final class Copies {
         .setTerm(view.getTerm())
         .setEffectiveTerm(view.getEffectiveTerm())
         .setFencedVector(log.getFencedVector())
+        .addAllMembers(
+            Lists.transform(
+                view.state().getSitesList(),
+                member -> SiteState.newBuilder().setName(member.getName()).setIncarnation(member.getIncarnation()).setRetired(member.getRetired()).build()))
         .setSettlementDue(SavedCopies.isSettlementDue(view, incarnation))
         .build();
   }

@@ -1,5 +1,7 @@
 package dev.legate.federation.failover;
 
+import static dev.legate.core.RefusedException.requireAccepted;
+
 import static dev.legate.core.ProjectView.CATALOG_ID;
 import static java.util.Objects.requireNonNull;
 
@@ -194,12 +196,8 @@ public final class PromotionDriver implements ProjectSweep.Operation {
     Promotion.Builder promotion =
         identity.getPromotion().toBuilder().clearSurvivors().clearSources();
     answers.forEach((name, answer) -> {
-      SiteReport report = answer.getReport();
-      // A new site that has yet to receive the catalog continues too.
-      boolean continues =
-          report.getState() == SiteReport.State.SERVING
-              || (report.getState() == SiteReport.State.PROMOTING && report.getAdmitted());
-      if (continues && !name.equals(formerPrimary)) {
+      
+      if (PromotionSteps.isSurvivor(answer.getReport()) && !name.equals(formerPrimary)) {
         promotion.addSurvivors(name);
       } else if (answer.getCopiesCount() > 0) {
         promotion.addSources(name);
@@ -317,12 +315,17 @@ public final class PromotionDriver implements ProjectSweep.Operation {
 
   /** Returns the IDs of the projects in which this site has all that any participant had. */
   private List<Long> selectCollected(List<ProjectCopy> waiting, Map<String, CopyList> answers) {
+    Map<Long, ProjectCopy> own =
+        Maps.uniqueIndex(copies.readCopies(Copies.listIds(waiting)), ProjectCopy::getProjectId);
     Map<Long, VersionVector> targets = new HashMap<>();
-    answers.values().stream()
-        .flatMap(answer -> answer.getCopiesList().stream())
-        .forEach(copy ->
-            targets.merge(copy.getProjectId(), copy.getFencedVector(), VersionVectors::merge));
-    return copies.readCopies(Copies.listIds(waiting)).stream()
+    for (CopyList answer : answers.values()) {
+      for (ProjectCopy other : answer.getCopiesList()) {
+        ProjectCopy copy = requireNonNull(own.get(other.getProjectId()));
+        targets.merge(
+            other.getProjectId(), PromotionSteps.selectTarget(copy, other, answer.getReport()), VersionVectors::merge);
+      }
+    }
+    return own.values().stream()
         .filter(copy -> !copy.getSnapshotIncomplete())
         .filter(copy ->
             VersionVectors.covers(

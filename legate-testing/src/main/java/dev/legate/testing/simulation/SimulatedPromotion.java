@@ -1,5 +1,8 @@
 package dev.legate.testing.simulation;
 
+import dev.legate.federation.failover.Copies;
+import dev.legate.federation.failover.PromotionSteps;
+
 import static dev.legate.core.ProjectView.CATALOG_ID;
 import static dev.legate.testing.simulation.SimulatedSite.PROJECT_ID;
 
@@ -117,11 +120,8 @@ record SimulatedPromotion(
     SiteIdentity.Builder identity = site.identity().toBuilder();
     Promotion.Builder promotion = identity.getPromotionBuilder().clearSurvivors().clearSources();
     for (SimulatedSite other : participants) {
-      SiteReport report = other.getReport(site);
-      boolean continues =
-          report.getState() == SiteReport.State.SERVING
-              || (report.getState() == SiteReport.State.PROMOTING && report.getAdmitted());
-      if (continues && !other.name().equals(site.catalog().state().getPrimary())) {
+      
+      if (PromotionSteps.isSurvivor(other.getReport(site)) && !other.name().equals(site.catalog().state().getPrimary())) {
         promotion.addSurvivors(other.name());
       } else if (suppliesRecords(other)) {
         promotion.addSources(other.name());
@@ -155,7 +155,7 @@ record SimulatedPromotion(
       if (suppliesRecords(other)) {
         LogState log = other.view(projectId).log().state();
         ownFence.putPositions(other.name(), log.getApplied());
-        target = VersionVectors.merge(target, log.getFencedVector());
+        target = VersionVectors.merge(target, PromotionSteps.selectTarget(Copies.describeCopy(site.view(projectId), site.getWritingIncarnation()), Copies.describeCopy(other.view(projectId), other.getWritingIncarnation()), other.getReport(site)));
       }
     }
     if ((projectId == CATALOG_ID || !site.view().getEffectiveTerm().equals(getTerm()))

@@ -1,0 +1,43 @@
+package dev.legate.federation.failover;
+
+import dev.legate.core.proto.SiteState;
+import dev.legate.core.proto.VersionVector;
+import dev.legate.core.stream.Streams;
+import dev.legate.core.stream.VersionVectors;
+import dev.legate.federation.proto.ProjectCopy;
+import dev.legate.federation.proto.SiteReport;
+
+/** Decides what a candidate must collect from the other sites. It does no I/O. */
+public final class PromotionSteps {
+  private PromotionSteps() {}
+
+  /** Returns whether the site of {@code report} keeps its incarnation through the promotion. */
+  public static boolean isSurvivor(SiteReport report) {
+    // A new site that has yet to receive the catalog continues too.
+    return report.getState() == SiteReport.State.SERVING
+        || (report.getState() == SiteReport.State.PROMOTING && report.getAdmitted());
+  }
+
+  /**
+   * Returns the records that {@code own} needs from the fenced copy {@code other}. A site that will
+   * be sealed may have another history, which its rejoin rescues instead.
+   */
+  public static VersionVector selectTarget(ProjectCopy own, ProjectCopy other, SiteReport report) {
+    return isSurvivor(report) || !(hasOrphans(own, other) || hasOrphans(other, own))
+        ? other.getFencedVector()
+        : VersionVector.getDefaultInstance();
+  }
+
+  /** Returns whether {@code copy} has a record beyond a seal in {@code history}. */
+  private static boolean hasOrphans(ProjectCopy copy, ProjectCopy history) {
+    return copy.getApplied().getHeadsMap().entrySet().stream()
+        .filter(head -> head.getValue().getSequence() > VersionVectors.getSequence(history.getApplied(), head.getKey()))
+        .anyMatch(head -> history.getMembersList().stream().anyMatch(member -> hasEnded(member, head.getKey())));
+  }
+
+  private static boolean hasEnded(SiteState member, String stream) {
+    long latestBase = Streams.getBase(Streams.getNameOfIncarnation(member.getName(), member.getIncarnation()));
+    return Streams.getSite(stream).equals(member.getName())
+        && (Streams.getBase(stream) < latestBase || (Streams.getBase(stream) == latestBase && member.getRetired()));
+  }
+}
