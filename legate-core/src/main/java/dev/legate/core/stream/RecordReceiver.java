@@ -92,7 +92,8 @@ public final class RecordReceiver {
     if (Senders.sealsAppliedRecords(view, record)) {
       throw new RefusedException(
           Code.STREAM_GAP,
-          "record %d of %s seals a stream of which %s has applied more".formatted(record.getSequence(), origin, view.site()));
+          "record %d of %s seals a stream of which %s has applied more"
+              .formatted(record.getSequence(), origin, view.site()));
     }
     if (Senders.isOrphan(view, record)) {
       throw new RefusedException(

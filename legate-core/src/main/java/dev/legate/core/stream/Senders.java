@@ -1,9 +1,8 @@
 package dev.legate.core.stream;
 
-import dev.legate.core.proto.Change;
-
 import dev.legate.core.ProjectView;
 import dev.legate.core.kv.MutableTables;
+import dev.legate.core.proto.Change;
 import dev.legate.core.proto.Command;
 import dev.legate.core.proto.ProjectRecord;
 import dev.legate.core.proto.Term;
@@ -64,10 +63,9 @@ public final class Senders {
             .filter(change -> change.hasSealed() || change.hasRetired() || change.hasPromoted())
             .flatMap(change -> view.findSite(change.getSite()).stream())
             .map(member -> Streams.getNameOfIncarnation(member.getName(), member.getIncarnation()))
-            .anyMatch(
-                stream ->
-                    view.log().getAppliedSequence(stream)
-                        > record.getDependenciesOrDefault(stream, Streams.getBase(stream)));
+            .anyMatch(stream ->
+                view.log().getAppliedSequence(stream)
+                    > record.getDependenciesOrDefault(stream, Streams.getBase(stream)));
   }
 
   /** Returns {@code site} with the incarnation that {@code command} reports for its sender. */

@@ -1,7 +1,5 @@
 package dev.legate.federation.failover;
 
-import static dev.legate.core.RefusedException.requireAccepted;
-
 import static dev.legate.core.ProjectView.CATALOG_ID;
 import static java.util.Objects.requireNonNull;
 
@@ -196,7 +194,6 @@ public final class PromotionDriver implements ProjectSweep.Operation {
     Promotion.Builder promotion =
         identity.getPromotion().toBuilder().clearSurvivors().clearSources();
     answers.forEach((name, answer) -> {
-      
       if (PromotionSteps.isSurvivor(answer.getReport()) && !name.equals(formerPrimary)) {
         promotion.addSurvivors(name);
       } else if (answer.getCopiesCount() > 0) {
@@ -322,7 +319,9 @@ public final class PromotionDriver implements ProjectSweep.Operation {
       for (ProjectCopy other : answer.getCopiesList()) {
         ProjectCopy copy = requireNonNull(own.get(other.getProjectId()));
         targets.merge(
-            other.getProjectId(), PromotionSteps.selectTarget(copy, other, answer.getReport()), VersionVectors::merge);
+            other.getProjectId(),
+            PromotionSteps.selectTarget(copy, other, answer.getReport()),
+            VersionVectors::merge);
       }
     }
     return own.values().stream()

@@ -31,13 +31,18 @@ public final class PromotionSteps {
   /** Returns whether {@code copy} has a record beyond a seal in {@code history}. */
   private static boolean hasOrphans(ProjectCopy copy, ProjectCopy history) {
     return copy.getApplied().getHeadsMap().entrySet().stream()
-        .filter(head -> head.getValue().getSequence() > VersionVectors.getSequence(history.getApplied(), head.getKey()))
-        .anyMatch(head -> history.getMembersList().stream().anyMatch(member -> hasEnded(member, head.getKey())));
+        .filter(head ->
+            head.getValue().getSequence()
+                > VersionVectors.getSequence(history.getApplied(), head.getKey()))
+        .anyMatch(head ->
+            history.getMembersList().stream().anyMatch(member -> hasEnded(member, head.getKey())));
   }
 
   private static boolean hasEnded(SiteState member, String stream) {
-    long latestBase = Streams.getBase(Streams.getNameOfIncarnation(member.getName(), member.getIncarnation()));
+    long latestBase =
+        Streams.getBase(Streams.getNameOfIncarnation(member.getName(), member.getIncarnation()));
     return Streams.getSite(stream).equals(member.getName())
-        && (Streams.getBase(stream) < latestBase || (Streams.getBase(stream) == latestBase && member.getRetired()));
+        && (Streams.getBase(stream) < latestBase
+            || (Streams.getBase(stream) == latestBase && member.getRetired()));
   }
 }
