@@ -19,11 +19,7 @@ public final class SiteScopes {
   public static Optional<String> findOwnScope(ProjectView view) {
     return listScopes(view.site()).stream()
         .filter(scope -> view.refs().find(scope).isEmpty())
-        .filter(scope ->
-            view.leases()
-                .findRow(scope)
-                .filter(row -> row.getSite().equals(view.site()))
-                .isPresent())
+        .filter(scope -> view.leases().getOwner(scope).equals(view.site()))
         .findFirst();
   }
 
