@@ -88,3 +88,11 @@ The model search and the simulator found six faults in the first version.
 | One overlapping ref shows whether the user created the name elsewhere | A user's alias `a` from another site hid the same user's `a/c`, because a colleague's `a/b` sorted first. |
 
 The history checker's contended branches use `-o exclusive`, because its checks assume one history for each name. A client of its own makes the plain pushes.
+
+An independent tester, a model, found three more on a cluster:
+
+| Guess | What happened |
+|---|---|
+| A review can show every user its branches' names | For the creator of a colliding branch, the other review's `head.ref` named her own branch, which `gh pr merge --delete-branch` deleted. Such a head now shows as `refs/pull/N/head`, and an unchanged base is not resolved. |
+| An alias can end with its branch if the name is free | A colleague deleted or renamed the branch during the cut, and its creator's next `pull` merged the colliding one. Only the creator's deletion ends the alias now. |
+| An alias can hide any branch | It hid a protected default branch, so its user's clones had an unreviewed `HEAD`. A protected branch now wins, although her `pull` then merges it. |

@@ -4,6 +4,7 @@ import dev.legate.core.CommandContext;
 import dev.legate.core.proto.ReviewCommand;
 import dev.legate.core.proto.ReviewEdit;
 import dev.legate.core.proto.ReviewUpload;
+import dev.legate.core.review.ReviewView;
 
 /**
  * Replaces the actor's aliases in review commands. The state machine does this, because a claim can
@@ -20,10 +21,20 @@ public final class AliasResolver {
           .getCreateBuilder()
           .setSourceBranch(aliases.resolveBranch(command.getCreate().getSourceBranch()));
       resolveTarget(aliases, resolved.getCreateBuilder().getPropertiesBuilder());
-    } else if (command.hasEdit()) {
+    } else if (command.getEdit().hasTargetBranch() && !repeatsTarget(context, command)) {
       resolveTarget(aliases, resolved.getEditBuilder());
     }
     return resolved.build();
+  }
+
+  /**
+   * Clients send a review's base back unchanged, also where it names a branch that an alias hides.
+   */
+  private static boolean repeatsTarget(CommandContext context, ReviewCommand command) {
+    return new ReviewView(context.view())
+        .findReview(command.getNumber())
+        .filter(review -> review.getTargetBranch().equals(command.getEdit().getTargetBranch()))
+        .isPresent();
   }
 
   static void resolveUpload(AliasView aliases, ReviewUpload.Builder upload) {

@@ -49,9 +49,13 @@ public final class AliasRows {
       change.setProvisionalName(alias.getName());
     }
     if (change.getNewId().isEmpty()) {
-      // The user's clones still track the name, and must not pull the other branch.
+      // The creator's clones still track the name, and must not pull another branch. After a
+      // colleague's deletion, that includes one that has yet to arrive.
       boolean taken = context.view().refs().findOverlappingRef(alias.getName()).isPresent();
-      setState(context, alias, taken ? State.DELETED : State.REMOVED);
+      boolean ends =
+          change.getRenamedTo().equals(alias.getName())
+              || (!taken && context.actor().getUserId() == alias.getUserId());
+      setState(context, alias, ends ? State.REMOVED : State.DELETED);
     }
   }
 

@@ -86,6 +86,11 @@ public record AliasView(ProjectView view, long userId, String site) {
         .orElse(storedBranch);
   }
 
+  /** Returns whether the name of the stored {@code branch} means another branch to the user. */
+  public boolean isHidden(String branch) {
+    return findOverlappingAlias(RefNames.BRANCH_PREFIX + branch).isPresent();
+  }
+
   /** Returns the refs as the user sees them. */
   public RefView refs() {
     return new AliasedRefView(view.tables(), this::findOverlappingAlias, this::listAliases);
@@ -118,6 +123,10 @@ public record AliasView(ProjectView view, long userId, String site) {
    * showing the branch that was pushed to it.
    */
   private boolean isEffective(BranchAlias alias) {
+    // A protected branch must show only what passed its rules, to every user.
+    if (view.isProtected(alias.getName()) && view.refs().find(alias.getName()).isPresent()) {
+      return false;
+    }
     boolean deleted = alias.getState() == State.DELETED;
     if (!deleted && alias.getSite().equals(site)) {
       return true;

@@ -110,6 +110,31 @@ class ProvisionalBranchesTest extends AliasFixture {
   }
 
   @Test
+  void colleaguesDeletionInACutDoesNotExposeTheCollidingBranch() {
+    push(bangalore, ASHA, "x", 2);
+    push(bangalore, BEN, "bangalore/x", 0);
+    push(frankfurt, BEN, "x", 3);
+
+    finishClaims();
+
+    assertThat(getVisibleId(bangalore, ASHA, "x")).isEmpty();
+    bangalore.expectRefusal(buildPush(bangalore, ASHA, "x", 4), Code.CONFLICT);
+  }
+
+  @Test
+  void aliasDoesNotHideAProtectedBranch() {
+    push(bangalore, ASHA, "stable", 2);
+    frankfurt.accept(frankfurt.buildPush("stable", 3));
+    frankfurt.accept(
+        Command.newBuilder().setProtect(ProtectionRule.newBuilder().setPattern("stable")));
+
+    finishClaims();
+
+    assertThat(listBranches(new AliasView(bangalore.view(), ASHA.getUserId()).refs()))
+        .isEqualTo(Map.of("stable", 3, "bangalore/stable", 2));
+  }
+
+  @Test
   void firstOfTwoUsersAtOneSiteGetsTheName() {
     push(bangalore, BEN, "x", 2);
     bangalore.timeMillis++;

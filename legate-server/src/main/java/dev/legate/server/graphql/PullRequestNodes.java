@@ -89,14 +89,25 @@ record PullRequestNodes(QueryContext context, ProjectAccess access) {
 
   private void putBranches(GraphObject node, Review review) {
     RepositoryNodes repository = new RepositoryNodes(context, access);
+    // Under a hidden name, gh would check out or delete a branch of the caller.
+    boolean hasVisibleSource =
+        Reviews.followsBranch(review)
+            && !context.readProject(
+                access,
+                snapshot ->
+                    access.getAliases(snapshot.project()).isHidden(review.getSourceBranch()));
+    Review shown =
+        Reviews.followsBranch(review) && !hasVisibleSource
+            ? review.toBuilder().clearSourceBranch().build()
+            : review;
     node.compute("baseRefName", _ -> getVisibleName(review.getTargetBranch()))
         .put("baseRefOid", review.getCurrentRevision().getTargetTipId())
-        .compute("headRefName", _ -> getVisibleName(getHeadName(review)))
+        .compute("headRefName", _ -> getVisibleName(getHeadName(shown)))
         .put("headRefOid", Reviews.getHeadId(review))
         .compute("baseRef", _ -> repository.findBranch(review.getTargetBranch()))
         .compute("repository", _ -> repository.renderRepository());
     // Without these, gh fetches refs/pull/N/head and deletes no branch.
-    if (Reviews.followsBranch(review)) {
+    if (hasVisibleSource) {
       node.compute("headRepository", _ -> repository.renderRepository())
           .compute("headRepositoryOwner", _ -> repository.renderOwner());
     }

@@ -41,16 +41,15 @@ final class PullJson {
             .put("merge_commit_sha", emptyToNull(review.getMergeCommitId()))
             .put("author_association", context.getAssociation(review.getAuthor()));
     pull.setAll(links.renderPullReference(review));
+    // Under a hidden name, the caller would fetch or delete a branch of their own.
     String headRef =
-        review.getSourceBranch().isEmpty()
+        review.getSourceBranch().isEmpty() || context.isHidden(review.getSourceBranch())
             ? Reviews.formatHeadRef(review.getNumber())
-            : context.visibleBranchNames().apply(review.getSourceBranch());
+            : context.getVisibleName(review.getSourceBranch());
     pull.set("head", renderBranch(headRef, revision.getHeadId()));
     pull.set(
         "base",
-        renderBranch(
-            context.visibleBranchNames().apply(review.getTargetBranch()),
-            revision.getTargetTipId()));
+        renderBranch(context.getVisibleName(review.getTargetBranch()), revision.getTargetTipId()));
     pull.set("requested_reviewers", renderRequestedReviewers(review));
     pull.putArray("requested_teams");
     pull.set(

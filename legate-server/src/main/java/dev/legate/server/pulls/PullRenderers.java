@@ -2,6 +2,7 @@ package dev.legate.server.pulls;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.base.Suppliers;
+import dev.legate.core.alias.AliasView;
 import dev.legate.core.proto.Project;
 import dev.legate.server.auth.Catalog;
 import dev.legate.server.catalog.GitHubJson;
@@ -12,7 +13,7 @@ import dev.legate.server.merge.MergeChecker;
 import dev.legate.server.review.ReviewServices;
 import dev.legate.server.review.ReviewSnapshot;
 import java.io.IOException;
-import java.util.function.UnaryOperator;
+import java.util.Optional;
 
 /** Creates the JSON renderers of a project, and opens the snapshots that they read. */
 public final class PullRenderers {
@@ -64,14 +65,14 @@ public final class PullRenderers {
   }
 
   RenderContext createContext(GitHubJson json, Project project, ReviewSnapshot snapshot) {
-    return createContext(json, project, snapshot, UnaryOperator.identity());
+    return createContext(json, project, snapshot, Optional.empty());
   }
 
   private RenderContext createContext(
       GitHubJson json,
       Project project,
       ReviewSnapshot snapshot,
-      UnaryOperator<String> visibleBranchNames) {
+      Optional<AliasView> callerAliases) {
     return new RenderContext(
         new ReviewLinks(json, project),
         Suppliers.memoize(() ->
@@ -80,7 +81,7 @@ public final class PullRenderers {
                 catalog.view().requireAccount(project.getOwnerId()),
                 ProjectStatisticsReader.readLocal(snapshot.project(), snapshot.objects()))),
         snapshot,
-        visibleBranchNames,
+        callerAliases,
         services,
         mergeChecker);
   }
@@ -90,6 +91,6 @@ public final class PullRenderers {
         GitHubJson.from(request),
         request.access().project(),
         snapshot,
-        request.access().getAliases(snapshot.project())::getVisibleName);
+        Optional.of(request.access().getAliases(snapshot.project())));
   }
 }

@@ -1,6 +1,7 @@
 package dev.legate.server.pulls;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.legate.core.alias.AliasView;
 import dev.legate.core.proto.Review;
 import dev.legate.core.proto.ReviewUser;
 import dev.legate.core.proto.Revision;
@@ -15,8 +16,8 @@ import dev.legate.server.repository.CommitJson;
 import dev.legate.server.review.ReviewServices;
 import dev.legate.server.review.ReviewSnapshot;
 import java.io.IOException;
+import java.util.Optional;
 import java.util.function.Supplier;
-import java.util.function.UnaryOperator;
 import org.eclipse.jgit.lib.ObjectId;
 
 /** What rendering one project's reviews needs. */
@@ -24,9 +25,17 @@ record RenderContext(
     ReviewLinks links,
     Supplier<ObjectNode> repository,
     ReviewSnapshot snapshot,
-    UnaryOperator<String> visibleBranchNames,
+    Optional<AliasView> callerAliases,
     ReviewServices services,
     MergeChecker mergeChecker) {
+
+  String getVisibleName(String storedBranch) {
+    return callerAliases.map(aliases -> aliases.getVisibleName(storedBranch)).orElse(storedBranch);
+  }
+
+  boolean isHidden(String storedBranch) {
+    return callerAliases.filter(aliases -> aliases.isHidden(storedBranch)).isPresent();
+  }
 
   ReviewView reviews() {
     return snapshot.reviews();

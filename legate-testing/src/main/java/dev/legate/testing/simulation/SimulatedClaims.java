@@ -160,6 +160,11 @@ final class SimulatedClaims {
       if (installation.hasFailedOver() || installation.isRetired(site)) {
         continue;
       }
+      // An alias never hides a protected branch.
+      if (site.view().isProtected(alias.getName())
+          && site.view().refs().find(alias.getName()).isPresent()) {
+        continue;
+      }
       findTip(site.view().refs(), alias.getStoredRef(), alias.getFirstVersion())
           .ifPresent(tipId ->
               Violation.check(

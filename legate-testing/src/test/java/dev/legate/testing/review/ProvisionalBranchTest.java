@@ -15,6 +15,7 @@ import dev.legate.testing.cluster.TestUser;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -224,6 +225,38 @@ class ProvisionalBranchTest {
     git.run("pull", "--ff-only");
     assertThat(git.resolveRevision("HEAD")).isEqualTo(tipId);
     assertThat(git.resolveRevision("origin/" + BRANCH)).isEqualTo(laterId);
+  }
+
+  @Test
+  void reviewsOfTheHiddenBranchDoNotLeadToTheCreatorsOwn() {
+    cluster.awaitConvergence();
+    StockGit colleague = cloneAs(fixture.ben, fixture.primary);
+    cluster.cutLinkAndAwaitDetection();
+    git.run("push", "origin", BRANCH);
+    colleague.commitFile("b.txt", "b\n", "Other");
+    colleague.run("push", "-o", "review.create", "origin", "HEAD:" + REF);
+    colleague.commitFile("c.txt", "c\n", "Child");
+    colleague.run(
+        "push",
+        "-o",
+        "review.create",
+        "-o",
+        "review.target=" + BRANCH,
+        "origin",
+        "HEAD:refs/heads/child");
+    healAndConverge();
+    List<String> numbers =
+        listValues(api.get(fixture.project.apiPath("/pulls?direction=asc")), "/number");
+
+    assertThat(
+            api.get(fixture.project.apiPath("/pulls/" + numbers.getFirst()))
+                .at("/head/ref")
+                .asText())
+        .isEqualTo("refs/pull/%s/head", numbers.getFirst());
+    String childPath = fixture.project.apiPath("/pulls/" + numbers.getLast());
+    api.send("PATCH", childPath, Map.of("title", "Edited", "base", BRANCH)).requireSuccess();
+    assertThat(fixture.replica.api(fixture.ben).get(childPath).at("/base/ref").asText())
+        .isEqualTo(BRANCH);
   }
 
   @Test
