@@ -126,7 +126,7 @@ class PartitionedPrimaryTest {
         lostApi.put(shared.apiPath("/collaborators/" + user.login()), Map.of("permission", "push"));
       }
       Map<String, ?> hook =
-          Map.of("config", Map.of("url", frankfurt.url().toString()), "events", List.of("release"));
+          Map.of("config", Map.of("url", frankfurt.url().toString()), "events", List.of("issue_comment"));
       String hookPath =
           shared.apiPath("/hooks/") + lostApi.post(shared.apiPath("/hooks"), hook).path("id");
       cluster.awaitConvergence();
