@@ -75,6 +75,7 @@ public final class FederationNode implements Federation, AutoCloseable {
   private final HandoffLimiter handoffs;
   private final ProjectReconciler reconciler;
   private final CommandRouter router;
+  private final CutRefusals cutRefusals;
   private final Delegator delegator;
   private final PersonalScopes personalScopes;
   private final BranchClaimer claimer;
@@ -103,6 +104,7 @@ public final class FederationNode implements Federation, AutoCloseable {
     this.admission = admission;
     this.scheduler = nodeScheduler.openScope();
     this.clock = clock;
+    this.cutRefusals = new CutRefusals(meters);
     site = new LocalSite(cluster, config, clock);
     credits = new CreditIssuer(meters);
     links = new Links(site, cluster, config, scheduler, clock, credits, meters);
@@ -148,10 +150,10 @@ public final class FederationNode implements Federation, AutoCloseable {
     repairer = new ContentRepairer(site, cluster, scheduler, transport, router);
     cluster.addRecordListener(repairer);
     new OrphanReceiver(cluster, router).registerMethods(transport);
-    delegator = new Delegator(site, cluster, config, scheduler, clock, links, calls, reconciler);
-    personalScopes = new PersonalScopes(site, cluster, scheduler, clock, links, router, delegator);
+    delegator = new Delegator(site, cluster, config, scheduler, links, calls, reconciler);
+    personalScopes = new PersonalScopes(site, cluster, scheduler, clock, links, router);
     claimer = new BranchClaimer(site, cluster, scheduler, clock, links, router, watcher);
-    activity = new ActivityObserver(site, cluster, config, scheduler, delegator, meters);
+    activity = new ActivityObserver(site, cluster, scheduler, meters);
     leaseDefaults = new LeaseDefaults(site, cluster, scheduler, links, calls, router);
 
     leaseReconciler =
@@ -302,6 +304,7 @@ public final class FederationNode implements Federation, AutoCloseable {
     }
     Stopwatch stopwatch = Stopwatch.createStarted();
     CommandResult result = recordEffect(router.execute(command));
+    cutRefusals.countRefusal(command, result.getRefusal());
     // The time of a forward or of a large pack says nothing about the load on this site.
     if (result.getSequence() > 0
         && result.getSite().equals(site.name())

@@ -3,6 +3,7 @@ package dev.legate.federation.failover;
 import static dev.legate.core.ProjectView.CATALOG_ID;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Maps;
 import com.google.protobuf.Empty;
 import dev.legate.cluster.SiteCluster;
 import dev.legate.cluster.concurrent.Parallel;
@@ -15,6 +16,7 @@ import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.proto.SiteState;
 import dev.legate.core.proto.Term;
 import dev.legate.core.proto.VersionVector;
+import dev.legate.core.site.Incarnations;
 import dev.legate.core.site.Promotions;
 import dev.legate.core.stream.VersionVectors;
 import dev.legate.federation.FederationConfig;
@@ -138,7 +140,7 @@ public final class PromotionDriver implements ProjectSweep.Operation {
     Term term = getTerm(identity);
     Set<Long> doneIds = new HashSet<>(projectIds);
     List<ProjectCopy> waiting =
-        copies.readCopies(projectIds).stream()
+        copies.readSettledCopies(projectIds, identity.getIncarnation()).stream()
             .filter(copy -> !copy.getTerm().equals(term))
             .toList();
     if (waiting.isEmpty()) {
@@ -154,6 +156,7 @@ public final class PromotionDriver implements ProjectSweep.Operation {
     List<SiteState> members = site.loadTopology().toJoinSites().getMembersList();
     List<Long> collectedIds = selectCollected(waiting, answers);
     promoteProjects(identity, collectedIds, members);
+    requireNoOrphans(waiting, answers);
     doneIds.addAll(collectedIds);
     return doneIds;
   }
@@ -161,6 +164,18 @@ public final class PromotionDriver implements ProjectSweep.Operation {
   /** The catalog's collection can name further sites, and its promotion decides who survives. */
   private void advanceCatalog(SiteIdentity identity, ProjectCopy copy, Set<Long> doneIds) {
     Set<String> participants = listCatalogParticipants(identity);
+    List<String> unknownReplicas =
+        participants.stream()
+            .filter(name -> site.topology().findMember(name).isEmpty())
+            .filter(name -> !identity.getPromotion().getSourcesList().contains(name))
+            .toList();
+    if (!unknownReplicas.isEmpty()) {
+      // A replica that joined after the backup is no peer until its own records say so.
+      SiteIdentity.Builder next = identity.toBuilder();
+      next.getPromotionBuilder().addAllSources(unknownReplicas);
+      site.writeLocal(CATALOG_ID, Identities.replace(identity, next));
+      return;
+    }
     Map<String, CopyList> answers;
     try {
       answers = fenceProjects(identity, participants, List.of(copy));
@@ -170,6 +185,7 @@ public final class PromotionDriver implements ProjectSweep.Operation {
       }
       throw e;
     }
+    requireNoOrphans(List.of(copy), answers);
     if (selectCollected(List.of(copy), answers).isEmpty()
         || !participants.containsAll(listCatalogParticipants(identity))) {
       return;
@@ -280,6 +296,23 @@ public final class PromotionDriver implements ProjectSweep.Operation {
             .map(fence -> newCommand(identity, fence.getKey()).setFence(fence.getValue()).build())
             .toList());
     return answers;
+  }
+
+  /** A copy with records that a later term has sealed out cannot take that term's records. */
+  private void requireNoOrphans(List<ProjectCopy> waiting, Map<String, CopyList> answers) {
+    Map<Long, ProjectCopy> ownCopies = Maps.uniqueIndex(waiting, ProjectCopy::getProjectId);
+    answers.forEach((name, answer) -> {
+      for (ProjectCopy other : answer.getCopiesList()) {
+        ProjectCopy own = requireNonNull(ownCopies.get(other.getProjectId()));
+        if (Incarnations.TERM_ORDER.compare(other.getTerm(), own.getTerm()) > 0
+            && !VersionVectors.covers(other.getApplied(), own.getApplied())) {
+          throw new RefusedException(
+              Code.CONFLICT,
+              "%1$s has records of project %3$d that a later primary has sealed out; run `legate site promote --lost %1$s --confirm %2$s` at %2$s, and rejoin %1$s"
+                  .formatted(site.name(), name, other.getProjectId()));
+        }
+      }
+    });
   }
 
   /** Returns the IDs of the projects in which this site has all that any participant had. */

@@ -69,6 +69,7 @@ public final class PromotionService {
   private final SiteTransport transport;
   private final StreamScheduler streams;
   private final Copies copies;
+  private final Deadline firstCallDeadline;
 
   public PromotionService(
       LocalSite site,
@@ -85,6 +86,7 @@ public final class PromotionService {
     this.transport = transport;
     this.streams = streams;
     this.copies = copies;
+    firstCallDeadline = Deadline.after(config.linkTimeout());
     transport.register(DESCRIBE, Callers.ANY_SITE, (caller, _, _) -> site.syncReport(caller));
     transport.register(
         FENCE, Callers.ANY_SITE, (candidate, _, request) -> fenceProjects(candidate, request));
@@ -95,6 +97,8 @@ public final class PromotionService {
    * the projects follow in the background. A repeat can name further lost sites.
    */
   public int promote(Actor actor, Set<String> lostSites) {
+    // An unfinished rejoin may have set the catalog aside.
+    copies.settleSavedCopies(List.of(CATALOG_ID), Incarnations.NONE);
     SiteReport self = site.syncReport(site.name());
     ProjectView catalog = cluster.catalog();
     if (!catalog.exists()) {
@@ -104,6 +108,10 @@ public final class PromotionService {
     }
     if (self.getState() == SiteReport.State.STARTING) {
       site.requireWritable();
+    }
+    if (self.getState() == SiteReport.State.DETACHED) {
+      // Only its heartbeats reveal a replica that joined after this site's backup.
+      Blocking.sleep(firstCallDeadline.getRemaining());
     }
     Topology topology = site.topology();
     Set<String> others = new TreeSet<>(topology.listActiveSites());

@@ -87,7 +87,10 @@ public final class RejoinDriver implements ProjectSweep.Operation {
   public Set<Long> advanceProjects(SiteIdentity identity, List<Long> projectIds, boolean urgent) {
     Set<Long> doneIds = new HashSet<>();
     Map<Long, ProjectCopy> waiting = new HashMap<>();
-    for (ProjectCopy copy : copies.readCopies(projectIds)) {
+    for (ProjectCopy copy : copies.readSettledCopies(projectIds, identity.getIncarnation())) {
+      if (copy.getSettlementDue()) {
+        continue;
+      }
       if (copy.getAdmitted()) {
         doneIds.add(copy.getProjectId());
       } else {

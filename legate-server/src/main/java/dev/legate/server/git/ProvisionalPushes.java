@@ -3,10 +3,12 @@ package dev.legate.server.git;
 import static dev.legate.core.ref.RefNames.shortenBranch;
 import static dev.legate.server.git.ShellWords.quoteWord;
 
+import com.google.common.collect.Lists;
 import dev.legate.cluster.ProjectHandle;
 import dev.legate.cluster.SiteLog;
 import dev.legate.core.ProjectView;
 import dev.legate.core.RefusedException;
+import dev.legate.core.alias.AliasView;
 import dev.legate.core.alias.ClaimPlan;
 import dev.legate.core.proto.BranchAlias;
 import dev.legate.core.ref.RefNames;
@@ -16,7 +18,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.TreeSet;
-import java.util.function.Predicate;
 
 /** Waits for the claims that a push depends on, and tells its user about provisional branches. */
 record ProvisionalPushes(SiteLog cluster, Federation federation) {
@@ -35,19 +36,30 @@ record ProvisionalPushes(SiteLog cluster, Federation federation) {
             || !federation.isConnected(federation.primary()));
   }
 
-  /** Lets a name that another user has just pushed be refused now, instead of colliding later. */
+  /**
+   * Lets a name that another user has just pushed be refused now, instead of colliding later. An
+   * atomic push also waits for its user's own claims, because a provisional branch cannot be lent.
+   */
   void awaitCompetingClaims(IncomingPush push, ProjectView staleView) {
-    NavigableSet<String> names = new TreeSet<>(push.request().listCreatedNames());
-    Predicate<BranchAlias> isCompeting =
-        alias ->
-            alias.getUserId() != push.access().principal().id()
-                && RefNames.findOverlappingName(names, alias.getName()).isPresent();
+    PushRequest request = push.request();
+    NavigableSet<String> names =
+        new TreeSet<>(
+            request.isAtomic()
+                ? Lists.transform(request.commands(), PushRequest.RefCommand::name)
+                : request.listCreatedNames());
     if (!names.isEmpty()) {
-      federation.awaitClaims(staleView, isCompeting);
+      federation.awaitClaims(
+          staleView,
+          alias ->
+              (request.isAtomic() || alias.getUserId() != push.access().principal().id())
+                  && RefNames.findOverlappingName(names, alias.getName()).isPresent());
     }
   }
 
-  /** Adds the push's provisional branches in a cut, and the user's failed claims, to the report. */
+  /**
+   * Adds the push's provisional branches in a cut, and the collisions that concern its user, to the
+   * report.
+   */
   void reportAliases(IncomingPush push) {
     try (ProjectHandle project = cluster.readStale(push.access().projectId())) {
       ProjectView view = project.view();
@@ -61,6 +73,13 @@ record ProvisionalPushes(SiteLog cluster, Federation federation) {
           .filter(alias -> alias.getState() != BranchAlias.State.PROVISIONAL)
           .limit(MAX_LISTED_ALIAS_COUNT)
           .forEach(alias -> push.report().addParagraph(describeUnclaimed(push, view, alias)));
+      push.request().commands().stream()
+          .map(PushRequest.RefCommand::name)
+          .filter(name -> RefNames.isBranch(name) && push.report().isAccepted(name))
+          .limit(MAX_LISTED_ALIAS_COUNT)
+          .flatMap(name -> AliasView.findCollidingBranch(view, name).stream())
+          .filter(alias -> alias.getUserId() != push.access().principal().id())
+          .forEach(alias -> push.report().addParagraph(describeCollision(alias)));
     } catch (RefusedException e) {
       // The outcome of the push is settled, and the next push repeats the notices.
     }
@@ -70,6 +89,15 @@ record ProvisionalPushes(SiteLog cluster, Federation federation) {
     return List.of(
         "The name %s is provisional until the link returns. Keep using it; others see the branch as %s until then."
             .formatted(shortenBranch(alias.getName()), shortenBranch(alias.getStoredRef())));
+  }
+
+  private static List<String> describeCollision(BranchAlias alias) {
+    return List.of(
+        "%s also created a branch named %s. It is saved as %s, and nothing was merged."
+            .formatted(
+                alias.getLogin(),
+                shortenBranch(alias.getName()),
+                shortenBranch(alias.getStoredRef())));
   }
 
   private static List<String> describeUnclaimed(

@@ -14,6 +14,7 @@ import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.proto.SiteState;
 import dev.legate.core.proto.Term;
 import dev.legate.core.proto.VersionVector;
+import dev.legate.core.site.Incarnations;
 import dev.legate.core.site.Promotions;
 import dev.legate.core.stream.LogView;
 import dev.legate.core.stream.VersionVectors;
@@ -37,6 +38,7 @@ record SimulatedPromotion(
   /** Does what {@code legate site promote} does, and returns whether the site accepted it. */
   @CanIgnoreReturnValue
   boolean start(Set<String> lostSites) {
+    SimulatedRejoin.settleSavedCopy(installation, site, CATALOG_ID, Incarnations.NONE);
     SiteReport self = site.getReport(site);
     if (!site.catalog().exists()) {
       return false;
@@ -75,6 +77,7 @@ record SimulatedPromotion(
       advanceCatalog();
       return;
     }
+    SimulatedRejoin.settleSavedCopy(installation, site, PROJECT_ID, getTerm().getIncarnation());
     if (Promotions.isSuperseded(getTerm(), site.view().getTerm(), site.view().getEffectiveTerm())
         && site.isPrimary()) {
       site.detach();

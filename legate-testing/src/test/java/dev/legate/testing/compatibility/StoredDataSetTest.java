@@ -1,7 +1,9 @@
 package dev.legate.testing.compatibility;
 
+import static dev.legate.testing.federation.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.legate.cli.local.ClusterSpec;
@@ -38,6 +40,13 @@ class StoredDataSetTest {
 
       for (TestSite site : cluster.sites()) {
         assertHasDataAndTakesWrites(site, dataSet);
+        waitUntil(
+            "the facts of the stored review are published",
+            () ->
+                site.api(dataSet.user())
+                    .get(dataSet.project().legateApiPath("/reviews/1/revisions"))
+                    .at("/0/facts_stored")
+                    .asBoolean());
         for (TestNode node : site.nodes()) {
           assertThat(
                   node.api(dataSet.user())
@@ -50,6 +59,9 @@ class StoredDataSetTest {
       for (TestNode node : cluster.replica().nodes().subList(1, 3)) {
         assertThat(cluster.sumMetric(node, "legate_cluster_snapshots_installed_total"))
             .isPositive();
+      }
+      if (fileName.equals("format-5.zip")) {
+        awaitRevokedDelegation(cluster, "refs/heads/" + dataSet.user().login());
       }
       cluster.awaitConvergence();
       cluster.primary().runCli(cluster.admin(), "site", "verify").requireSuccess();
@@ -79,6 +91,21 @@ class StoredDataSetTest {
       StoppedNodeStore.useStore(
           local, node, store -> assertThat(store.getFormatVersion()).isEqualTo(5));
     }
+  }
+
+  private static void awaitRevokedDelegation(ClusterClient cluster, String scope) {
+    await()
+        .atMost(ClusterClient.TIMEOUT)
+        .until(() ->
+            cluster
+                .primary()
+                .api(cluster.admin())
+                .getAllPages("/api/legate/v1/audit-log")
+                .findParents("scope")
+                .stream()
+                .anyMatch(event ->
+                    event.path("scope").asText().equals(scope)
+                        && event.path("site").asText().isEmpty()));
   }
 
   private LocalCluster createCluster() {

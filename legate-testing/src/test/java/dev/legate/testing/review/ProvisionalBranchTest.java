@@ -117,6 +117,18 @@ class ProvisionalBranchTest {
   }
 
   @Test
+  void atomicPushWithATagCanFollowTheCreationAtOnce() {
+    git.run("push", "origin", BRANCH);
+    String tipId = git.commitFile("a.txt", "b\n", "Release");
+
+    git.run("push", "--atomic", "origin", BRANCH, "HEAD:refs/tags/v1");
+
+    assertThat(git.listRemoteRefs("origin"))
+        .containsEntry(REF, tipId)
+        .containsEntry("refs/tags/v1", tipId);
+  }
+
+  @Test
   void exclusivePushIsDecidedByTheOwnerOfTheName() {
     assertThat(git.run("push", "-o", "exclusive", "origin", "HEAD:refs/heads/lock-1").stderr())
         .contains("forwarded");
@@ -166,7 +178,7 @@ class ProvisionalBranchTest {
   }
 
   @Test
-  void collisionKeepsBothBranchesAndTellsTheCreator() {
+  void collisionKeepsBothBranchesAndTellsTheirCreators() {
     cluster.awaitConvergence();
     StockGit colleague = cloneAs(fixture.ben, fixture.primary);
     cluster.cutLinkAndAwaitDetection();
@@ -190,6 +202,11 @@ class ProvisionalBranchTest {
     assertThat(listValues(api.get(fixture.project.legateApiPath("/aliases")), "/state"))
         .containsExactly("unclaimed");
 
+    String laterId = colleague.commitFile("b.txt", "c\n", "Continue");
+    assertThat(colleague.run("push").stderr())
+        .contains(fixture.asha.login() + " also created", "bangalore/" + BRANCH);
+    cluster.awaitConvergence();
+
     git.runInShell(
             notice
                 .lines()
@@ -206,7 +223,7 @@ class ProvisionalBranchTest {
         Map.of("_csrf", pages.readCsrfToken(branchesPath), "branch", BRANCH));
     git.run("pull", "--ff-only");
     assertThat(git.resolveRevision("HEAD")).isEqualTo(tipId);
-    assertThat(git.resolveRevision("origin/" + BRANCH)).isEqualTo(colleagueId);
+    assertThat(git.resolveRevision("origin/" + BRANCH)).isEqualTo(laterId);
   }
 
   @Test
