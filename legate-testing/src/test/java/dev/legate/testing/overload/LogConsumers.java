@@ -61,6 +61,7 @@ record LogConsumers(
         entry("federation.write", this::checkForwardedPush),
         entry("federation.placement", this::checkLeasePlacement),
         entry("federation.admin", this::awaitReplication),
+        entry("federation.repair", this::awaitReplication),
         entry("server.git", this::checkRefListing),
         entry("server.web.review", this::checkChangeToken),
         entry("federation.project", this::checkDeletionNotices),
