@@ -1,5 +1,6 @@
 package dev.legate.testing.simulation;
 
+import dev.legate.core.site.SavedCopies;
 import static dev.legate.core.ProjectView.CATALOG_ID;
 
 import dev.legate.core.ProjectView;
@@ -34,7 +35,9 @@ final class KeptWrites {
   static boolean holdsRecord(SimulatedSite site, ProjectRecord record) {
     // A catalog that is catching up also lacks the tokens whose creation it has yet to apply.
     long creationCount = site.catalog().state().getSitesCount() + 1L + Installation.TOKEN_COUNT;
-    return findLostChange(site, record).isEmpty()
+    // Until its admission, a rejoining site can return to the copy that it has set aside.
+    return !SavedCopies.exists(site.view(record.getProjectId()))
+        && findLostChange(site, record).isEmpty()
         && (record.getProjectId() != CATALOG_ID
             || site.catalog().log().getAppliedSequence(Installation.SITE_NAMES.getFirst())
                 >= creationCount);
