@@ -3,6 +3,7 @@ package dev.legate.federation.failover;
 import static dev.legate.core.RefusedException.requireAccepted;
 
 import com.google.common.collect.Collections2;
+import com.google.common.collect.Lists;
 import dev.legate.cluster.SiteCluster;
 import dev.legate.cluster.SiteLog;
 import dev.legate.cluster.rpc.RpcMethod;
@@ -11,6 +12,7 @@ import dev.legate.core.proto.Command;
 import dev.legate.core.proto.CommandResult;
 import dev.legate.core.proto.LogState;
 import dev.legate.core.proto.Refusal.Code;
+import dev.legate.core.proto.SiteState;
 import dev.legate.core.proto.Term;
 import dev.legate.core.site.SavedCopies;
 import dev.legate.federation.FederationConfig;
@@ -58,6 +60,15 @@ public final class Copies {
         .setTerm(view.getTerm())
         .setEffectiveTerm(view.getEffectiveTerm())
         .setFencedVector(log.getFencedVector())
+        .addAllMembers(
+            Lists.transform(
+                view.state().getSitesList(),
+                member ->
+                    SiteState.newBuilder()
+                        .setName(member.getName())
+                        .setIncarnation(member.getIncarnation())
+                        .setRetired(member.getRetired())
+                        .build()))
         .setSettlementDue(SavedCopies.isSettlementDue(view, incarnation))
         .build();
   }

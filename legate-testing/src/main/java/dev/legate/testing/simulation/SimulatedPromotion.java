@@ -18,7 +18,9 @@ import dev.legate.core.site.Incarnations;
 import dev.legate.core.site.Promotions;
 import dev.legate.core.stream.LogView;
 import dev.legate.core.stream.VersionVectors;
+import dev.legate.federation.failover.Copies;
 import dev.legate.federation.failover.PromotionService;
+import dev.legate.federation.failover.PromotionSteps;
 import dev.legate.federation.proto.Promotion;
 import dev.legate.federation.proto.SiteIdentity;
 import dev.legate.federation.proto.SiteReport;
@@ -117,11 +119,9 @@ record SimulatedPromotion(
     SiteIdentity.Builder identity = site.identity().toBuilder();
     Promotion.Builder promotion = identity.getPromotionBuilder().clearSurvivors().clearSources();
     for (SimulatedSite other : participants) {
-      SiteReport report = other.getReport(site);
-      boolean continues =
-          report.getState() == SiteReport.State.SERVING
-              || (report.getState() == SiteReport.State.PROMOTING && report.getAdmitted());
-      if (continues && !other.name().equals(site.catalog().state().getPrimary())) {
+
+      if (PromotionSteps.isSurvivor(other.getReport(site))
+          && !other.name().equals(site.catalog().state().getPrimary())) {
         promotion.addSurvivors(other.name());
       } else if (suppliesRecords(other)) {
         promotion.addSources(other.name());
@@ -155,7 +155,13 @@ record SimulatedPromotion(
       if (suppliesRecords(other)) {
         LogState log = other.view(projectId).log().state();
         ownFence.putPositions(other.name(), log.getApplied());
-        target = VersionVectors.merge(target, log.getFencedVector());
+        target =
+            VersionVectors.merge(
+                target,
+                PromotionSteps.selectTarget(
+                    Copies.describeCopy(site.view(projectId), site.getWritingIncarnation()),
+                    Copies.describeCopy(other.view(projectId), other.getWritingIncarnation()),
+                    other.getReport(site)));
       }
     }
     if ((projectId == CATALOG_ID || !site.view().getEffectiveTerm().equals(getTerm()))
