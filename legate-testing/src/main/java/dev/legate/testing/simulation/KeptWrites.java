@@ -1,6 +1,5 @@
 package dev.legate.testing.simulation;
 
-import dev.legate.core.site.SavedCopies;
 import static dev.legate.core.ProjectView.CATALOG_ID;
 
 import dev.legate.core.ProjectView;
@@ -15,6 +14,7 @@ import dev.legate.core.ref.RefNames;
 import dev.legate.core.ref.RefView;
 import dev.legate.core.review.ReviewView;
 import dev.legate.core.review.Reviews;
+import dev.legate.core.site.SavedCopies;
 import dev.legate.core.status.MissedStatuses;
 import dev.legate.core.stream.VersionVectors;
 import java.util.Optional;

@@ -126,16 +126,20 @@ class PartitionedPrimaryTest {
         lostApi.put(shared.apiPath("/collaborators/" + user.login()), Map.of("permission", "push"));
       }
       Map<String, ?> hook =
-          Map.of("config", Map.of("url", frankfurt.url().toString()), "events", List.of("issue_comment"));
+          Map.of(
+              "config",
+              Map.of("url", frankfurt.url().toString()),
+              "events",
+              List.of("issue_comment"));
       String hookPath =
           shared.apiPath("/hooks/") + lostApi.post(shared.apiPath("/hooks"), hook).path("id");
       cluster.awaitConvergence();
       cluster.cutLinkAndAwaitDetection();
       cluster.promoteSite(bangalore, frankfurt);
 
-      lostApi.delete(USERS_PATH + "/revoked/authorizations");
-      lostApi.put("/api/legate/v1/local-suspensions/suspended", null);
-      lostApi.delete(shared.apiPath("/collaborators/removed"));
+      lostApi.delete(USERS_PATH + "/" + revoked.login() + "/authorizations");
+      lostApi.put("/api/legate/v1/local-suspensions/" + suspended.login(), null);
+      lostApi.delete(shared.apiPath("/collaborators/" + removed.login()));
       lostApi.patch(hookPath, Map.of("active", false));
       lostApi.put(shared.apiPath("/branches/release/protection"), Map.of());
       lostApi.post(USERS_PATH, Map.of("login", "newcomer"));
@@ -149,7 +153,7 @@ class PartitionedPrimaryTest {
       work.push(frankfurt);
       TrackedBranch intrusion = new TrackedBranch(intruder, shared, "frankfurt/intrusion");
       intrusion.push(frankfurt);
-      bangalore.api(admin).delete(shared.apiPath("/collaborators/intruder"));
+      bangalore.api(admin).delete(shared.apiPath("/collaborators/" + intruder.login()));
       bangalore.api(admin).post("/api/v3/user/repos", Map.of("name", "new"));
 
       cluster.healLink();
@@ -168,9 +172,10 @@ class PartitionedPrimaryTest {
         assertThat(api.send("GET", "/api/v3/users/newcomer", null).status()).isEqualTo(404);
         assertThat(api.send("GET", shared.apiPath("/branches/release/protection"), null).status())
             .isEqualTo(200);
-        assertThat(api.get(shared.apiPath("/git/matching-refs/")).findValuesAsText("ref"))
-            .contains("refs/rescue/frankfurt/heads/frankfurt/intrusion")
-            .doesNotContain(intrusion.ref());
+        assertThat(api.get(shared.apiPath("/git/matching-refs/rescue")).findValuesAsText("ref"))
+            .containsExactly("refs/rescue/frankfurt/heads/frankfurt/intrusion");
+        assertThat(api.get(shared.apiPath("/branches")).findValuesAsText("name"))
+            .containsExactly("main");
         String recreatedPath = "/api/v3/repos/admin/new-rescued-1";
         assertThat(api.get(recreatedPath).path("id").asLong()).isEqualTo(createdId);
         assertThat(api.get(recreatedPath + "/branches").findValuesAsText("name"))
