@@ -7,12 +7,14 @@ import dev.legate.testing.cluster.TestCluster;
 import dev.legate.testing.cluster.TestProject;
 import dev.legate.testing.cluster.TestSite;
 import dev.legate.testing.cluster.TestUser;
+import static org.awaitility.Awaitility.await;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class RestoreWithLaggingPeerTest {
   @Test
+  @ExpectedFailure(journal = "bugs/third-site-delays-restore.md", message = "the end of the promotion")
   void primaryRecoversFromSnapshotThatLacksARecordOfAThirdSite(@TempDir Path backup) {
     try (TestCluster cluster =
         TestCluster.builder()
@@ -51,7 +53,15 @@ class RestoreWithLaggingPeerTest {
       cluster.restoreSite(primary, backup);
       cluster.startNode(writer.node(0));
       cluster.startNode(primary.node(0));
-      cluster.promoteSite(primary);
+      RestClient api = primary.node(0).api(admin);
+      cluster.awaitState(primary, "detached");
+      waitUntil(
+          "the start of the promotion",
+          () -> api.send("POST", "/api/legate/v1/sites/frankfurt/promote", Map.of()).isSuccessful());
+
+      await("the end of the promotion")
+          .atMost(Duration.ofSeconds(10))
+          .until(() -> api.get(Conditions.STATUS_PATH).path("state").asText().equals("serving"));
       branch.verifyHistory(primary);
     }
   }
