@@ -5,6 +5,7 @@ What is open today, worst first in each section. All were found by models. "Read
 
 ## With a test that is expected to fail
 
+- [A restored primary's promotion waits for a lagging survivor's snapshot](bugs/third-site-delays-restore.md).
 - [An equal push that is run again can fail once](bugs/reruns-never-succeed.md).
 - [A refused forwarded push waits for an unrelated pack](bugs/forward-result-times-out.md).
 - [An isolated node passes `/readyz` for 1.5 s](bugs/faulty-node-stays-ready.md).
@@ -20,6 +21,7 @@ What is open today, worst first in each section. All were found by models. "Read
   that reaches neither the witness nor any other node still acknowledges writes.
 - Replicas trim what only the primary has acknowledged. If a candidate and a survivor each lack records that the other has trimmed, the promotion waits
   until the survivor is named as lost. The simulator found it.
+- The return of a copy that a rejoin had set aside is tested in the state machine and the simulator, but not on processes.
 - `-o urgent` at the primary does not wait for a replica. A rejoin does not take recently active projects first.
 - A promoted primary has 500,000 review numbers in each inherited project. Each rejoin uses one of a project's 45 overflow blocks. Only the first nine
   sites can be promoted, and 310 is the last incarnation.

@@ -10,3 +10,5 @@
 - **Workaround:** stop the writes to that project at the third site until the primary has recovered.
 - **Test:** `RestoreWithLaggingPeerTest` is expected to fail. It keeps the sender behind with one large push on a slow link, which unlike
   continuous writes does not depend on timing.
+- **Since format 6:** the primary's promotion waits in the same way, but only in that project. Trimming a replica's log
+  only below what all sites have would remove the need for the snapshot.

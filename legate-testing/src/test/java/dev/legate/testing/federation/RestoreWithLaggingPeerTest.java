@@ -1,20 +1,26 @@
 package dev.legate.testing.federation;
 
 import static dev.legate.testing.federation.Conditions.waitUntil;
+import static org.awaitility.Awaitility.await;
 
+import dev.legate.cli.client.RestClient;
 import dev.legate.testing.benchmark.federation.TrackedBranch;
 import dev.legate.testing.cluster.TestCluster;
 import dev.legate.testing.cluster.TestProject;
 import dev.legate.testing.cluster.TestSite;
 import dev.legate.testing.cluster.TestUser;
-import static org.awaitility.Awaitility.await;
+import dev.legate.testsupport.ExpectedFailure;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class RestoreWithLaggingPeerTest {
   @Test
-  @ExpectedFailure(journal = "bugs/third-site-delays-restore.md", message = "the end of the promotion")
+  @ExpectedFailure(
+      journal = "bugs/third-site-delays-restore.md",
+      message = "the end of the promotion")
   void primaryRecoversFromSnapshotThatLacksARecordOfAThirdSite(@TempDir Path backup) {
     try (TestCluster cluster =
         TestCluster.builder()
@@ -57,7 +63,8 @@ class RestoreWithLaggingPeerTest {
       cluster.awaitState(primary, "detached");
       waitUntil(
           "the start of the promotion",
-          () -> api.send("POST", "/api/legate/v1/sites/frankfurt/promote", Map.of()).isSuccessful());
+          () ->
+              api.send("POST", "/api/legate/v1/sites/frankfurt/promote", Map.of()).isSuccessful());
 
       await("the end of the promotion")
           .atMost(Duration.ofSeconds(10))
