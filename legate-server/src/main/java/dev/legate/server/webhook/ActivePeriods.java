@@ -5,6 +5,7 @@ import dev.legate.core.proto.ProjectRecord;
 import dev.legate.core.proto.StreamHead;
 import dev.legate.core.proto.VersionVector;
 import dev.legate.core.stream.EarlyRecords;
+import dev.legate.core.stream.Streams;
 import dev.legate.core.stream.VersionVectors;
 import dev.legate.server.webhook.proto.ActivePeriod;
 import dev.legate.server.webhook.proto.ActivePeriodList;
@@ -73,7 +74,9 @@ final class ActivePeriods {
               .orElseThrow();
       vector =
           VersionVectors.advance(
-              vector, stream, StreamHead.newBuilder().setSequence(sequence).build());
+              vector,
+              Streams.getSite(stream),
+              StreamHead.newBuilder().setSequence(sequence).build());
     }
     return vector;
   }
