@@ -54,7 +54,7 @@ The replay has each name once, so it has no collision. The tests and the simulat
 |---|---|---|
 | Redirect, 440 lines | Nothing | Deleted. Stored redirects are read as aliases without a claim, because their users may track the stored name. |
 | Delegations | A claim for at most 43 of 2,500 real names: the first three of each ticket key or personal prefix in a project, counted offline | None is created. The primary revokes the stored ones. |
-| Prefix learning | A claim for 62% of the real names at the replica and 72% at the primary, in the cut above | Kept |
+| Prefix learning | In the cut above, 68% of the real names needed no claim. Without learning it would be the primary's 53%. Where all authors work at the replica, an earlier run had 99.9% against none. | Kept |
 
 Learning also decides whether colleagues and CI see a branch under its real name during a cut, and whether CI builds it once or twice.
 
@@ -94,5 +94,5 @@ An independent tester, a model, found three more on a cluster:
 | Guess | What happened |
 |---|---|
 | A review can show every user its branches' names | For the creator of a colliding branch, the other review's `head.ref` named her own branch, which `gh pr merge --delete-branch` deleted. Such a head now shows as `refs/pull/N/head`, and an unchanged base is not resolved. |
-| An alias can end with its branch if the name is free | A colleague deleted or renamed the branch during the cut, and its creator's next `pull` merged the colliding one. Only the creator's deletion ends the alias now. |
+| An alias can end with its branch if the name is free | The branch was deleted or renamed during the cut, and its creator's next `pull` merged the colliding one. The alias now ends only at a site that owns the name. Otherwise it also hides a much later branch of that name, until it is dismissed. |
 | An alias can hide any branch | It hid a protected default branch, so its user's clones had an unreviewed `HEAD`. A protected branch now wins, although her `pull` then merges it. |

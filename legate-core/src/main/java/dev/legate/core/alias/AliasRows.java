@@ -49,13 +49,15 @@ public final class AliasRows {
       change.setProvisionalName(alias.getName());
     }
     if (change.getNewId().isEmpty()) {
-      // The creator's clones still track the name, and must not pull another branch. After a
-      // colleague's deletion, that includes one that has yet to arrive.
-      boolean taken = context.view().refs().findOverlappingRef(alias.getName()).isPresent();
-      boolean ends =
-          change.getRenamedTo().equals(alias.getName())
-              || (!taken && context.actor().getUserId() == alias.getUserId());
-      setState(context, alias, ends ? State.REMOVED : State.DELETED);
+      // The creator's clones still track the name, and must not pull another branch. Unless this
+      // site owns the name, such a branch may have yet to arrive.
+      boolean isFree =
+          context.view().refs().findOverlappingRef(alias.getName()).isEmpty()
+              && context.view().leases().getOwner(alias.getName()).equals(context.site());
+      setState(
+          context,
+          alias,
+          isFree || change.getRenamedTo().equals(alias.getName()) ? State.REMOVED : State.DELETED);
     }
   }
 

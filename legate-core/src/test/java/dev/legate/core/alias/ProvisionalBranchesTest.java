@@ -178,7 +178,7 @@ class ProvisionalBranchesTest extends AliasFixture {
   }
 
   @Test
-  void deletionBeforeTheClaimLeavesNoAliasAndMovesNoLease() {
+  void deletionBeforeTheClaimMovesNoLeaseAndExposesNoOtherBranch() {
     push(bangalore, ASHA, "x", 2);
     push(bangalore, ASHA, "x", 0);
     push(frankfurt, BEN, "x", 3);
@@ -186,8 +186,20 @@ class ProvisionalBranchesTest extends AliasFixture {
     finishClaims();
 
     assertThat(listBranches(bangalore)).isEqualTo(Map.of("x", 3));
-    assertThat(new AliasView(bangalore.view(), ASHA.getUserId()).listAliases()).isEmpty();
+    assertThat(getVisibleId(bangalore, ASHA, "x")).isEmpty();
     assertThat(bangalore.getOwner("x")).isEqualTo("frankfurt");
+  }
+
+  @Test
+  void userCanCreateADeletedProvisionalBranchAgain() {
+    push(bangalore, ASHA, "x", 2);
+    push(bangalore, ASHA, "x", 0);
+    push(bangalore, ASHA, "x", 3);
+
+    finishClaims();
+
+    assertThat(listBranches(frankfurt)).isEqualTo(Map.of("x", 3));
+    assertThat(new AliasView(bangalore.view(), ASHA.getUserId()).listAliases()).isEmpty();
   }
 
   @Test
