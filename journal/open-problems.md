@@ -48,6 +48,7 @@ What is open today, worst first in each section. All were found by models. "Read
 
 ## Reviews
 
+- A dismissal by an administrator whom the primary had already removed counts, and can let merge when ready merge. The audit log flags it.
 - A merge to an unprotected branch can miss a veto that was acknowledged in a cut.
 - The current revision of an open review [follows its target](review-facts.md) instead of showing the stored base. A push to a review that is 2,000
   commits behind takes 46 to 54 ms instead of 33.

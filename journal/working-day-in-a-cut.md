@@ -33,6 +33,10 @@ A provisional credential stores its issuer's authorization, and `CredentialView`
 ends a whole chain as soon as its record arrives, without waiting for the adoption. My first draft took the record's actor, which omits the
 authorization; every issuer would have counted as valid.
 
+An independent tester then showed that the present state is not enough. A token from a suspension that had ended again was adopted, and so was a key that
+the primary had added and deleted in the same cut. A credential now also stores the catalog's version, and any such revocation after it ends the
+credential. The tester also got two locks on one file by spelling its path with `./`; such paths are refused.
+
 Each authentication now costs one more point lookup, for a withdrawal. I did not time it.
 
 ## Limits

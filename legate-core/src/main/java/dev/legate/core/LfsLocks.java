@@ -13,6 +13,7 @@ import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.review.Reviews;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /**
  * A project's Git LFS locks. Only the site that leases a path grants its lock, so no path has two.
@@ -46,6 +47,11 @@ public final class LfsLocks {
       throw new RefusedException(
           Code.INVALID,
           "path must have 1 to %d characters other than NUL".formatted(MAX_PATH_LENGTH));
+    }
+    // Another spelling of a path could have another owner.
+    if (Stream.of("//", "/./", "/../").anyMatch(("/" + path + "/")::contains)) {
+      throw new RefusedException(
+          Code.INVALID, "path must be relative, without an empty, . or .. segment: " + path);
     }
     requireOwner(context, path);
     Optional<LfsLock> existing = new LfsLocks(context.view()).findByPath(path);

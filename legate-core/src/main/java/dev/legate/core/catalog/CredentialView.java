@@ -83,7 +83,12 @@ final class CredentialView {
   boolean isInForce(ProvisionalCredential credential) {
     var id = ProvisionalView.getId(credential);
     return !provisional.isWithdrawn(id.getUserId(), id.getId())
-        && !isIdentityRevoked(credential.getIssuer());
+        && !isIdentityRevoked(credential.getIssuer())
+        && !hasLaterRevocation(credential, id.getUserId(), "user_suspended")
+        && !hasLaterRevocation(credential, credential.getIssuer().getUserId(), "user_suspended")
+        // A revocation does not name its key, which may be this one.
+        && !(credential.hasSshKey()
+            && hasLaterRevocation(credential, id.getUserId(), "key_removed"));
   }
 
   private boolean isInForce(AccessToken token) {
@@ -92,6 +97,14 @@ final class CredentialView {
 
   private boolean isInForce(SshKey key) {
     return !provisional.isWithdrawn(key.getUserId(), key.getId());
+  }
+
+  private boolean hasLaterRevocation(ProvisionalCredential credential, long userId, String reason) {
+    Key prefix = Key.of(userId);
+    return tables
+        .streamRange(
+            CatalogTables.REVOCATIONS, prefix.add(credential.getCatalogVersion() + 1), prefix)
+        .anyMatch(revocation -> revocation.getReason().equals(reason));
   }
 
   private Stream<AccessToken> selectTokens(Stream<ProvisionalCredential> credentials) {

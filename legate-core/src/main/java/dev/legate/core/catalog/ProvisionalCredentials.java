@@ -60,9 +60,10 @@ public final class ProvisionalCredentials {
   }
 
   void issueCredential(ProvisionalCredential.Builder credential) {
-    emitChange(
-        ProvisionalChange.newBuilder()
-            .setIssued(credential.setIssuer(transaction.context().command().getActor())));
+    credential
+        .setIssuer(transaction.context().command().getActor())
+        .setCatalogVersion(transaction.catalog().getVersion());
+    emitChange(ProvisionalChange.newBuilder().setIssued(credential));
   }
 
   /** Refuses an adopted credential, whose deletion must end its use at every site. */

@@ -100,6 +100,29 @@ class ProvisionalCredentialsTest {
   }
 
   @Test
+  void tokenFromASuspensionThatHasEndedIsNotAdopted() {
+    UpdateAccount.Builder update = UpdateAccount.newBuilder().setId(userId);
+    execute(frankfurt, 0, it -> it.setUpdateAccount(update.setSuspended(true)));
+    createToken(bangalore, issuerId, "new");
+    execute(frankfurt, 0, it -> it.setUpdateAccount(update.setSuspended(false)));
+
+    converge();
+
+    assertThat(frankfurt.catalog().findToken("new")).isEmpty();
+  }
+
+  @Test
+  void keyThatThePrimaryHasDeletedMeanwhileIsNotAdopted() {
+    addKey(bangalore, issuerId, "key");
+    long id = addKey(frankfurt, issuerId, "key");
+    execute(frankfurt, 0, it -> it.setDeleteSshKey(ProvisionalView.createId(userId, id)));
+
+    converge();
+
+    assertThat(frankfurt.catalog().findSshKey("key")).isEmpty();
+  }
+
+  @Test
   void withdrawalOutlastsAConcurrentAdoption() {
     long id = createToken(bangalore, issuerId, "new");
     bangalore.deliverTo(frankfurt);

@@ -107,6 +107,13 @@ class WorkingDayInCutTest {
     git.run("lfs", "unlock", "--force", "level art/forwarded.psd");
     assertThat(git.tryRun("lfs", "lock", "sounds/step.wav").isSuccessful()).isFalse();
     assertThat(primaryGit.tryRun("lfs", "lock", "level art/map.psd").isSuccessful()).isFalse();
+    String locksPath = "/" + project.fullName() + ".git/info/lfs/locks";
+    assertThat(
+            frankfurt
+                .api(user)
+                .send("POST", locksPath, Map.of("path", "./level art/map.psd"))
+                .body())
+        .contains("must be relative");
 
     healLink();
     assertThat(primaryGit.run("lfs", "locks").stdout().lines())
