@@ -14,6 +14,7 @@ import dev.legate.core.ref.RefNames;
 import dev.legate.core.ref.RefView;
 import dev.legate.core.review.ReviewView;
 import dev.legate.core.review.Reviews;
+import dev.legate.core.site.SavedCopies;
 import dev.legate.core.status.MissedStatuses;
 import dev.legate.core.stream.VersionVectors;
 import java.util.Optional;
@@ -34,7 +35,9 @@ final class KeptWrites {
   static boolean holdsRecord(SimulatedSite site, ProjectRecord record) {
     // A catalog that is catching up also lacks the tokens whose creation it has yet to apply.
     long creationCount = site.catalog().state().getSitesCount() + 1L + Installation.TOKEN_COUNT;
-    return findLostChange(site, record).isEmpty()
+    // Until its admission, a rejoining site can return to the copy that it has set aside.
+    return !SavedCopies.exists(site.view(record.getProjectId()))
+        && findLostChange(site, record).isEmpty()
         && (record.getProjectId() != CATALOG_ID
             || site.catalog().log().getAppliedSequence(Installation.SITE_NAMES.getFirst())
                 >= creationCount);
