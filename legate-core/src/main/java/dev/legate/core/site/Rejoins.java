@@ -127,7 +127,7 @@ public final class Rejoins {
       if (row.getSite().equals(context.site())
           && row.getHomeSite().isEmpty()
           && !row.getTemporary()
-          && view.refs().find(name).isPresent()
+          && (view.refs().find(name).isPresent() || !view.refs().listHistory(name, 1, 1).isEmpty())
           && view.leases().findPin(name).filter(pin -> pin.getSite().equals(site)).isPresent()
           && Protection.findPatternBlockingGrant(view, name).isEmpty()) {
         LeaseRows.setRow(context, name, site);

@@ -1,5 +1,6 @@
 package dev.legate.server.webhook;
 
+import com.google.common.collect.Streams;
 import dev.legate.core.ProjectView;
 import dev.legate.core.proto.ProjectRecord;
 import dev.legate.core.proto.StreamHead;
@@ -73,7 +74,7 @@ final class ActivePeriods {
               .orElseThrow();
       vector =
           VersionVectors.advance(
-              vector, stream, StreamHead.newBuilder().setSequence(sequence).build());
+              vector, Streams.getSite(stream), StreamHead.newBuilder().setSequence(sequence).build());
     }
     return vector;
   }

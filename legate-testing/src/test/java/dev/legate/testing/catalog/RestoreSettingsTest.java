@@ -105,7 +105,7 @@ class RestoreSettingsTest {
 
       cluster.restoreSite(site, backup);
       receiver.clearDeliveries();
-      cluster.startSite(site);
+      cluster.recoverSite(site);
 
       var _ = receiver.awaitBodyContaining(lastId);
       assertThat(receiver.listPushedIds(REF)).containsExactly(arrivedActiveId, lastId);
