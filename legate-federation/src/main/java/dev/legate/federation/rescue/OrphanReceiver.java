@@ -21,6 +21,7 @@ import dev.legate.core.proto.Project;
 import dev.legate.core.proto.Purge;
 import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.proto.StoredFile;
+import dev.legate.core.proto.VersionVector;
 import dev.legate.core.rescue.Fork;
 import dev.legate.core.rescue.ProjectRescue;
 import dev.legate.core.rescue.Rescue;
@@ -84,8 +85,15 @@ public final class OrphanReceiver {
         projectId != CATALOG_ID
             && copyId == 0
             && new CatalogView(catalog).findProject(projectId).map(Project::getPurged).orElse(true);
+    // A rolled-back primary can have delivered records under an ID that names an account here.
+    // No project shows those, so the copy needs all of them.
+    boolean namesNoProject =
+        copyId != 0 && new CatalogView(catalog).findProject(projectId).isEmpty();
     return PrimaryHistory.newBuilder()
-        .setApplied(cluster.read(projectId, Fork::getReceived))
+        .setApplied(
+            namesNoProject
+                ? VersionVector.getDefaultInstance()
+                : cluster.read(projectId, Fork::getReceived))
         .setCopyId(copyId)
         .addAllRenumberedIds(
             projectId == CATALOG_ID ? ProjectRescue.listRenumberedIds(catalog, sender) : List.of())
