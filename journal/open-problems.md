@@ -14,6 +14,10 @@ What is open today, worst first in each section. All were found by models. "Read
 
 ## Losing a site
 
+- **If a partitioned former primary and the promoted site both created one branch name, the orphan's author gets a rescue ref but no alias.** After the
+  rejoin their `git pull` merges the other user's branch, and their push updates it and its review. The notice comes only with that push. No test.
+- A project that only the former primary had is recreated with its `main` only as a rescue ref. Replayed pushes reach webhooks twice.
+- A branch whose commit every site has lost stays advertised. A rejoining site with a partial catalog can be promoted. Replayed `SITE/…` branches stay leased to the primary.
 - No command moves the primary role between two running sites. After `promote --lost` with a running primary, that site must rejoin.
 - After a restore of every site, credentials are not expired. The runbook tells the operator to repeat the revocations.
 - A repeated request cancels no attempt at a sealed site, so it can be refused although the rescue later replays the first attempt (read).
@@ -27,7 +31,7 @@ What is open today, worst first in each section. All were found by models. "Read
   sites can be promoted, and 310 is the last incarnation.
 - During a rejoin's relay, users do not see their own orphaned writes, and a draft that they start stays at the primary.
 - A vote that gives only a revision's number means the new history's revision after a rescue.
-- A restored primary flags the replicas' writes that it receives again, if their users have lost access since. A hook of format 5 also gets, after a
+- A restored primary flags writes that it receives again, its own included, if their users have lost access since; also a push that preceded the revocation (seen in 2 of 2 runs, a regression). A hook of format 5 also gets, after a
   restore, the events between the backup and its activation.
 - A local cluster's `cluster.json` keeps the founding roles after a promotion.
 - Not measured: a promotion with 140,000 projects, a rejoin with real transfers, and pushes under load during either.
@@ -97,9 +101,21 @@ What is open today, worst first in each section. All were found by models. "Read
 ## Checks
 
 - No run of the history checker longer than 25 minutes has passed, and none longer than the test suite's has run on format 6.
-- The simulator's pinned regression seeds run other histories than those that found their bugs. None has been shown to find its bug again.
+- The simulator's two remaining regression seeds run other histories than those that found their bugs, and have not been shown to find them again. Eight
+  seeds of the old recovery went without directed successors.
+- An independent reader (a model) found these checks weaker than in format 5:
+  - The simulator skips its check of lease placement after any restore, which is in half of the plain seeds. A seal moves leases, and no oracle knows where to.
+  - `FailoverHistoryTest` pauses its clients and converges before each kill, so the history checker never meets an orphan or a running former primary.
+    It checks neither final reads nor leases during a failover.
+  - `CatalogRollbackTest` lost four cases: a lost reopening, a review in a project with a reused ID, that copy's privacy, and payloads that name a missing user.
+  - `RestoreAfterRetirementTest` names the retired site as lost. A promotion of a restored primary that knows of no retirement is untested.
+  - `RollbackTest` no longer asserts the user's notice, or the refusal of a push after the detection. `MissingContentTest` waits for LFS objects that it
+    used to require at readiness. `CommandCostTest` exempts two new commands.
+- The simulator found 7 of 10 planted failover bugs in 40 seeds, and [mirrors the drivers](rescue.md) instead of running them. Its pinned failover seeds
+  probably no longer reach their bugs.
 - The stored data sets hold no votes, redirects or backups. Upgrades with queued votes ran once, by a script that is not in the suite.
 - Many tests of format 6 were written with their fixes, and never seen to fail.
+- `ExclusionTest`'s set-up [timed out once](test-time.md) at a load average of 130. Undiagnosed.
 - The [Raft core](raft-core.md) is our own. Its exhaustive search's largest case did not finish.
 - [A node exited once during the fault test](bugs/node-exited-during-fault-test.md); [a hangup from the shell](test-time.md#a-failure-that-the-harness-caused) may explain it.
 - Each kind of change that brings objects must be listed in `Records.listTipIds`, and no test enforces that.

@@ -37,6 +37,9 @@ long runs with `setsid`. This may also explain [a node that exited after a freez
 finished starting, and never waited for that; a leader with two starting followers may choose either. It now waits. The run left no log, so that
 cause is inferred. The linters now run under `nice`.
 
+`ExclusionTest`'s set-up timed out once at a load average of 130: after one node's restart and another's stop, the exclusion never committed. That is
+undiagnosed, and the test is unchanged. The cluster module's tests now start after the server module's, when the peak has passed.
+
 ## Two tests that were changed after they failed
 
 A model that wrote neither change read both; it ran no mutation.

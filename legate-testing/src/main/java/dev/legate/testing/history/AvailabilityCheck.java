@@ -33,7 +33,8 @@ final class AvailabilityCheck extends Check {
 
   private void checkFailure(Operation<?> write) {
     // A rejoining site has no copy to write to.
-    if (NEEDS_LINK.matcher(write.error()).find() && !write.error().contains("is rejoining")) {
+    if (NEEDS_LINK.matcher(write.error()).find()
+        && !(history.hasRejoin() && write.error().contains("is rejoining"))) {
       report(Promise.AUTONOMY, "A local write failed for lack of the link", write);
     } else if (write.outcome() != Outcome.REFUSED || NEEDS_NODE.matcher(write.error()).find()) {
       history.faults().stream()

@@ -48,4 +48,11 @@ record History(
         .findFirst()
         .orElseGet(() -> new ProjectState("", project, 0, Map.of(), Map.of(), List.of()));
   }
+
+  /** Returns whether any site took a new incarnation during the run. */
+  boolean hasRejoin() {
+    return faults().stream()
+        .map(Fault::kind)
+        .anyMatch(kind -> kind == Fault.Kind.RESTORE_SITE || kind == Fault.Kind.FAIL_OVER);
+  }
 }

@@ -43,7 +43,8 @@ final class WebhookCheck extends Check {
     // A restored site can repeat the updates of a provisional branch under its claimed name.
     checkUnique(
         deliveries.stream()
-            .filter(delivery -> !NewBranchClient.isOwnRef(delivery.change().ref()))
+            .filter(delivery ->
+                !history.hasRejoin() || !NewBranchClient.isOwnRef(delivery.change().ref()))
             .toList(),
         Delivery::change,
         "An event had two delivery IDs");

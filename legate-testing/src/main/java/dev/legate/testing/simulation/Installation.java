@@ -267,7 +267,7 @@ final class Installation {
     for (LoggedRecord logged : outcome.records()) {
       boolean received = command.hasApplyRecord() && logged.equals(outcome.records().getFirst());
       if (!received) {
-        ledger.addRecord(logged.record(), failedOver);
+        ledger.addRecord(logged.record());
         leaseLedger.addRecord(site.view(), command, logged.record());
       }
       if (command.hasRescueOrphans()) {

@@ -33,26 +33,18 @@ final class Ledger {
     return copy;
   }
 
-  /**
-   * Notes a record at its origin. After a failover, its request can have another in another
-   * history.
-   */
-  void addRecord(ProjectRecord record, boolean failedOver) {
+  /** Notes a record at its origin. */
+  void addRecord(ProjectRecord record) {
     String requestId = record.getRequestId();
     if (!requestId.isEmpty()) {
       ProjectRecord earlier = recordsByRequestId.put(requestId, record);
       Violation.check(
-          earlier == null || failedOver,
-          "P1: a request took effect twice: %s and %s",
-          earlier,
-          record);
+          earlier == null, "P1: a request took effect twice: %s and %s", earlier, record);
       if (earlier != null) {
         repeatedRecords.add(earlier);
       }
       Violation.check(
-          !refusedRequestIds.contains(requestId) || failedOver,
-          "P6: refused request %s took effect",
-          requestId);
+          !refusedRequestIds.contains(requestId), "P6: refused request %s took effect", requestId);
     }
     for (Change change : record.getChangesList()) {
       if (change.getNumbers().hasConsumed()) {
@@ -71,9 +63,9 @@ final class Ledger {
   }
 
   /** Notes that a client was told that its request has no effect. */
-  void addRefusal(String requestId, boolean failedOver) {
+  void addRefusal(String requestId) {
     Violation.check(
-        !recordsByRequestId.containsKey(requestId) || failedOver,
+        !recordsByRequestId.containsKey(requestId),
         "P6: refused request %s had taken effect",
         requestId);
     refusedRequestIds.add(requestId);

@@ -106,7 +106,7 @@ final class SimulatedRequest {
     finished = true;
     answer = result;
     if (result.hasRefusal()) {
-      installation.ledger().addRefusal(command.getRequestId(), installation.hasFailedOver());
+      installation.ledger().addRefusal(command.getRequestId());
     }
   }
 }
