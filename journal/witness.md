@@ -60,3 +60,6 @@ local to a site, so the tunnel names the credential, and the primary checks it a
 The admission is a race: a push can commit at the primary just after the admission, and the client's next read is then local. Before the last part
 of each response, the site asks whether it is admitted, and if so receives the primary's records. That costs one more round trip for each relayed
 request. Declining requests at the primary after the admission would not cover those already running.
+
+Searches were relayed too at first. The history checker then opened a review in an admitted project, and did not find it at the primary half a
+millisecond later. Neither site has a complete answer during a rejoin, so searches are refused.

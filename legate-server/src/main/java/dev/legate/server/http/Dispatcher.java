@@ -135,9 +135,9 @@ final class Dispatcher {
   }
 
   private void serve(Route route, RequestContext request, RequestOrigin origin) throws IOException {
+    primaryProxy.refuseSearchIfRejoining(route);
     if (route.rule().kind() == AccessRule.Kind.PROJECT
-        ? forwardUnlessServedHere(route, request, origin)
-        : primaryProxy.forwardSearchIfRejoining(request, route)) {
+        && forwardUnlessServedHere(route, request, origin)) {
       return;
     }
     if (route.rule().kind() == AccessRule.Kind.PROJECT

@@ -5,7 +5,6 @@ import dev.legate.cluster.rpc.RpcException;
 import dev.legate.cluster.rpc.RpcMethod;
 import dev.legate.cluster.rpc.RpcStream;
 import dev.legate.core.OutcomeUnknownException;
-import dev.legate.core.ProjectView;
 import dev.legate.core.RefusedException;
 import dev.legate.core.proto.Refusal.Code;
 import dev.legate.federation.Federation;
@@ -68,14 +67,18 @@ final class PrimaryProxy {
     return true;
   }
 
-  /** Has the primary serve a search of all projects and returns true, while this site rejoins. */
-  boolean forwardSearchIfRejoining(RequestContext request, Route route) throws IOException {
-    if (!SEARCH_PATHS.contains(route.path())
-        || federation.getRole().state() != SiteReport.State.REJOINING) {
-      return false;
+  /**
+   * Refuses a search of all projects while this site rejoins. Its own answer would lack the
+   * remaining projects, and the primary's the latest writes to the admitted ones.
+   */
+  void refuseSearchIfRejoining(Route route) {
+    if (SEARCH_PATHS.contains(route.path())
+        && federation.getRole().state() == SiteReport.State.REJOINING) {
+      throw new RefusedException(
+          Code.UNAVAILABLE,
+          "%s is rejoining, and cannot search all projects yet; open a project, or search at %s"
+              .formatted(federation.site(), federation.primary()));
     }
-    forward(request, route, ProjectView.CATALOG_ID);
-    return true;
   }
 
   private void forward(RequestContext request, Route route, long projectId) throws IOException {

@@ -69,16 +69,14 @@ final class LeaseCheck extends Check {
         && moves
             .streamUnrefusedMoves(project, row.scope())
             .noneMatch(move ->
-                move.action().site().equals(row.owner())
+                (move.action().site().equals(row.owner()) || precedesEndOfFailover(move))
                     && LeaseMoves.covers(move.action().scope(), row.scope()))) {
       report(Promise.P6, "A pinned lease moved without an accepted request", project, row);
     }
   }
 
   private void checkOwner(LeaseTable table, Operation<MoveLease> lastMove) {
-    // A lease of the primary follows that role to another site.
-    if (history.faults().stream()
-        .anyMatch(fault -> fault.kind() == Fault.Kind.FAIL_OVER && fault.overlaps(lastMove))) {
+    if (precedesEndOfFailover(lastMove)) {
       return;
     }
     MoveLease move = lastMove.action();
@@ -98,6 +96,13 @@ final class LeaseCheck extends Check {
         report(Promise.P6, "A refused lease change took effect", row, lastMove);
       }
     }
+  }
+
+  /** A lease that the primary holds, also a promoted one, follows that role to another site. */
+  private boolean precedesEndOfFailover(Operation<MoveLease> move) {
+    return history.faults().stream()
+        .anyMatch(
+            fault -> fault.kind() == Fault.Kind.FAIL_OVER && move.startNanos() < fault.endNanos());
   }
 
   private void checkRule(LeaseTable table, Operation<SetProtection> lastChange) {

@@ -106,7 +106,7 @@ class RejoinRelayTest {
 
   @Test
   @Order(2)
-  void apiPagesAndSearchWorkThroughThePrimary() {
+  void apiAndPagesWorkThroughThePrimary() {
     RestClient api = site.api(user);
     WebSession session = WebSession.signIn(site.url(), user.token());
     int number = api.get(project.apiPath("/pulls")).at("/0/number").asInt();
@@ -126,8 +126,8 @@ class RejoinRelayTest {
                 .statusCode())
         .isLessThan(400);
     assertThat(api.get(commentsPath).findValuesAsText("body")).contains("From a form");
-    waitUntil(
-        "the search", () -> api.get("/api/v3/search/issues?q=is:pr").path("items").size() == 2);
+    assertThat(api.send("GET", "/api/v3/search/issues?q=is:pr", null).body())
+        .contains("cannot search all projects");
     String query =
         "{repository(owner: \"%s\", name: \"%s\") {pullRequest(number: %d) {number}}}"
             .formatted(project.owner(), project.name(), number);
