@@ -27,6 +27,8 @@ What is open today, worst first in each section. All were found by models. "Read
   sites can be promoted, and 310 is the last incarnation.
 - During a rejoin's relay, users do not see their own orphaned writes, and a draft that they start stays at the primary.
 - A vote that gives only a revision's number means the new history's revision after a rescue.
+- A rescue has [limits](../docs/rescue.md#limits). It also reads a review's whole timeline for each update, and loses its notices if the primary is lost before it publishes them (read).
+- The simulator [missed 3 of 10 planted bugs](rescue.md#the-simulator) of a failover in 40 seeds. No cluster test rescues a review in a project with a reused ID, or checks that copy's privacy.
 - A restored primary flags the replicas' writes that it receives again, if their users have lost access since. A hook of format 5 also gets, after a
   restore, the events between the backup and its activation.
 - A local cluster's `cluster.json` keeps the founding roles after a promotion.

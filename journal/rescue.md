@@ -43,6 +43,33 @@ revocation was undone, the revision that a comment names. The primary writes one
   The whole row of the previous transfer is compared.
 - A project whose ID the primary had given to an account was recreated, but stayed empty: a rejoin visits only the primary's project IDs.
   The catalog's rescue now rescues such copies itself.
+- That rescue still lost the project's pushes, as `CatalogRollbackTest` showed: a replica had applied them under the account's ID, so they were no orphans.
+
+## The simulator
+
+`Simulation.runWithFailovers` and `ModelSearch.searchFailovers` run the real state machine and the pure decisions of the drivers. The loops of the
+drivers are mirrored in `SimulatedPromotion` and `SimulatedRejoin`, so only cluster tests cover the real ones. The simulator found that:
+
+- A site that only a competing history had admitted could never rejoin.
+- A restored project with a later fence than its catalog blocked a promotion for good.
+- Two candidates that took one incarnation broke an invariant, instead of getting a refusal.
+
+Each of these bugs was planted alone, and run with the seeds 0 to 39:
+
+| Planted bug | Failing seeds |
+|---|---|
+| A copy with orphans is adopted | 31 |
+| A ref update that cannot be replayed is dropped | 23 |
+| Protected refs are replayed | 12 |
+| Revocations are not replayed | 12 |
+| The candidate does not wait for the survivors' records | 8 |
+| Comments are dropped | 7 |
+| Every promotion takes the same span of review numbers | 7 |
+| `Senders.mayRelay` ignores the fence | 0 |
+| `Senders.isOrphan` ignores the seal | 0 |
+| An approval moves to another revision | 0 |
+
+Whether other guards mask the first two survivors was not examined. The simulator has no check for the third; `ReviewRescueTest` has the case.
 
 ## Missing content
 
