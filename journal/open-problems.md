@@ -31,6 +31,8 @@ What is open today, worst first in each section. All were found by models. "Read
   sites can be promoted, and 310 is the last incarnation.
 - During a rejoin's relay, users do not see their own orphaned writes, and a draft that they start stays at the primary.
 - A vote that gives only a revision's number means the new history's revision after a rescue.
+- A rescue has [limits](../docs/rescue.md#limits). It also reads a review's whole timeline for each update, and loses its notices if the primary is lost before it publishes them (read).
+- The simulator [missed 3 of 10 planted bugs](rescue.md#the-simulator) of a failover in 40 seeds. No cluster test rescues a review in a project with a reused ID, or checks that copy's privacy.
 - A restored primary flags writes that it receives again, its own included, if their users have lost access since; also a push that preceded the revocation (seen in 2 of 2 runs, a regression). A hook of format 5 also gets, after a
   restore, the events between the backup and its activation.
 - A local cluster's `cluster.json` keeps the founding roles after a promotion.
@@ -111,7 +113,7 @@ What is open today, worst first in each section. All were found by models. "Read
   - `RestoreAfterRetirementTest` names the retired site as lost. A promotion of a restored primary that knows of no retirement is untested.
   - `RollbackTest` no longer asserts the user's notice, or the refusal of a push after the detection. `MissingContentTest` waits for LFS objects that it
     used to require at readiness. `CommandCostTest` exempts two new commands.
-- The simulator found 7 of 10 planted failover bugs in 40 seeds, and [mirrors the drivers](rescue.md) instead of running them. Its pinned failover seeds
+- The simulator [mirrors the drivers](rescue.md) instead of running them. Its pinned failover seeds
   probably no longer reach their bugs.
 - The stored data sets hold no votes, redirects or backups. Upgrades with queued votes ran once, by a script that is not in the suite.
 - Many tests of format 6 were written with their fixes, and never seen to fail.
