@@ -5,6 +5,7 @@ What is open today, worst first in each section. All were found by models. "Read
 
 ## With a test that is expected to fail
 
+- [After a rollback that the witness missed, a project can serve another project's commits by their IDs](bugs/reused-id-keeps-objects.md). A regression.
 - [A restored primary's promotion waits for a lagging survivor's snapshot](bugs/third-site-delays-restore.md).
 - [An equal push that is run again can fail once](bugs/reruns-never-succeed.md).
 - [A refused forwarded push waits for an unrelated pack](bugs/forward-result-times-out.md).

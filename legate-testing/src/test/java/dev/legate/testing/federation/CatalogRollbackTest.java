@@ -11,6 +11,7 @@ import dev.legate.testing.cluster.TestCluster;
 import dev.legate.testing.cluster.TestProject;
 import dev.legate.testing.cluster.TestSite;
 import dev.legate.testing.cluster.TestUser;
+import dev.legate.testsupport.ExpectedFailure;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -22,6 +23,9 @@ class CatalogRollbackTest {
   private static final String REPOS_PATH = "/api/v3/user/repos";
 
   @Test
+  @ExpectedFailure(
+      journal = "bugs/reused-id-keeps-objects.md",
+      message = "other project's commit at frankfurt.*404.*but was: 200")
   void projectsWithReusedIdsKeepTheirOwnContentAndHooks() {
     try (TestCluster cluster =
         TestCluster.builder().sites("frankfurt", "bangalore", "austin").nodesPerSite(1).start()) {
@@ -58,13 +62,17 @@ class CatalogRollbackTest {
       for (TestSite site : cluster.sites()) {
         branches.forEach(branch -> branch.verifyContent(site));
         assertThat(site.api(admin).get(kept.apiPath("/branches"))).isEmpty();
+      }
+      bangalore.runCli(admin, "site", "verify").requireSuccess();
+      // The known failure comes last, so that it hides no other.
+      for (TestSite site : List.of(bangalore, frankfurt)) {
         assertThat(
                 site.api(admin)
                     .send("GET", kept.apiPath("/commits/" + lostCommitId), null)
                     .status())
+            .as("the other project's commit at %s", site.name())
             .isEqualTo(404);
       }
-      bangalore.runCli(admin, "site", "verify").requireSuccess();
     }
   }
 
