@@ -70,7 +70,7 @@ final class ClusterProvisioner {
     bootstrapNode(node);
   }
 
-  /** Gives each node of a cluster from before format 6 the witness that it now needs. */
+  /** Gives each node of a cluster from before format 6 a witness and all sites' addresses. */
   void addMissingWitnesses() {
     try {
       for (Node node : layout.listNodes()) {
@@ -78,6 +78,7 @@ final class ClusterProvisioner {
         ObjectNode config = (ObjectNode) YAML.readTree(configFile.toFile());
         if (!config.path("cluster").has("witnessDirectory")) {
           configureWitness(config, node);
+          addPeerAddresses(config.withObject("/federation/addresses"), node.site());
           LocalFiles.writeText(configFile, YAML.writeValueAsString(config));
         }
       }
@@ -137,7 +138,10 @@ final class ClusterProvisioner {
     String primary = layout.primarySite();
     List<String> founders = layout.spec().sites();
     federation.putPOJO("sites", founders.contains(site) ? founders : List.of(primary, site));
-    ObjectNode addresses = federation.putObject("addresses");
+    addPeerAddresses(federation.putObject("addresses"), site);
+  }
+
+  private void addPeerAddresses(ObjectNode addresses, String site) {
     for (Node peer : layout.listNodes()) {
       if (!peer.site().equals(site)) {
         addresses
