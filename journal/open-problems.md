@@ -36,7 +36,8 @@ What is open today, worst first in each section. All were found by models. "Read
 - The simulator [missed 3 of 10 planted bugs](rescue.md#the-simulator) of a failover in 40 seeds. No cluster test rescues a review in a project with a reused ID, or checks that copy's privacy.
 - A restored primary flags writes that it receives again, its own included, if their users have lost access since; also a push that preceded the revocation (seen in 2 of 2 runs, a regression). A hook of format 5 also gets, after a
   restore, the events between the backup and its activation.
-- A local cluster's `cluster.json` keeps the founding roles after a promotion.
+- Searches and the dashboard answer 503 during a whole rejoin. A restore ends the site's requests to merge when ready.
+- Not run: a restore of a backup that an earlier release took, a promotion after an upgrade, the relay with several nodes, and a salvage of damaged files.
 - Not measured: a promotion with 140,000 projects, a rejoin with real transfers, and pushes under load during either.
 
 ## New branches, tags and credentials
@@ -45,6 +46,8 @@ What is open today, worst first in each section. All were found by models. "Read
   ref; a rename to another site's name; any name at a site whose own prefix was recalled.
 - While a site lacks the project's default branch, it forwards new branches, so the first seconds of a silent cut can end as unknown. A first branch
   that was pushed in a cut does not become the default by its claim.
+- An alias never hides a protected branch, so its creator's `git pull` merges that branch. A deleted branch's alias hides a later branch of that name
+  until it is dismissed. The creator's second clone can recreate `SITE/NAME` after the claim.
 - A fetch that lists branches waits for claims in flight: one round trip, or up to 3 s at the start of a silent cut. With many new branches a second
   that is most fetches. Not measured.
 - A new branch was within 1.25 times a push to an owned one in two of three rounds (medians 1.38, 1.11 and 1.21), with the light client on four shared cores.
