@@ -25,6 +25,8 @@ One run each, on a machine that other builds shared. No test changed.
 | **One Maven for each module, with the goals `jar:jar surefire:test`** | Chosen. The first goal changes no file, and lets Maven resolve the packaged modules. |
 | Overlapping the tests of one class | Not built. They share a cluster whose link they cut. |
 
+Whole runs on 32 cores then took 11:51, 13:16 and 14:58, the last two with the tests of format 6. The last shared the machine for its first minutes.
+
 ## A failure that the harness caused
 
 In one run, `PromisesUnderFaultsTest` lost a node with exit status 129, in the second in which the shell that had started the suite in the

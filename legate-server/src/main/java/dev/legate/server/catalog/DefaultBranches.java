@@ -13,6 +13,7 @@ import dev.legate.core.proto.CatalogCommand;
 import dev.legate.core.proto.Command;
 import dev.legate.core.proto.CommandResult;
 import dev.legate.core.proto.Refusal.Code;
+import dev.legate.core.proto.SiteState;
 import dev.legate.core.ref.Protection;
 import dev.legate.core.ref.RefNames;
 import dev.legate.federation.Federation;
@@ -120,7 +121,7 @@ public final class DefaultBranches {
           Code.INVALID,
           "default_branch has more than %d characters".formatted(Protection.MAX_PATTERN_LENGTH));
     }
-    if (federation.sites().stream()
+    if (listSiteNames().stream()
         .anyMatch(site -> !site.equals(federation.primary()) && branch.startsWith(site + "/"))) {
       throw new RefusedException(
           Code.INVALID, "default_branch is in the scope of a replica: " + branch);
@@ -128,7 +129,7 @@ public final class DefaultBranches {
   }
 
   private void checkName(String branch) {
-    if (federation.sites().contains(branch)) {
+    if (listSiteNames().contains(branch)) {
       throw new RefusedException(Code.INVALID, "default_branch is the name of a site: " + branch);
     }
     if (branch.equals("HEAD")
@@ -180,9 +181,14 @@ public final class DefaultBranches {
     String firstSegment = Splitter.on('/').splitToList(branch).getFirst();
     boolean reserved =
         firstSegment.equals("users")
-            || federation.sites().contains(firstSegment)
+            || listSiteNames().contains(firstSegment)
             || catalog.view().findUser(firstSegment).isPresent();
     return RefNames.isBranch(refName) && (!reserved || CONVENTIONAL_NAMES.contains(branch));
+  }
+
+  /** Includes sealed sites, which need their prefixes again when they rejoin. */
+  private List<String> listSiteNames() {
+    return cluster.catalog().state().getSitesList().stream().map(SiteState::getName).toList();
   }
 
   private static boolean hasBranch(ProjectView view, String branch) {

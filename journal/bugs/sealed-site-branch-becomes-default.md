@@ -1,0 +1,9 @@
+# A branch under a sealed site's prefix became the default branch
+
+- **Found by:** `FailoverHistoryTest`, in one of four runs, as "A pinned lease moved without an accepted request".
+- **Symptom:** A project was created between a promotion and the lost site's rejoin. Its first push, `bangalore/copied`, became the default branch and was
+  protected, so it stayed with the primary inside Bangalore's prefix.
+- **Cause:** `DefaultBranches` reserved the names of `Federation.sites()`, which omits sealed sites. A retirement used to be permanent.
+- **Fix:** It reserves the name of every site in the catalog.
+- **Wrong guess:** That the admission had failed to return the branch. The history showed a refused deletion, "is protected".
+- **Test:** None that is directed at it. The other callers of `Federation.sites()` were not read for the same mistake.
