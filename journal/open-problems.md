@@ -7,6 +7,7 @@ What is open today, worst first in each section. All were found by models. "Read
 
 - [After a rollback that the witness missed, a project can serve another project's commits by their IDs](bugs/reused-id-keeps-objects.md). A regression.
 - [A restored primary's promotion waits for a lagging survivor's snapshot](bugs/third-site-delays-restore.md).
+- [A prefix below a personal pin can end at another site after promotions](bugs/prefix-leaves-personal-pin.md). Only some runs show it.
 - [An equal push that is run again can fail once](bugs/reruns-never-succeed.md).
 - [A refused forwarded push waits for an unrelated pack](bugs/forward-result-times-out.md).
 - [An isolated node passes `/readyz` for 1.5 s](bugs/faulty-node-stays-ready.md).
