@@ -39,6 +39,8 @@ What is open today, worst first in each section. All were found by models. "Read
   restore, the events between the backup and its activation.
 - Searches and the dashboard answer 503 during a whole rejoin. A restore ends the site's requests to merge when ready.
 - Not run: a restore of a backup that an earlier release took, a promotion after an upgrade, the relay with several nodes, and a salvage of damaged files.
+- A lost project that is recreated late can drop its saved rows before its rescue returns (read). A promoted primary's number span overlaps format 5's
+  numbers in a project that had used 45 overflow blocks, or had imported such numbers.
 - Not measured: a promotion with 140,000 projects, a rejoin with real transfers, and pushes under load during either.
 
 ## New branches, tags and credentials
@@ -86,6 +88,8 @@ What is open today, worst first in each section. All were found by models. "Read
 - Rebuilt webhook events of a transferred project, and a rebuilt push's list of commits, still compare two sites' clocks.
 - An import exits with 0 although it omits the old host's own refs, unless `--keep-host-refs` is given. Without `--issues-from` or `--last-number`, an
   issue that no message mentions can have its number reused. `--issues-from` ran only against a mock.
+- An import picks a default branch if the source's `HEAD` is unborn. `gh` 2.23 cannot `--clobber` an asset whose name has a space. A hook of format 5 that was
+  inactive at the upgrade can miss repeats after a restore. Diffs and merges of allowed malformed trees were not compared with Git.
 - Every site stores all webhook secrets in plaintext. A crash or a restore can repeat an email, with the same `Message-ID`.
 - `DefaultBranches` and `LeaseDefaults` are [not part of the project specification](project-specification.md).
 
@@ -121,6 +125,11 @@ What is open today, worst first in each section. All were found by models. "Read
 - The simulator [mirrors the drivers](rescue.md) instead of running them. Its pinned failover seeds
   probably no longer reach their bugs.
 - The stored data sets hold no votes, redirects or backups. Upgrades with queued votes ran once, by a script that is not in the suite.
+- `FailoverHistoryTest` is intermittent, with a different cause nearly each time so far. The simulator's failover seed 101 passes because a copy that is
+  not admitted no longer counts as holding a record; nobody else checked that change.
+- No independent reader has checked the changes to the web tests, `QueuedVotesTest`, `PublishedDraftsTest`, `BranchRedirectTest`, `DelegationTest`,
+  `SalvageTest` and `CommitTimesTest`. `TestCluster.rejoinSite` always passes `--replace`.
+- `FactsPublisher` repeats a part of `TargetWorker`, and `ReleaseAssets` one of `Releases`.
 - Many tests of format 6 were written with their fixes, and never seen to fail.
 - `ExclusionTest`'s set-up [timed out once](test-time.md) at a load average of 130. Undiagnosed.
 - The [Raft core](raft-core.md) is our own. Its exhaustive search's largest case did not finish.
