@@ -13,7 +13,7 @@ on six cores of a 32-core AMD EPYC machine. One run.
 No rate had a p99 under 100 ms. Three runs of the nearby commit `09e2fc1`, after a warm-up of 28 s, gave
 a p99 of 330 to 501 ms at 400 pushes/s. JGit's servlet, alternating with them, gave 67 to 150 ms.
 
-The gap to [today's figures](../docs/performance.md) overstates the gain in the product, because the
+The gap to [format 4's figures](earlier-figures.md#the-figures-of-format-version-4) overstates the gain in the product, because the
 benchmark's warm-up and thread sizing changed too; see [push speed](push-speed.md).
 
 ## The final build against the baseline

@@ -2,7 +2,7 @@
 
 ## Problem
 
-`Dependencies` listed by hand which names each change reads and writes. It lacked statuses for a recall and LFS objects for a
+`Dependencies` listed explicitly which names each change reads and writes. It lacked statuses for a recall and LFS objects for a
 forwarded push. So a merge ignored a failure, and the primary showed a ref without its LFS object.
 
 ## Options
@@ -13,7 +13,7 @@ forwarded push. So a merge ignored a failure, and the primary showed a ref witho
 3. **Put hashes of the keys into the record.** Chosen. `MutableTables` collects them, so handlers need no list. Records
    grow by four bytes for each key or prefix.
 
-Three things are still declared by hand: a push reads all LFS objects, a handoff stands for the writes of its answer, and
+Three things are still declared explicitly: a push reads all LFS objects, a handoff stands for the writes of its answer, and
 `ReadSets` names what a merge reads besides the merge rules. The simulator checks all three.
 
 ## Wrong guesses

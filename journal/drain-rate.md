@@ -3,7 +3,7 @@
 ## Problem
 
 A drain should fill 90% of 1 Gbit/s while push p99 stays within 1.25 times. It used 17 to 25%, and large pushes failed.
-[Sites](../docs/sites.md#measured-drain) has the method and the present figures. Both goals are still missed.
+The last section has the method and the final figures. Both goals are still missed.
 
 ## The machines' limit
 
@@ -46,3 +46,35 @@ runs of 80 pushes, that p99 ranged from 126 to 198 ms, against a goal of 145.
 In the last profile of a small drain, applying entries took 14% of the Java samples, users' requests 13%, storing files 8% and
 repacking 5%. Nothing else stood out. The tunnel took another 0.6 cores.
 A single file arrives at 50 to 60 MB/s with idle processors. The cause was not found.
+
+## The last figures with the credit
+
+`scripts/benchmark drain --cluster FILE --steps cpu,single,small,large`, at 70 pushes and 350 fetches a second.
+The figures are from commit 0b4841b with default settings. Each site had three 4-core AMD EPYC virtual machines, 190 ms and
+1 Gbit/s apart. Their network is a tunnel on their own processors, with 60,000-byte packets and TCP BBR, and their speed
+varies by up to a factor of two. Each cell lists two runs. No push or fetch failed.
+
+| | Connected | Draining 25,000 updates, 3 GB | Draining 500 updates, 6 GB |
+|---|---|---|---|
+| Rate, Mbit/s | | 265, 330 | 562, 526 |
+| Push p99 at the primary, ms | 41, 44 | 140, 104 | 122, 105 |
+| Push p99 at the replica, ms | 46, 66 | 175, 138 | 76, 63 |
+| Lag p99 in a project without backlog, ms | 173, 168 | 215, 301 | 268, 214 |
+| Lag p50 of a new branch in the busiest project, ms | 109, 106 | 269, 204 | 178, 198 |
+| The slowest of those, one a second, ms | 129, 185 | 1814, 688 | 1021, 602 |
+
+Lag is the time from the replica's answer until the primary advertises the push. The busiest project has a quarter of the backlog.
+
+| Measure | Result |
+|---|---|
+| One push of 300 MB reaches the primary after | 7.5 and 7.3 s |
+| Processor time for a small push at the replica, idle work included | 14 and 15 ms at the primary's three nodes, 30 and 31 ms at the replica's |
+| Bytes that a primary node writes for each byte drained (one run) | 2.4 for small updates and 1.1 for large ones; 2.5 over both with the later repacks |
+
+These are single runs of `--steps large,single --large-updates 250` on commit dd481e7:
+
+| Condition | Drain, Mbit/s | Push p99 at the primary, ms | One push of 300 MB, s |
+|---|---|---|---|
+| The primary's disks are limited to 200 MiB/s | 419 | 121 | 7.0 |
+| 0.1% of packets are lost | 451 | 140 | 7.1 |
+| 1% of packets are lost | 506 | 154 | 7.1 |

@@ -56,7 +56,7 @@ site's clock was behind. The catalog version at its arrival now decides, and clo
 
 | Decision | Why |
 |---|---|
-| Which rebuilt events precede a transfer, and a rebuilt push's list of commits | A rebuilt record has neither a catalog version nor dependencies. |
+| Which rebuilt events precede a transfer, and a rebuilt push's list of commits | [Only for rows from before format 6](clock-skew.md), which have no dependencies. |
 | Which of two concurrent edits of one field of a release wins | The hybrid logical clock respects causal order. Nothing else orders concurrent edits. |
 | Ages: of a delivery, of an email, of retention | They are durations, and use the time of most nodes. |
 

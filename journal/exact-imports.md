@@ -37,7 +37,8 @@ Only the objects show which LFS files the refs need.
 ## Deleted and rewritten refs
 
 The importer cannot tell a branch that the source deleted from one that a developer has pushed to Legate since. So it fails, and `--force` makes the project
-equal. Protection still applies. The old host's review refs stay left out by default, because they cannot keep their names, and Gerrit's include private changes.
+equal. Protection still applies. The old host's refs were first left out by default, because they cannot keep their names. But the commits of an unmerged review exist
+nowhere else, and the exit status was 0. They are now kept below `refs/imported`, and follow the source without `--force`, because a host rewrites `refs/pull/N/*` all day.
 
 ## The operator's configuration
 
@@ -48,7 +49,14 @@ another repository run with it and eight overrides.
 
 Git has no trace of an issue, so the exact answer needs the old host's API (`--issues-from`) or the operator. Guessing an API's address from a Git URL would send
 a token to a place that nobody named. By default the importer scans messages, which is where a reused number does harm. A false match only makes the numbers longer.
+That still missed an issue which only a wiki or a chat mentions, so a source that may have issues is now refused without one of the options. Telling the hosts apart by Git's
+`agent` capability was rejected: Gitea sends that of plain Git.
 `--issues-from` was tested against a mock, not against GitHub.
+
+## An unborn `HEAD`
+
+`git ls-remote` does not show its name, so the importer clones a source without branches, which costs nothing. A project with branches cannot have an unborn `HEAD`, so such a
+source is refused. The test of this change showed another fault: the first batch of 500 refs could lack the default branch, and its first branch was then protected as the default.
 
 ## Odd objects
 

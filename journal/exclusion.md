@@ -79,3 +79,20 @@ the first bounds were too small.
   there was neither. A copy that is as new now suffices.
 - `force-recovery` must lift an exclusion, or the two survivors never exchange a vote. A restore clears it, because the new site
   may have only two nodes. For the same reason a shard does not shrink to two members while one of them is excluded.
+
+## A second failure within the delay
+
+The delay was 30 s for every kind of silence. A node that died, followed by a restart of a second five seconds later, stopped the site until the first returned.
+
+The delay protects a member that is only paused or cut off: once excluded, it cannot form a majority until both others have included it. A member whose process has
+ended needs both others anyway, for its recovery. So a refused connection, with 300 ms in which no peer reaches the member either, now suffices.
+The first version stored that as a silence of the whole delay, which a follower kept for up to two seconds after the member's return. In `NodeFailureTest` such a follower
+became the leader when a second node was paused, and excluded the returned one, which stopped the shard. The refusal is now checked when the leader decides.
+A shorter delay for all silences was rejected unbuilt for the first reason. A machine that loses power refuses nothing, and still takes 30 s.
+
+For that case `force-recovery` now runs on one running node, which calls the others. It applies the same rules as on a stopped node, so a disk that the other survivor knows to be
+old still keeps the shard waiting. One difference needed care: a survivor that has not restarted never runs the step that deletes the list of lost members, and would have
+skipped them at its next restart.
+
+Three nodes on four cores, without the AOT cache, with stock Git. One node was killed, and a second 3 s later. The exclusion's confirmation was proposed 0.97, 0.92 and 0.99 s after
+the first kill. A push succeeded 8.4, 6.2 and 5.4 s after the second node's start.

@@ -49,7 +49,7 @@ of one run with `--time-limit 500ms`, so the slow rows have three samples. The l
 | Export of the repository | 2,370 | 8,462 | 8,327 |
 | Export of about 80, and 530, reviews | 3,877 | 15,909 | 3,865 (510 reviews) |
 | Import | 5,988 | Not completed | Not completed |
-| LFS push, fetch | 485, 163 | Not reached | 2,014, 1,216 (by hand, on a busy 32-core machine) |
+| LFS push, fetch | 485, 163 | Not reached | 2,014, 1,216 (outside the benchmark, on a busy 32-core machine) |
 
 - **Audit log.** It rendered each record, and read its revocations, before it applied the filter.
 - **Export.** It made four requests for each review in sequence. Eight reviews are now in flight.

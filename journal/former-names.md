@@ -12,7 +12,7 @@ The catalog already mapped each former name to its project. The state machine no
 name the holder, which the caller may be unable to read.
 
 A deletion frees a name in the same way, so it got a rule too. A deleted project has no settings page, and deleting and recreating is common.
-Its own administrators can therefore use the name at once, and others when it is erased. Owners can be neither renamed nor deleted.
+Its own administrators can therefore use the name at once, and others when it is erased. A [renamed user](directory.md) keeps the former login for good.
 
 A released name keeps its row. The next creation under it must still [expire older copies](bugs/push-after-rename-reaches-old-project.md).
 

@@ -9,7 +9,7 @@ Resolvers call the services that the REST routes call, so permissions, forwardin
 proxied as a whole to a node that holds its first project. Proxying each field would allow several projects in one request,
 which these clients do not need.
 
-`GhCommandTest` runs the installed `gh`. Renovate was run by hand against a disconnected replica: it pushed a branch, opened a
+`GhCommandTest` runs the installed `gh`. Renovate was run once, outside the suite, against a disconnected replica: it pushed a branch, opened a
 review and enabled merge when ready.
 
 ## The merge ref is computed by the fetch

@@ -135,9 +135,35 @@ These runs led to the faster [catch-up](catch-up.md). Their violations are in th
 
 A paused node had held the first attempt of that write. This is a [limit of P6](../docs/guarantees.md), and the check now exempts it.
 
+### The last runs on format version 4
+
+Each local run had one 8-core VM and 33 to 38 clients. About half of its faults are moves of projects. These ran on `756f888`:
+
+| Cluster | Minutes | Operations | Faults | Violations |
+|---|---|---|---|---|
+| Three sites | 20 | 68,091 | 445 | 0 |
+| `--nodes 5` | 17 | 68,853 | 164 | A restore took about 197 s, above the limit of 180 s. The history was not checked. |
+| Default | 20 | 93,779 | 323 | Unknown |
+| Six separate 3-core VMs | 20 | 998,869 | 264 moves | Unknown |
+
+In the last two, every node recovered and the backlog drained, but the runs were stopped before their histories were checked.
+Shortly before that commit, the default cluster passed 17 minutes with 85,712 operations and 276 faults.
+
+The last complete run on separate VMs was on `fb2212a`, and found no violation in 7 minutes and 271,506 operations. It had 190 ms and
+1% packet loss between the sites, and ran `--clients 40 --push-clients 120 --think-millis 150 --projects 24`. Its faults were slow disks,
+moves of projects, and power losses of each site and of both, which drop unsynced writes.
+
+On format version 4, CI's schedule passed 17 of 17 runs on four or eight cores. It passed two of three when limited to two cores of a larger
+machine; in the third, an overloaded node refused a final clone. No run has passed on a VM with only two vCPUs.
+
+With the product code of `d4181e1`, and before it simulated moves of projects, the simulator found no violation in 100,000 seeds from 2200000,
+with 9,608,931 writes. Nor did the model search, in 1,668,475 states for two sites and four operations, and 922,309 for three and three.
+
+The default cluster's long runs on format 6 are in [the time of a rejoin](rejoin-time.md#runs).
+
 ## Faults of format 3 that the checker had missed
 
-The release of format 3 passed the checker, although it had faults that were found by hand. The checker then gained the requests and
+The release of format 3 passed the checker, although it had faults that testers, which were models, then found. The checker then gained the requests and
 checks for them. The extended checker ran for six minutes against the release's nodes, with 29,369 operations and 101 faults:
 
 | Fault of the release | Reported as |

@@ -4,7 +4,7 @@
 
 The goal was a third of release 0.1.0's CPU time for a push and a fetch, and a tenth for an idle node. It was missed. The
 correctness work for format 4 had made a push 9% more expensive, a fetch 12% and an idle node 18% (one run), and the changes
-below recovered most of that. [Performance](../docs/performance.md#processor-time) has the result.
+below recovered most of that. [That format's table](earlier-figures.md#processor-time) has the result.
 
 ## Method
 

@@ -22,4 +22,4 @@ hot objects and other local rows change without a record, and one missed write w
 - The nodes read all rows for each backup, and the client reads its stored chunks.
 - Each node repacks by itself, so a repack or a change of source node copies those objects again.
 - `BackupTest` covers increments, verification and restores on a small site. At 80 GB only the downloads
-  were [timed](../docs/performance.md#80-gb), because no VM had the disk to keep a backup and restore it.
+  were [timed](earlier-figures.md#80-gb), because no VM had the disk to keep a backup and restore it.

@@ -58,8 +58,9 @@ Not yet run: `--loss` with Legate, `--restart`, and updates of 12 MB. The benchm
 
 ## Limits
 
-- `--congestion-control` sets the route's algorithm. From memory of the kernel's source, a route's algorithm replaces one that a socket chose
-  before it connected. Check that with `ss -ti` before judging a per-socket choice of BBR with this option.
+- `--congestion-control` sets the route's algorithm. Legate selects BBR after connecting, so the option acts like the host's default; `ss -ti` showed CUBIC on idle connections and BBR on
+  busy ones. The nodes are root in their namespace, but this host allows BBR for every user, as the deployment guide asks.
+- The figures above were taken after a set-up at a shorter round trip, [which slows BBR](link-transport.md#a-fault-of-the-benchmark).
 - A cut drops every packet, so TCP's retransmission timer backs off, as on a real link. The proxies hold the bytes instead.
 - The flapping step counts only updates that the primary has confirmed, and not the partial files that it holds.
 - Both sites share one kernel and one disk.

@@ -1,7 +1,7 @@
 # Placement by disk space, requests and speed
 
 The rules are in [docs/replication.md](../docs/replication.md#balancing), and the figures in
-[docs/performance.md](../docs/performance.md#capacity-and-scale-out).
+[the figures of format 4](earlier-figures.md#capacity-and-scale-out).
 
 ## Problem
 

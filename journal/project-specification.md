@@ -25,7 +25,7 @@ Both cursors assumed that IDs grow. An ID starts with its site's index, so that 
   changes that concerns all of them: the sites, or the primary's incarnation. A project that is created during the scan is in the index.
 - `ProjectReconciler` serves a waiting request, the background cursor and a recovery with the same command.
 
-To add a field, put it in `ProjectSpec`, derive it in `createSpec`, and name its inputs in `changesSpec` or in the cursor's generation.
+[Rulesets](rulesets.md) later added their merge conditions. To add a field, put it in `ProjectSpec`, derive it in `createSpec`, and name its inputs in `changesSpec` or in the cursor's generation.
 
 ## Options
 

@@ -39,6 +39,22 @@ Answering at once has costs. A branch takes three records instead of one. The re
 than beside forwards, on those four cores. A fetch that lists branches waits for the claims in flight, which is one round trip, or up to three seconds at
 the start of a silent cut. Without that wait, clones would collect `origin/SITE/NAME` refs.
 
+### With stock Git
+
+Six runs of one build on a quiet 32-core machine, with three nodes and 12 cores a site, and the command in [the manual](../docs/performance.md). Stock Git adds 15 new
+branches and 15 updates a second at the replica. The figures are in ms, for a new branch / an update. Each p99 of stock Git rests on about 230 pushes.
+
+| Run | Stock Git p50 | Stock Git p99 | Light client p50 | Light client p99 | 10 MB, median of 5 |
+|---|---|---|---|---|---|
+| 1, whose processors waited 1,078 s for the host | 6,259 / 6,545 | 7,823 / 7,930 | 137 / 109 | 497 / 455 | 625 / 394 |
+| 2 | 62.5 / 61.4 | 96 / 92 | 18.3 / 16.0 | 39 / 35 | 329 / 361 |
+| 3 | 70.7 / 67.8 | 103 / 103 | 22.1 / 17.7 | 42 / 32 | 369 / 365 |
+| 4 | 64.6 / 62.3 | 90 / 85 | 16.2 / 13.8 | 26 / 23 | 302 / 290 |
+| 5 | 82.0 / 80.7 | 192 / 216 | 15.9 / 13.3 | 28 / 24 | 357 / 334 |
+| 6 | 85.3 / 83.3 | 129 / 114 | 22.9 / 18.7 | 48 / 34 | 392 / 376 |
+
+A new branch costs the server 2 to 4 ms more. That is up to 1.25 times at the light client's median and 1.41 at its p99, and little beside Git's own time.
+
 ## During a cut
 
 | Run | Accepted | With their name after the cut |
@@ -96,3 +112,12 @@ An independent tester, a model, found three more on a cluster:
 | A review can show every user its branches' names | For the creator of a colliding branch, the other review's `head.ref` named her own branch, which `gh pr merge --delete-branch` deleted. Such a head now shows as `refs/pull/N/head`, and an unchanged base is not resolved. |
 | An alias can end with its branch if the name is free | The branch was deleted or renamed during the cut, and its creator's next `pull` merged the colliding one. The alias now ends only at a site that owns the name. Otherwise it also hides a much later branch of that name, until it is dismissed. |
 | An alias can hide any branch | It hid a protected default branch, so its user's clones had an unreviewed `HEAD`. A protected branch now wins, although her `pull` then merges it. |
+
+## Two ways to pull a colleague's branch that remained
+
+| Case | Options | Chosen |
+|---|---|---|
+| A protected branch takes the name | Show the user's branch: her clones then have unreviewed content under a protected name. Show the protected one: her `pull` merges it. Hide both everywhere: the pages would deny a branch that exists. | Hide both from Git only, where a pull happens. The default branch stays listed, because a clone needs it. |
+| Both histories of a failover created the name | Store the orphan as `SITE/NAME` with a live alias: every later orphan, and the reviews' source branches, would need that mapping. Hide the other branch. | Hide it, with the alias of a deleted branch, for each user who pushed the orphan. The refusal names the rescue ref. |
+
+A user who only fetched the orphan is not known to the server, and gets no alias.

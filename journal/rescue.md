@@ -45,6 +45,26 @@ revocation was undone, the revision that a comment names. The primary writes one
   The catalog's rescue now rescues such copies itself.
 - That rescue still lost the project's pushes, as `CatalogRollbackTest` showed: a replica had applied them under the account's ID, so they were no orphans.
 
+## Repeated requests, names and credentials
+
+| Problem | Rejected | Built |
+|---|---|---|
+| A repeat of an orphaned request existed twice. | Dropping every such orphan loses the replies to it. Merging two reviews needs new numbers for revisions. | The orphan carries its request ID and result. It is skipped only if no later orphan uses it, and gets no marker then, because another sealed site can have a reply. |
+| An orphaned project's clones pushed to the project that has its name. | Notices to everyone who could read it would reach whole organizations. | A push that brings a new root commit is refused while the rescued project exists. |
+| A rescue by rows compared two sites' clocks to guess which credential was revoked. With 60 s of skew it kept the revoked token, or removed a new one. | Removing all that the copy lacks also removes the operator's new token. | The revocation's row names the credential. |
+
+The first version skipped an empty orphaned project like a comment. The rejoined site then kept a copy that no catalog named, whose outbox never drained. It is now recreated as deleted.
+
+## Known from the source, and not fixed
+
+Each needs two or three rare faults together, and none was reproduced.
+
+| Problem | What a fix needs |
+|---|---|
+| A project whose ID was reused loses its saved rows before the renumbered copy has arrived. That loses data if the primary is lost just then. | Its admission must wait for that of another project, which can be in another shard, or one that the site does not subscribe to. |
+| The notices of a rescue are lost with a primary that has not published them. The rescue refs stay. | The notices must be in the record. Repeating the rescue does not help, because its markers are replicated. |
+| A rescue by rows takes trimmed records for shared ones after a rollback that the witness missed, and so can miss a revocation. | A hash that outlasts trimming. Refusing instead would stop every rejoin from a copy that is older than the retention. |
+
 ## The simulator
 
 `Simulation.runWithFailovers` and `ModelSearch.searchFailovers` run the real state machine and the pure decisions of the drivers. The loops of the

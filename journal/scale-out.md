@@ -1,6 +1,6 @@
 # Failover and scale-out
 
-Current figures and their method are in [docs/performance.md](../docs/performance.md).
+Later figures and their method are among [those of format 4](earlier-figures.md#capacity-and-scale-out).
 
 ## Failover
 

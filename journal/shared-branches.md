@@ -66,4 +66,15 @@ runs of the same command:
 So on three cores the p99 rises by more than 10%. The forced phase also has three times the requests.
 Pushes to the moving branches had a p99 of 248 and 255 ms.
 
+A later run with `--nodes 1 --cores 3` on eight cores gave 3.8 times, with a stock p99 of 363 ms even without handoffs. That was probably a lack of processors. The benchmark now
+has a third phase, with the pushes to the moving branches but no handoffs. One run of `handoffs --cores 12 --rounds 4 --duration 4s`, with three nodes a site on a quiet
+32-core machine and unchanged lease code:
+
+| Other branches, p50 / p99 ms | Alone | With the moving branches' pushes | And 50 handoffs a second |
+|---|---|---|---|
+| Light client | 9.5 / 20.0 | 9.3 / 18.6 | 9.9 / 20.4 |
+| Stock Git | 48 / 59 | 50 / 63 | 52 / 67 |
+
+That is within the goal of 1.25 times. In a profile, the largest cost of handoffs alone was the scan of a project's loans after each change of an owner, at 2.4% of the CPU time.
+
 The switch `federation.leases.handoff` has been removed. Commit f27a6de has it.

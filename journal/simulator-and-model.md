@@ -63,6 +63,23 @@ in a late delivery. A recovering replica now withholds its digest until the prim
 
 The outbox bugs that it found are in [one-log-per-project.md](one-log-per-project.md).
 
+## Pinned seeds do not last
+
+Each change of the simulator's draws gives a seed another history. With each fix reverted alone, all six pinned seeds were run:
+
+| Reverted fix | Pinned seeds | Seeds that failed | Directed test, which fails too |
+|---|---|---|---|
+| A queue branch needs its delegation's claim | 458, 1867 | None | `DelegationsTest.queueBranchNeedsItsClaimEvenWithoutAQueue` |
+| A merge reads the name that its source claims | 4187 | 4187 | `DependenciesTest.mergeDependsOnTheBranchThatHasTheNameWhichItsSourceClaims` |
+| A candidate refuses a snapshot that lacks its records | 6 | 6 | `FailoverTest.candidateRefusesASurvivorsSnapshotThatLacksItsRecords` |
+| A site of a competing history rejoins a later term | 76 | None | `RejoinServiceTest` |
+| A project's later fence cancels a promotion | 297 | None | Only its condition: `FailoverTest.laterFenceOfAProjectSupersedesTheTermOfItsCatalog`. The driver's use of it has no test. |
+| Two candidates with one incarnation | | None | `FailoverTest.candidateWithTheIncarnationOfACompletedPromotionIsRefused` |
+
+So no seed is pinned any more: a bug that the simulator finds gets a directed test. Of the eight seeds that went earlier, 1131695 has
+`DependenciesTest.sendsProtectionRuleWithItsLeaseRowBeforeAnyCall`. The others concerned the former recovery, whose reuse of streams and numbers
+incarnations exclude.
+
 ## Planted bugs
 
 Each was compiled into a scratch copy, then run against 300 seeds and the search with two sites and

@@ -13,7 +13,7 @@ refused requests although a majority worked.
 
 ## First measurements
 
-[Performance](../docs/performance.md#failover) has the current figures. These are of one site and an earlier load generator. Push p99 in ms, for five runs of each version. The first had no TLS,
+[A later run](earlier-figures.md#faults-of-one-node) has two sites. These are of one site and an earlier load generator. Push p99 in ms, for five runs of each version. The first had no TLS,
 and in the first three HAProxy shared the clients' machine. The machines' speed varied by a factor of two.
 
 | Fault | Before | After |

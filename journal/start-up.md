@@ -62,6 +62,24 @@ which shared its two cores with the client. CPU ms a push, three alternating run
 The profiles shorten the warm-up, but a warm node was slower, presumably because the training run has few pushes. A node
 runs for weeks, so they are off.
 
+## A site that restarts under load
+
+A site with 14,000 projects had needed [42 s](overload.md#results) to return to normal, against a goal of 15. We expected log replay or a scan of all projects, and found neither. In a profile of one node's first
+25 s under load, with 1,000 projects, the compilers took 26% of the CPU time, the main thread 5%, and the largest background job, the handshake with the other site, 1.2%. The rest was ordinary requests, at
+about 10 ms each in the first five seconds, because the interpreter runs a method 200 times before it is compiled. So the time to recover depends on the spare cores.
+
+The 42 s were measured with two cores for a node, while nearly every request moved a lease across the link, which was a fault of the benchmark. With that fixed and the four cores that a node should have, **no change was needed.**
+`restart --cores 12 --primary-cores 8 --warm-up-time 20s --duration 27s --restarts 3` on 32 cores, with other options at each restart of one cluster. The p90 of stock Git's pushes, in ms:
+
+| Options | Ready after, s | 3 to 6 s | 6 to 9 s | 9 to 12 s | 12 to 15 s |
+|---|---|---|---|---|---|
+| **The defaults** | 6.0 | 1,723 | 251 | 55 | 49 |
+| The cache's method profiles | 5.8 | 1,904 | 117 | 57 | 44 |
+| `Tier3InvocationThreshold=16`, with `Tier3MinInvocationThreshold=8`, `Tier3CompileThreshold=200` and `Tier0InvokeNotifyFreqLog=4` | 6.3 | 2,195 | 608 | 80 | 51 |
+
+The profiles may gain a second, which is not worth a slower warm node. We also recorded a cache under pushes and fetches instead of the sample data. On three busy cores a node then used 7.5, 5.8 and 4.3 s of CPU time in its first three
+intervals of 5 s with those profiles, 7.7, 5.8 and 4.3 without, and 7.4, 6.0 and 4.3 with only C1 (one run each). So no longer training run was built.
+
 ## Tried without a clear gain, or left
 
 - Huge pages with `ArchiveRelocationMode=0`, and two carriers without profile replay, made no clear difference to six

@@ -49,3 +49,19 @@ A model that wrote neither change read both; it ran no mutation.
 - `2481e4a6` raised a progress timeout from 6 to 12 s. Each hop still takes 16 s, so the push outlasts the timeout, which is what the test is about.
   That a healthy stream reports no progress for 4.5 s is a weakness of the product, which the change hides.
 - `033e2f59` asks a staying node whether the removal has ended, and adds a read. The old condition, that the removed node learns of it, is not promised.
+
+## Finding races with a long round trip
+
+Intermittent failures stopped two landings, and each full run showed a different one. Repeating the suite finds about one a run. A read at another site that does not wait for the delivery usually wins its race,
+because the tests' link takes 10 ms. So `-Dlegate.roundTripMillis=700` now makes it lose. With the fix of `ReviewApiTest` reverted, that test fails at once. The 359 tests of the shared cluster passed, at a load average of 200 to 400.
+Of 635 further tests with several sites, these failed for the round trip:
+
+| Test | Cause | Change |
+|---|---|---|
+| `SnapshotEmailTest` | **The product lost an email.** A rejoining site read a snapshot's events before its admission, and left their messages to the primary, which had left them to it. | The worker waits for the admission. |
+| `RestoreWithoutPeersTest` | A promotion told the operator to name a site with `--lost` whose link was only coming up. | It waits up to 10 s for the link. |
+| `SecretPurgeTest` | The purge of a blob dropped the commit that the next request named. | The test, and the manual, purge the commit first. |
+| `ReviewTargetTest`, twice | A poll at the replica ended with a 404 before the review had arrived. | It polls on. |
+
+`TunnelTest` failed too: no tunnel came up over two links of 700 ms each. That was not diagnosed. Tests that set their own round trip, and the history checker's, were not run this way.
+The failure that stopped the second landing had [another cause](bugs/proxy-exhausts-direct-memory.md).

@@ -68,7 +68,7 @@ The simulator's first run failed at seed 23: overtaking changed a push's result.
 owner examined the first when the second had already replaced it, and told the voter that their votes differed. Format 5 had the same code.
 The owner now skips a vote that is no longer live.
 
-The stored data sets have no votes, so the upgrade was run by hand from the last releases of formats 4 and 5. Each had a stored veto, and a
+The stored data sets have no votes, so the upgrade was run once, outside the suite, from the last releases of formats 4 and 5. Each had a stored veto, and a
 queued veto with a comment and a queued approval behind a cut. After the upgrade both sites counted all three once, a later draft comment
 stayed private, new votes replaced the old ones, and `legate site verify` found the sites equal. No automated test covers `QueuedVoteMigration`'s
 reading of the catalog's index; `LegacyVotesTest` covers the conversion itself.

@@ -35,6 +35,14 @@
       <artifactId>jackson-datatype-jsr310</artifactId>
     </dependency>
     <dependency>
+      <groupId>com.google.re2j</groupId>
+      <artifactId>re2j</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>com.unboundid.product.scim2</groupId>
+      <artifactId>scim2-sdk-common</artifactId>
+    </dependency>
+    <dependency>
       <groupId>com.nimbusds</groupId>
       <artifactId>oauth2-oidc-sdk</artifactId>
     </dependency>
@@ -73,6 +81,10 @@
     <dependency>
       <groupId>commons-io</groupId>
       <artifactId>commons-io</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>info.picocli</groupId>
+      <artifactId>picocli</artifactId>
     </dependency>
     <dependency>
       <groupId>org.apache.sshd</groupId>
@@ -127,6 +139,7 @@
         <configuration>
           <importPaths>
             <importPath>${project.basedir}/../legate-core/src/main/protobuf</importPath>
+            <importPath>${project.basedir}/../legate-federation/src/main/protobuf</importPath>
           </importPaths>
         </configuration>
       </plugin>

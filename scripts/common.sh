@@ -82,7 +82,7 @@ build_module() {
 build_if_stale() {
   local stamp=$repository_root/$1/target/build.stamp
   # Directories are compared too, which detects deleted files.
-  if [[ ! -e $stamp || -n $(find "$repository_root"/pom.xml "$repository_root"/legate-*/{pom.xml,src/main} \
+  if [[ ! -e $stamp || -n $(find "$repository_root"/{pom.xml,release/examples} "$repository_root"/legate-*/{pom.xml,src/main} \
     -newer "$stamp" -print -quit) ]]; then
     build_module "$1" --quiet -Dquick -Dmaven.test.skip --projects "$1" --also-make
   fi

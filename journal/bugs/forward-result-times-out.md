@@ -15,7 +15,9 @@ progress, which is up to half of the timeout after it happened.
 
 **Test.** The last push of `SlowTransferTest.forwardOutlastsTheProgressTimeoutWhileItsPackOrLfsObjectAdvances`. The same steps were seen to fail.
 
-**Open.** A tester, a model, found that a refusal now waits in the same way. At 10 Mbit/s, a conflicting push was refused after 37 s, when
-another user's pack of 40 MiB had arrived; before the fix it took 21 s. The refusal is correct. Ending the wait at the timeout is a small change,
-but it was not made: merges and drafts retry after a conflict, and would read the outdated state again.
-`SlowTransferTest.refusalDoesNotWaitForAnUnrelatedFile` is expected to fail.
+**Follow-up.** A tester, a model, found that a refusal now waits in the same way. At 10 Mbit/s, a conflicting push was refused after 37 s, when
+another user's pack of 40 MiB had arrived; before the fix it took 21 s. The refusal is correct. Ending every such wait at the timeout would be wrong:
+merges and drafts retry after a conflict, and would read the outdated state again, and a push that is told of a handoff needs its record.
+
+**Fixed.** Only a push's conflict is merely reported, so only that waits for at most half of the timeout. A fetch right after such a refusal can still lack the
+other push. `SlowTransferTest.refusalDoesNotWaitForAnUnrelatedFile` passes.

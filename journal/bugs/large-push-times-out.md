@@ -21,7 +21,30 @@ With one node a site, only the JVM's quick compiler as in the checker, and no fa
 of about 40 on 32 cores. Flight Recorder put about a second of each in the apply thread. No method had more than 8% of those samples,
 and the profile showed no quadratic step. In the two runs, the acknowledged ones took 3 to 16 s.
 
-**Open.** Not reproduced at a lower load, and not fixed. A cheaper lookup of leases would save at most 28%. An atomic push cannot be split
-into several entries, and a longer timeout would weaken the promise.
+**Seen again** in `PromisesUnderFaultsTest`, with two clusters on four cores. A shard served no read or write for 12 s, at its leader and at a follower, and a small push to another project ended as unknown.
+Such a push was under way for 25 s around that time. We first suspected a record listener that waits for a lock, and found none. No stack was recorded, so a member now logs its applying thread's after four seconds.
+
+**Reduced.** `SmallTableCache` serves the nearly empty tables in which each name and its ancestors are looked up. One such push in process, in CPU ms of the applying thread, without the first of eight:
+
+| | Before | With the cache |
+|---|---|---|
+| Only the quick compiler, two runs | 1,291–1,699 and 1,529–1,906 | 1,115–1,353 and 925–1,209 |
+| Both compilers, one run | 725–940 | 517–628 |
+
+The rest is mostly encoding, copying and hashing keys of 1 KB, for which the quick compiler has no intrinsics. Lookups of leases are about a fifth of it.
+
+**Reduced again.** async-profiler showed seven lookups of each name's lease, and seven reads of its aliases. Now:
+
+- `ScopeKeys` caches the keys of a name's scopes, and a `Key` its hash.
+- Two of the lease lookups are skipped where their result cannot matter.
+- A push of 100 refs or more first reads whether its user has any alias. Its record then depends on all of that user's aliases.
+
+With only the quick compiler the same push took 958 to 1,088 ms instead of 1,215 to 1,731, in one run of seven pushes each on a busy machine. The changes were not timed apart. By their shares of the
+profile, the lease lookups gave 16 points of 86, and the aliases 8. Between two real nodes with that compiler it is acknowledged after 2.3 to 3.2 s, and after 4.5 s as their first such push. With names of 25 characters it takes 0.6 s.
+
+**Open.** The goal was milliseconds, and what remains is flat. A ref needs about 50 point reads and three rows, each with a key of up to 1 KB that is encoded, hashed for the record's footprint and compared in two
+write buffers. SHA-256 of the record and of the ref checksum alone takes 90 ms without an intrinsic. The receiver hashes a record in parts three times, which is an eighth of its evaluation.
+
+The shard still applies nothing else meanwhile. An atomic push cannot be split into several entries, and a longer timeout would weaken the promise.
 
 **Test.** None, because the failure needs a starved machine.

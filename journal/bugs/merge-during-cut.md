@@ -10,7 +10,7 @@ need no lease, so any site can have one that blocks the merge.
 
 **Fix.** A merge to a protected branch, also by merge when ready or the queue, first receives the review's records from
 every site that is not retired. Otherwise it is refused with `site_disconnected` and the site's name. The earlier
-behavior remains behind `federation.mergeWhileDisconnected`, which is off by default. The history checker now reports
+behavior remained behind `federation.mergeWhileDisconnected`, which [a setting](../merges-with-many-sites.md) has replaced. The history checker now reports
 every merge within a cut, and its clients report failures at any site.
 
 **Cost.** The primary cannot merge to protected branches while any site is disconnected, and its merge

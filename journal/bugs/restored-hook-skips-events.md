@@ -13,7 +13,7 @@
   and activating it stores them.
 - **A project that was created in a cut** has an empty point for its organization's hook. A tester, a model, showed that a restore through a snapshot
   then rebuilt only the events after the activation's time. It now rebuilds all, unless the project was transferred. That includes the old events of a
-  project that was deleted at the activation. The test is `organizationHookRebuildsTheBacklogOfAProjectCreatedInACut`.
+  project that was deleted at the activation. The test is `organizationHookRebuildsTheEventsOfACutForNewAndTransferredProjects`.
 - **Open, without a test:** With a `recordRetention` of 1 s at the restored site, that hook got neither the backlog nor a push directly after the recovery.
   Probably its cursor started after the log was trimmed, and took the trimmed records as processed (read).
 - **Fixed:** A hook without [periods](../events-by-version-vectors.md) gets all that the site receives after its backup

@@ -6,7 +6,7 @@
 - **Fix:** Once its file has changed, a suggestion gets 409 if its lines have appeared around the commented ones, or if its thread is
   resolved, which applying does. A second tester, a model, showed that a first version refused a blank line that was meant to be
   repeated, and let the deletion of one of two equal lines apply twice.
-- **Cost:** A thread that was resolved by hand must be reopened before its suggestion applies to a changed file. After a reply has reopened
+- **Cost:** A thread that was resolved by a user must be reopened before its suggestion applies to a changed file. After a reply has reopened
   the thread, a repeated line still applies again, as a third tester showed, and so can a deletion or an edited insertion (read).
 - **Test:** `suggestionThatKeepsItsLineAppliesOnce` and `suggestionsAroundEqualLinesApplyExactlyOnce` in `CommentTest`, seen to fail.
 

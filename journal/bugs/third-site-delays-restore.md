@@ -12,3 +12,6 @@
   continuous writes does not depend on timing.
 - **Since format 6:** the primary's promotion waits in the same way, but only in that project. Trimming a replica's log
   only below what all sites have would remove the need for the snapshot.
+- **Fixed:** with three or more sites, a replica now trims only what the primary reports every site to have (`DeliveredVectors`). The sender thus still has
+  its push, and no snapshot is needed. The test used to wait for the trim that caused the bug. It now requires that the record outlasts the retention, that the
+  promotion ends within the same 10 s, and that the log is trimmed afterwards. [Details](../switchover.md#trimming).

@@ -37,6 +37,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.site }} cannot reach {{ $labels.peer }}."
+      - alert: LegateLinkTunneled
+        expr: max by (site, peer) (legate_link_tunneled) == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.site }} reaches {{ $labels.peer }} only through a third site."
       - alert: LegateReplicationLag
         expr: |
           max by (site, peer) (legate_outbox_lag_seconds) > 300

@@ -51,12 +51,76 @@ paths:
               type: object
               properties:
                 addresses: {type: object, additionalProperties: {type: string}}
+                patterns: {type: array, items: {type: string}, description: The only projects that the new site stores}
+                read_only: {type: boolean}
       responses:
         "200":
           description: OK
           content:
             application/json:
               schema: {$ref: "#/components/schemas/Sites"}
+        default: {$ref: "#/components/responses/Error"}
+  /sites/{site}/subscription:
+    parameters:
+      - $ref: "#/components/parameters/site"
+    get:
+      operationId: getSubscription
+      summary: Get the rules that select a site's projects, and its progress
+      tags: [Sites]
+      x-access: site_admin
+      responses:
+        "200":
+          description: OK
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Subscription"}
+        default: {$ref: "#/components/responses/Error"}
+  /sites/{site}/subscribe:
+    parameters:
+      - $ref: "#/components/parameters/site"
+    post:
+      operationId: subscribeSite
+      summary: Make a site store the matching projects
+      tags: [Sites]
+      x-access: site_admin
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [patterns]
+              properties:
+                patterns: {type: array, items: {type: string}, description: "Each is OWNER/NAME, OWNER or *"}
+                read_only: {type: boolean}
+      responses:
+        "202":
+          description: The site follows in the background
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Subscription"}
+        default: {$ref: "#/components/responses/Error"}
+  /sites/{site}/unsubscribe:
+    parameters:
+      - $ref: "#/components/parameters/site"
+    post:
+      operationId: unsubscribeSite
+      summary: Make a site deliver its writes to the matching projects, and erase them
+      tags: [Sites]
+      x-access: site_admin
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [patterns]
+              properties:
+                patterns: {type: array, items: {type: string}, description: "Each is OWNER/NAME, OWNER or *"}
+      responses:
+        "202":
+          description: The site follows in the background
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Subscription"}
         default: {$ref: "#/components/responses/Error"}
   /sites/{site}/retire:
     parameters:
@@ -218,12 +282,30 @@ paths:
               type: object
               properties:
                 lost: {type: array, items: {type: string}, description: The sites to continue without.}
+                keep_credentials: {type: boolean, description: Leaves credentials valid even if no site has a current catalog.}
+                allow_missing_projects: {type: boolean, description: Promote the site although it lacks projects}
+                renew_numbers: {type: boolean, description: Gives a primary that was promoted before a new span of review numbers.}
       responses:
         "202":
           description: Started. The status shows the progress
           content:
             application/json:
               schema: {$ref: "#/components/schemas/Promotion"}
+        default: {$ref: "#/components/responses/Error"}
+  /sites/{site}/switchover:
+    parameters:
+      - $ref: "#/components/parameters/site"
+    post:
+      operationId: startSwitchover
+      summary: Move the primary role to a site, with no loss
+      tags: [Sites]
+      x-access: site_admin
+      responses:
+        "202":
+          description: Started. The list of sites shows the progress
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Sites"}
         default: {$ref: "#/components/responses/Error"}
   /disks/confirmation:
     post:
@@ -476,6 +558,69 @@ paths:
             application/json:
               schema: {type: array, items: {$ref: "#/components/schemas/NumberReserve"}}
         default: {$ref: "#/components/responses/Error"}
+  /repos/{owner}/{repo}/disconnected-merges:
+    parameters:
+      - $ref: "#/components/parameters/owner"
+      - $ref: "#/components/parameters/repo"
+    get:
+      operationId: getProjectDisconnectedMerges
+      summary: Show whether a merge to a protected branch may omit disconnected sites
+      tags: [Projects]
+      x-access: read
+      responses:
+        "200":
+          description: OK
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/DisconnectedMerges"}
+        default: {$ref: "#/components/responses/Error"}
+    put:
+      operationId: setProjectDisconnectedMerges
+      summary: Allow or refuse merges during a cut
+      tags: [Projects]
+      x-access: admin
+      requestBody:
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/DisconnectedMerges"}
+      responses:
+        "200":
+          description: OK
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/DisconnectedMerges"}
+        default: {$ref: "#/components/responses/Error"}
+  /orgs/{org}/disconnected-merges:
+    parameters:
+      - $ref: "#/components/parameters/org"
+    get:
+      operationId: getOrganizationDisconnectedMerges
+      summary: Show whether a merge to a protected branch may omit disconnected sites
+      tags: [Projects]
+      x-access: authenticated
+      responses:
+        "200":
+          description: OK
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/DisconnectedMerges"}
+        default: {$ref: "#/components/responses/Error"}
+    put:
+      operationId: setOrganizationDisconnectedMerges
+      summary: Allow or refuse merges during a cut, as an owner of the organization
+      tags: [Projects]
+      x-access: authenticated
+      requestBody:
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/DisconnectedMerges"}
+      responses:
+        "200":
+          description: OK
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/DisconnectedMerges"}
+        default: {$ref: "#/components/responses/Error"}
   /repos/{owner}/{repo}/former-names:
     parameters:
       - $ref: "#/components/parameters/owner"
@@ -577,6 +722,142 @@ paths:
       responses:
         "204":
           description: Done
+        default: {$ref: "#/components/responses/Error"}
+  /repos/{owner}/{repo}/imported-reviews:
+    parameters:
+      - $ref: "#/components/parameters/owner"
+      - $ref: "#/components/parameters/repo"
+    get:
+      operationId: listImportedReviews
+      summary: List the source version of each imported review, by number, with `Link` to the next page
+      tags: [Projects]
+      x-access: admin
+      parameters:
+        - {name: from, in: query, schema: {type: integer}, description: The first number.}
+      responses:
+        "200":
+          description: Up to 5,000 reviews
+          content:
+            application/json:
+              schema:
+                type: array
+                items:
+                  type: object
+                  properties:
+                    number: {type: integer}
+                    version: {type: string}
+                    open: {type: boolean}
+        default: {$ref: "#/components/responses/Error"}
+    post:
+      operationId: importReviews
+      summary: Create or update up to 500 reviews of another host, at the primary
+      tags: [Projects]
+      x-access: admin
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              properties:
+                reviews: {type: array, items: {type: object}, description: In the form of the class `SourceReview`.}
+                deleted: {type: array, items: {type: integer}, description: Closes these imported reviews.}
+                withheld: {type: array, items: {type: integer}, description: Removes the imported content of these reviews until their next import.}
+      responses:
+        "200":
+          description: The outcome of each review
+          content:
+            application/json:
+              schema:
+                type: array
+                items:
+                  type: object
+                  properties:
+                    number: {type: integer}
+                    status: {enum: [created, updated, unchanged, failed]}
+                    error: {type: [string, "null"]}
+                    warning: {type: [string, "null"]}
+        default: {$ref: "#/components/responses/Error"}
+  /repos/{owner}/{repo}/applied-access:
+    parameters:
+      - $ref: "#/components/parameters/owner"
+      - $ref: "#/components/parameters/repo"
+      - {name: team, in: query, schema: {type: string}, description: "The slug of a team, for its note instead. Needs an owner of the organization."}
+    get:
+      operationId: getAppliedAccess
+      summary: Show the import's note of the access that it has applied
+      tags: [Projects]
+      x-access: admin
+      responses:
+        "200":
+          description: The note
+          content:
+            application/json:
+              schema: {type: object}
+        default: {$ref: "#/components/responses/Error"}
+    put:
+      operationId: putAppliedAccess
+      summary: Replace the import's note, of up to 256 KiB
+      tags: [Projects]
+      x-access: admin
+      requestBody:
+        content:
+          application/json:
+            schema: {type: object}
+      responses:
+        "204":
+          description: Done
+        default: {$ref: "#/components/responses/Error"}
+  /repos/{owner}/{repo}/mirror:
+    parameters:
+      - $ref: "#/components/parameters/owner"
+      - $ref: "#/components/parameters/repo"
+    get:
+      operationId: getMirror
+      summary: Show whether the project is a read-only mirror of another host
+      tags: [Projects]
+      x-access: read
+      responses:
+        "200":
+          description: The state
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  state: {enum: [none, starting, active, finished]}
+                  read_only: {type: boolean}
+        default: {$ref: "#/components/responses/Error"}
+    put:
+      operationId: setMirror
+      summary: Start or end a mirror, at the primary. Every site confirms `starting`.
+      tags: [Projects]
+      x-access: admin
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [state]
+              properties:
+                state: {enum: [none, starting, active, finished]}
+      responses:
+        "204":
+          description: Done
+        default: {$ref: "#/components/responses/Error"}
+  /users:
+    get:
+      operationId: listUsersByEmail
+      summary: List the user who has an email address, if exactly one has it
+      tags: [Projects]
+      x-access: authenticated
+      parameters:
+        - {name: email, in: query, required: true, schema: {type: string}}
+      responses:
+        "200":
+          description: GitHub's user objects
+          content:
+            application/json:
+              schema: {type: array, items: {type: object}}
         default: {$ref: "#/components/responses/Error"}
   /allowed-objects:
     get:
@@ -1065,6 +1346,53 @@ paths:
           content:
             application/json:
               schema: {$ref: "#/components/schemas/Review"}
+        default: {$ref: "#/components/responses/Error"}
+  /repos/{owner}/{repo}/reviews/{number}/revert:
+    parameters:
+      - $ref: "#/components/parameters/owner"
+      - $ref: "#/components/parameters/repo"
+      - $ref: "#/components/parameters/number"
+    post:
+      operationId: revertReview
+      summary: Open a review that undoes this merged one
+      tags: [Reviews]
+      x-access: write
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              properties:
+                base: {type: string, description: The target of the new review}
+                title: {type: string}
+                body: {type: string}
+                draft: {type: boolean}
+      responses:
+        "201": {description: "The new review, as GitHub's pull request"}
+        default: {$ref: "#/components/responses/Error"}
+  /repos/{owner}/{repo}/reviews/{number}/cherry-pick:
+    parameters:
+      - $ref: "#/components/parameters/owner"
+      - $ref: "#/components/parameters/repo"
+      - $ref: "#/components/parameters/number"
+    post:
+      operationId: cherryPickReview
+      summary: Open a review with this merged one's change on another branch
+      tags: [Reviews]
+      x-access: write
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [base]
+              properties:
+                base: {type: string, description: The target of the new review}
+                title: {type: string}
+                body: {type: string}
+                draft: {type: boolean}
+      responses:
+        "201": {description: "The new review, as GitHub's pull request"}
         default: {$ref: "#/components/responses/Error"}
   /repos/{owner}/{repo}/reviews/{number}/auto-merge:
     parameters:
@@ -1615,6 +1943,7 @@ components:
         completedProjects: {type: integer, description: Of a rejoin or promotion in progress}
         totalProjects: {type: integer}
         primary: {type: string}
+        switchover: {$ref: "#/components/schemas/Switchover"}
         disks: {enum: [checking, current, unconfirmed, outdated]}
         conflictingSites: {type: array, items: {type: string}, description: Sites that were promoted too}
         unreplicatedMillis: {type: integer, description: The age of the oldest write that only this site has}
@@ -1632,6 +1961,7 @@ components:
         connected: {type: boolean}
         since: {type: string, format: date-time}
         roundTripMillis: {type: integer}
+        tunnelSite: {type: [string, "null"], description: A third site that carries the link.}
         pendingRecords: {type: integer}
         pendingBytes: {type: integer}
         pendingProjects: {type: integer}
@@ -1662,6 +1992,16 @@ components:
       properties:
         sites: {type: array, items: {$ref: "#/components/schemas/Site"}}
         outdatedProjects: {type: integer}
+        switchover: {$ref: "#/components/schemas/Switchover"}
+    Switchover:
+      type: [object, "null"]
+      description: Null unless the primary role is moving
+      properties:
+        from: {type: string}
+        to: {type: string}
+        completedProjects: {type: integer}
+        totalProjects: {type: integer}
+        reason: {type: [string, "null"], description: What the remaining projects wait for}
     Site:
       type: object
       properties:
@@ -1673,10 +2013,31 @@ components:
         totalProjects: {type: integer}
         incomingRecords: {type: integer, description: What that site has yet to deliver to this one}
         incomingBytes: {type: integer}
+        partialSubscription: {type: boolean, description: The site does not store or does not write some projects}
+        pendingSubscriptionProjects: {type: [integer, "null"], description: See pendingProjects of Subscription}
+    Subscription:
+      type: object
+      properties:
+        site: {type: string}
+        role: {enum: [primary, replica, rejoining, retired]}
+        rules:
+          type: array
+          description: The most specific pattern decides
+          items:
+            type: object
+            properties:
+              pattern: {type: string}
+              mode: {enum: [read_write, read_only, unsubscribed]}
+        totalProjects: {type: integer}
+        subscribedProjects: {type: integer}
+        readOnlyProjects: {type: integer}
+        pendingProjects: {type: [integer, "null"], description: The projects that the site has yet to join or leave. Null until it reports that for these rules}
+        reason: {type: [string, "null"], description: What the site waits for}
     Promotion:
       type: object
       properties:
         incarnation: {type: integer}
+        expiresCredentials: {type: boolean, description: All tokens and SSH keys expire except the caller's token}
         lostSites:
           type: array
           items:
@@ -1741,6 +2102,7 @@ components:
         user: {type: string}
         site: {type: string}
         time: {type: string, format: date-time}
+        expires: {type: boolean, description: "Whether an import has requested it for a withheld change. It then ends once no site has the objects."}
         sites: {type: object, additionalProperties: {type: string, enum: [pending, removed, unreachable]}}
     NumberReserve:
       type: object
@@ -1762,6 +2124,17 @@ components:
         returnsTo: {type: [string, "null"], description: The home site of a scope that is on loan}
         reason: {type: string}
         writesHere: {enum: [local, forwarded, refused]}
+        provisionalHere: {type: boolean, description: Whether this site can create the branch without its owner}
+    DisconnectedMerges:
+      type: object
+      required: [allowed]
+      properties:
+        allowed: {type: boolean}
+        expires_at: {type: [string, "null"], format: date-time}
+        organization:
+          description: The setting of a project's organization. Merges are allowed if either allows them.
+          readOnly: true
+          $ref: "#/components/schemas/DisconnectedMerges"
     LeaseDefault:
       type: object
       required: [scope, site]
@@ -1793,6 +2166,10 @@ components:
       properties:
         total_count: {type: integer}
         incomplete_results: {type: boolean}
+        omitted_project_count:
+          description: During a cut, the projects that were not searched because this site does not have them.
+          type: integer
+        omitted_projects: {type: array, maxItems: 100, items: {type: string}}
         items: {type: array, items: {$ref: "#/components/schemas/ReviewHit"}}
     ReviewHit:
       type: object
@@ -1809,11 +2186,13 @@ components:
         final: {type: boolean}
         mergeable: {type: boolean}
         blockers: {type: array, items: {$ref: "#/components/schemas/Blocker"}}
+        notices: {type: array, items: {type: string}, description: Refusals by rulesets that another merge method or message avoids.}
         conflicting_paths: {type: array, items: {type: string}}
         votes: {type: array, items: {$ref: "#/components/schemas/Vote"}}
         attention: {type: array, items: {$ref: "#/components/schemas/Attention"}}
         auto_merges: {type: array, items: {$ref: "#/components/schemas/AutoMerge"}}
         duplicates: {type: array, items: {type: integer}}
+        imported: {type: object, properties: {url: {type: [string, "null"]}}, description: Present if the review comes from another host.}
     Attention:
       type: object
       properties:
@@ -1844,7 +2223,7 @@ components:
       properties:
         user: {type: string}
         created_at: {type: string, format: date-time}
-        site: {type: string}
+        site: {type: [string, "null"], description: Null for what was imported.}
         final: {type: boolean}
     AutoMerge:
       type: object
@@ -1865,6 +2244,12 @@ components:
         kind: {type: string, enum: [rework, trivial_rebase, no_code_change]}
         facts_stored: {type: boolean, description: False until the review's owner has stored the base and the other facts.}
         contributors: {type: array, items: {type: string}, description: The other users whose pushed code the revision contains.}
+        imported:
+          type: object
+          properties:
+            commit_sha: {type: [string, "null"], description: The commit at the old host.}
+            commit_missing: {type: boolean, description: "The import did not get that commit, so `head_sha` is an empty placeholder."}
+            votes: {type: array, items: {type: object, properties: {user: {type: string}, vote: {type: string}}}}
     ReviewEvent:
       type: object
       allOf: [{$ref: "#/components/schemas/Stamp"}]

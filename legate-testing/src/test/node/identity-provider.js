@@ -9,6 +9,11 @@ import Provider from "oidc-provider";
 const [clientSecretFile, accountFile] = process.argv.slice(2);
 const readClaims = () => JSON.parse(readFileSync(accountFile, "utf8"));
 
+// The pseudo-claim clock_offset_millis sets the provider's clock for that sign-in.
+const readSystemTime = Date.now;
+let clockOffsetMillis = 0;
+Date.now = () => readSystemTime() + clockOffsetMillis;
+
 const server = createServer().listen(0, "127.0.0.1");
 await once(server, "listening");
 const issuer = `http://127.0.0.1:${server.address().port}`;
@@ -41,9 +46,12 @@ async function finishInteraction(request, response) {
 }
 
 const serveProtocol = provider.callback();
-server.on("request", (request, response) =>
-  (request.url.startsWith("/interaction/") ? finishInteraction : serveProtocol)(request, response),
-);
+server.on("request", (request, response) => {
+  if (request.url.startsWith("/auth")) {
+    clockOffsetMillis = readClaims().clock_offset_millis ?? 0;
+  }
+  (request.url.startsWith("/interaction/") ? finishInteraction : serveProtocol)(request, response);
+});
 // The pipe closes when the test's JVM exits, however it exits.
 process.stdin.on("close", () => process.exit()).resume();
 console.log(issuer);

@@ -16,6 +16,9 @@
   <div class="card-header">
     <h2>${page.site()} → ${link.site()}</h2>
     <span class="badge ${link.connected() ? "success" : "warning"}">${link.connected() ? "connected" : "disconnected"}</span>
+    @if(peer.tunnelSite().isPresent())
+      <span class="badge warning">only through ${peer.tunnelSite().orElseThrow()}</span>
+    @endif
     <span class="muted small">changed @template.ui.time(link.since())</span>
   </div>
   <div class="card-body tiles">

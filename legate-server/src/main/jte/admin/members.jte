@@ -1,3 +1,5 @@
+@import static dev.legate.server.web.page.Formats.formatConstant
+@import dev.legate.core.proto.SubscriptionRule
 @import dev.legate.federation.SiteSummary
 @import dev.legate.federation.proto.SiteReport
 @import java.util.List
@@ -19,6 +21,19 @@
           @if(report.hasPendingBytes())
             <span class="muted small">${report.getPendingRecords()} records to send here</span>
           @endif
+        @endif
+        @if(site.hasPartialSubscription())
+          <details class="subscription small">
+            <summary>subscription</summary>
+            <ul>
+              @for(SubscriptionRule rule : site.rules())
+                <li><code>${rule.getPattern()}</code> ${formatConstant(rule.getMode())}</li>
+              @endfor
+            </ul>
+          </details>
+        @endif
+        @if(site.countPendingProjects().orElse(0L) > 0)
+          <span class="muted small">${site.countPendingProjects().orElse(0L)} projects to join or leave</span>
         @endif
         <span class="muted small">incarnation ${site.incarnation()}</span>
       </li>

@@ -6,10 +6,13 @@
 @import dev.legate.core.proto.Project
 @import dev.legate.federation.SiteStatus
 @import dev.legate.federation.SiteSummary
+@import dev.legate.federation.Switchover
 @import dev.legate.server.web.admin.SitePages
+@import dev.legate.server.web.page.Formats
 @import dev.legate.server.web.page.Page
 @import dev.legate.server.web.page.Urls
 @import java.util.List
+@import java.util.Map
 @param Page page
 @param List<NodeDescription> nodes
 @param List<ShardLocation> shards
@@ -19,6 +22,8 @@
 @param String witnessFailure
 @param CatalogView catalog
 @param List<Project> projects
+@param Map<Long, Long> backlogs
+@param Switchover switchover = null
 @param SiteStatus status = null
 @param List<SitePages.LinkView> links = null
 @param String statusError = null
@@ -30,6 +35,12 @@
   <div id="site-state" class="stack" data-live="/-/sites">
     @if(!witnessFailure.isEmpty())
       <p class="notice warning">A rollback could remain undetected, because ${witnessFailure}.</p>
+    @endif
+    @if(switchover != null)
+      <p id="switchover" class="notice warning">
+        The primary role is moving from ${switchover.formerPrimary()} to ${switchover.target()}:
+        ${switchover.progress().getCompletedProjects()} of ${switchover.progress().getTotalProjects()} projects. ${switchover.progress().getWaitReason()}
+      </p>
     @endif
     @template.admin.members(sites)
     <p class="muted">Last backup of this site: ${lastBackup}.</p>
@@ -62,6 +73,9 @@
       @for(Project project : projects.subList(0, Math.min(projects.size(), SitePages.PROJECT_COUNT)))
         <li>
           <a class="title-link grow" href="${Urls.toProject(project)}/settings/leases">${CatalogNames.formatFullName(project)}</a>
+          @if(backlogs.containsKey(project.getId()))
+            <span class="badge warning">${Formats.formatBytes(backlogs.get(project.getId()))} to deliver</span>
+          @endif
           <%-- Each row is a request of its own, so that it is routed to a node that holds the project. --%>
           <div id="leases-${project.getId()}" class="row" data-deferred data-live="${Urls.toProject(project)}/settings/leases/summary"></div>
         </li>
@@ -69,7 +83,7 @@
         <li class="muted">No projects found.</li>
       @endfor
       @if(projects.size() > SitePages.PROJECT_COUNT)
-        <li class="muted">Only the first ${SitePages.PROJECT_COUNT} projects are listed. Search for another by its name.</li>
+        <li class="muted">Only the first ${SitePages.PROJECT_COUNT} projects are listed, those with the largest backlog first. Search for another by its name.</li>
       @endif
     </ul>
   </section>

@@ -1,3 +1,4 @@
+@import dev.legate.server.web.admin.UserPages
 @import dev.legate.server.web.admin.UserPages.UserRow
 @import dev.legate.server.web.page.Page
 @import dev.legate.server.web.page.Slice
@@ -16,19 +17,21 @@
       <li>
         @template.ui.avatar(user.account().getLogin())
         <div class="grow">
-          <strong>${user.account().getLogin()}</strong>
+          <a class="title-link" href="${UserPages.getUserUrl(user.account())}">${user.account().getLogin()}</a>
           <span class="muted">${user.account().getDisplayName()} ${user.account().getEmail()}</span>
         </div>
-        @if(user.account().getSuspended())
-          <span class="badge danger">suspended at all sites</span>
-        @endif
-        @if(user.isSuspendedLocally())
-          <span class="badge danger">suspended at ${page.site()}</span>
-        @endif
+        @template.admin.userBadges(page, user)
       </li>
     @else
       <li class="muted">No users found.</li>
     @endfor
   </ul>
   @template.ui.pager(users)
+  @template.ui.unreachable(page, page.primary(), "Creating a user")
+  @template.ui.form(page = page, action = "/-/users", layout = "card card-body row bottom", requiredSite = page.primary(), content = @`
+    <label class="field grow">Login <input name="login" required></label>
+    <label class="field grow">Name <input name="name"></label>
+    <label class="field grow">Email address <input type="email" name="email"></label>
+    <button class="button primary">Create user</button>
+  `)
 `)

@@ -22,9 +22,17 @@
       <a href="${Urls.addParameter(page.projectUrl() + "/branches", "q", page.getParameter("q"))}" aria-current="${formatCurrent(!tags)}">Branches</a>
       <a href="${Urls.addParameter(page.projectUrl() + "/tags", "q", page.getParameter("q"))}" aria-current="${formatCurrent(tags)}">Tags</a>
       <a href="${page.projectUrl()}/releases">Releases</a>
+      <a href="${page.projectUrl()}/rules">Rules</a>
     </nav>
     <form><input type="search" name="q" value="${page.getParameter("q")}" aria-label="Filter by name" placeholder="Filter by name"></form>
   </div>
+  @if(tags && page.access().has(Permission.WRITE) && project.getLifecycle() == Project.Lifecycle.ACTIVE)
+    @template.ui.form(page = page, action = page.projectUrl() + "/tags", layout = "card card-body row bottom", content = @`
+      <label class="field grow">New tag <input name="tag_name" required></label>
+      <label class="field grow">Branch or commit <input name="revision" value="${project.getDefaultBranch()}" required></label>
+      <button class="button primary">Create tag</button>
+    `)
+  @endif
   @for(Map.Entry<String, String> notice : noticesByBranch.entrySet())
     <div class="notice warning">
       @template.ui.form(page = page, action = page.projectUrl() + "/branches/dismiss-alias", layout = "row", content = @`
@@ -51,7 +59,7 @@
             <span class="badge warning" title="The branch gets its name when the link returns.">provisional</span>
           @endif
           <div class="muted small">
-            <code>${abbreviateId(ref.lastUpdate().getNewId())}</code> ·
+            <code>${abbreviateId(ref.commitId().orElse(ref.lastUpdate().getNewId()))}</code> ·
             @if(ref.commitTime().isPresent())
               committed @template.ui.time(ref.commitTime().get()) ·
             @endif
@@ -77,6 +85,10 @@
                 <input class="grow" name="new_name" value="${ref.name()}" aria-label="New name of ${ref.name()}" required>
                 <button class="button primary">Rename branch</button>
               `)
+              <p class="muted small">
+                Its open reviews (${ref.reviews().size()}) and those that target it (${ref.incomingReviews().size()}) take the new name, and keep their votes.
+                Webhooks report a deletion and a creation. Clones keep the old name, and a push from one creates it again. The new name can belong to another site, or be protected.
+              </p>
             </div>
           </details>
           <details class="menu">

@@ -1,7 +1,9 @@
 @import dev.legate.core.ProjectView
+@import dev.legate.core.proto.Project
 @import dev.legate.core.proto.Release
 @import dev.legate.core.proto.ReleaseAsset
 @import dev.legate.core.release.ReleaseAssets
+@import dev.legate.server.auth.Permission
 @import dev.legate.server.web.markdown.Markdown
 @import dev.legate.server.web.page.Formats
 @import dev.legate.server.web.page.Page
@@ -16,6 +18,21 @@
 @template.layout.project(page = page, title = "Releases", tab = "branches", content = @`
   <div class="stack">
     <h1>Releases</h1>
+    @if(page.access().has(Permission.WRITE) && page.access().project().getLifecycle() == Project.Lifecycle.ACTIVE)
+      <details class="card card-body">
+        <summary>New release</summary>
+        @template.ui.form(page = page, action = page.projectUrl() + "/releases", layout = "stack", content = @`
+          <div class="row">
+            <label class="field grow">Tag <input name="tag_name" required></label>
+            <label class="field grow">Branch or commit, if the tag is new <input name="revision" value="${page.access().project().getDefaultBranch()}" required></label>
+          </div>
+          <label class="field">Title <input name="title"></label>
+          <label class="field">Notes, in Markdown <textarea name="body" rows="6"></textarea></label>
+          <label class="choice"><input type="checkbox" name="prerelease"> Prerelease</label>
+          <div class="row"><button class="button primary">Publish release</button> <span class="muted small">Attach files with <code>gh release upload</code>.</span></div>
+        `)
+      </details>
+    @endif
     @for(Release release : releases.items())
       !{String tag = Urls.encodePath(release.getTagName());}
       <section class="card card-body stack">
@@ -35,7 +52,7 @@
         @endfor
       </section>
     @else
-      <p class="muted">This project has no releases. Create one with <code>gh release create</code> or the API.</p>
+      <p class="muted">This project has no releases.</p>
     @endfor
     @template.ui.pager(releases)
   </div>

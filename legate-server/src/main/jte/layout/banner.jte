@@ -11,7 +11,7 @@
           Merges to protected branches and most settings need the link.
         @else
           Its latest work is not here yet. You can comment on, vote on and label the reviews that it owns, but not update or merge them.
-          ${page.mergesWhileDisconnected() ? "Other merges may miss its votes and statuses." : "All merges to protected branches, also of reviews at " + page.site() + ", wait for the link."}
+          In the projects that it can write, all merges to protected branches, also of reviews at ${page.site()}, wait for the link, unless the project allows merges during a cut.
         @endif
       </p>
     @endif
@@ -20,7 +20,7 @@
     <p class="banner warning">
       <strong>@template.ui.icon("warning") Not connected to ${page.formatUnreachableSites().replace(" ", ", ")}.</strong>
       Reviews and branches that are owned there cannot be updated or merged.
-      ${page.mergesWhileDisconnected() ? "" : "All merges to protected branches wait for the link."}
+      In the projects that can be written there, all merges to protected branches wait for the link, unless the project allows merges during a cut.
     </p>
   @endif
 </div>

@@ -25,6 +25,7 @@
       <summary aria-label="Account of ${page.user().login()}">@template.ui.avatar(page.user().login())</summary>
       <div class="menu-panel">
         <a class="menu-item" href="/pulls?q=author:${page.user().login()}"><strong>${page.user().login()}</strong></a>
+        <a class="menu-item" href="/organizations">Organizations</a>
         @if(page.user().scopes().contains(TokenScope.USER))
           <a class="menu-item" href="/settings/tokens">Access tokens</a>
           <a class="menu-item" href="/settings/keys">SSH keys</a>

@@ -1,10 +1,12 @@
 @import dev.legate.core.proto.FormerName
 @import dev.legate.core.proto.Project
+@import dev.legate.server.catalog.DisconnectedMergeService.ProjectSetting
 @import dev.legate.server.web.page.Page
 @import dev.legate.server.web.project.SettingsPages
 @import java.util.List
 @param Page page
 @param List<FormerName> formerNames
+@param ProjectSetting disconnectedMerges
 !{String url = page.projectUrl() + "/settings";}
 !{boolean active = page.access().project().getLifecycle() == Project.Lifecycle.ACTIVE;}
 !{boolean deleting = page.access().project().getLifecycle() == Project.Lifecycle.DELETING;}
@@ -30,6 +32,7 @@
       <button class="button danger" data-confirm="Release ${fullName}? Clones that use it will fail, or push to the next project with that name.">Release name</button>
     `)
   @endfor
+  @template.ui.disconnectedMerges(page, url, disconnectedMerges.project(), disconnectedMerges.organization())
   @template.ui.form(page = page, action = url + (active ? "/archive" : "/unarchive"), layout = "card card-body row", requiredSite = page.primary(), content = @`
     <div class="grow">
       <h2>Archive</h2>

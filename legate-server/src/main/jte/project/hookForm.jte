@@ -1,5 +1,6 @@
 @import dev.legate.server.web.page.Page
 @import dev.legate.server.web.project.WebhookPages
+@import dev.legate.server.webhook.HookSecrets
 @import dev.legate.server.webhook.WebhookService
 @import dev.legate.server.webhook.proto.Webhook
 @import java.util.stream.Stream
@@ -12,7 +13,7 @@
   @template.ui.originals(WebhookPages.toFormValues(hook))
   <label class="field">Payload URL <input type="url" name="url" value="${hook.getUrl()}" required></label>
   <div class="tiles">
-    <label class="field">Secret <input type="password" name="secret" autocomplete="new-password" placeholder="${hook.getSecret().isEmpty() ? "None" : "Unchanged"}"></label>
+    <label class="field">Secret <input type="password" name="secret" autocomplete="new-password" placeholder="${HookSecrets.hasSecret(hook) ? "Unchanged" : "None"}"></label>
     <label class="field">Content type
       <select name="form_encoded">
         <option value="false">application/json</option>

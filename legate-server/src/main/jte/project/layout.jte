@@ -10,6 +10,7 @@
       @template.ui.navigationLink(page, url, "General")
       @template.ui.navigationLink(page, url + "/members", "Members")
       @template.ui.navigationLink(page, url + "/protection", "Branch protection")
+      @template.ui.navigationLink(page, page.projectUrl() + "/rules", "Organization rules")
       @template.ui.navigationLink(page, url + "/hooks", "Webhooks")
       @template.ui.navigationLink(page, url + "/keys", "Deploy keys")
       @template.ui.navigationLink(page, url + "/leases", "Leases")

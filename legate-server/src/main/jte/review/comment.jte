@@ -1,4 +1,5 @@
 @import dev.legate.core.proto.Comment
+@import dev.legate.core.proto.Verdict
 @import dev.legate.core.review.Reviews
 @import dev.legate.server.auth.Permission
 @import dev.legate.server.web.page.Page
@@ -19,7 +20,11 @@
     <strong>${comment.getAuthor().getLogin()}</strong>
     @if(comment.getKind() == Comment.Kind.SUMMARY)
       !{Mark verdict = Mark.of(comment.getVerdict());}
-      <span class="badge ${verdict.tone()}">@template.ui.icon(verdict.icon()) ${verdict.text()} revision ${comment.getRevision()}</span>
+      !{boolean ended = comment.getVerdict() == Verdict.APPROVE && !Reviews.listVoteIds(context.review()).contains(comment.getId());}
+      <span class="badge ${ended ? "neutral" : verdict.tone()}">@template.ui.icon(verdict.icon()) ${verdict.text()} revision ${comment.getRevision()}${ended ? " (does not count)" : ""}</span>
+    @endif
+    @if(!comment.getImportKey().isEmpty())
+      <span class="badge neutral" title="An import copied this from another host. An imported approval does not count.">imported</span>
     @endif
     @if(comment.hasEdited())
       <span class="muted small">edited</span>

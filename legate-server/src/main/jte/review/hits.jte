@@ -10,6 +10,9 @@
 @param Page page
 @param SearchResult result
 @param String emptyText
+@if(!result.omittedProjects().isEmpty())
+  <p class="notice warning">Reviews may be missing: ${result.describeOmission()}.</p>
+@endif
 @if(result.incomplete())
   <p class="notice warning">Reviews may be missing: a node did not answer, or a review has more text than is searched.</p>
 @endif

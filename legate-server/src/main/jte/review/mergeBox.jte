@@ -1,9 +1,10 @@
 @import static dev.legate.server.web.page.Formats.formatConstant
 @import static dev.legate.server.web.page.Formats.formatCount
+@import static dev.legate.server.web.page.Formats.formatSentence
 @import dev.legate.core.proto.AutoMerge
 @import dev.legate.core.proto.Review
 @import dev.legate.core.proto.ReviewUser
-@import dev.legate.core.review.MergeBlocker
+@import dev.legate.core.review.merge.MergeBlocker
 @import dev.legate.core.review.Reviews
 @import dev.legate.server.auth.Permission
 @import dev.legate.server.merge.MergeCheck
@@ -32,6 +33,9 @@
       @endif
       @for(MergeBlocker blocker : check.blockers())
         <li><span class="toned warning">@template.ui.icon("warning")</span><span class="grow">${MergeView.describeBlocker(blocker, !context.reviews().listAutoMerges(review).isEmpty())}</span></li>
+      @endfor
+      @for(String notice : check.notices())
+        <li><span class="toned warning">@template.ui.icon("warning")</span><span class="grow">${formatSentence(notice)}</span></li>
       @endfor
       @if(check.tally().getApproversCount() > 0)
         <li>

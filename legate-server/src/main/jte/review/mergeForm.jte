@@ -1,10 +1,10 @@
-@import dev.legate.core.review.ReviewStack
+@import dev.legate.core.review.merge.ReviewStack
 @import static dev.legate.server.web.page.Formats.formatConstant
 @import static dev.legate.server.web.page.Formats.formatCount
 @import static dev.legate.server.web.page.Formats.formatSentence
 @import dev.legate.core.proto.MergeMethod
 @import dev.legate.core.proto.Review
-@import dev.legate.core.review.MergeBlocker
+@import dev.legate.core.review.merge.MergeBlocker
 @import dev.legate.core.review.Reviews
 @import dev.legate.server.merge.MergeCheck
 @import dev.legate.server.merge.MergeMethods

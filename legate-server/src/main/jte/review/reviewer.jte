@@ -11,7 +11,8 @@
 @param CountedVote counted
 @param boolean editable
 !{String login = reviewer.getLogin();}
-<div id="reviewer-${reviewer.getId()}" class="row">
+!{boolean hasAccount = reviewer.getId() != 0;}
+<div id="reviewer-${hasAccount ? String.valueOf(reviewer.getId()) : login}" class="row">
   @template.ui.avatar(login)
   <div class="grow">
     <strong>${login}</strong>
@@ -25,7 +26,9 @@
       </div>
       @if(editable)
         <div class="row">
-          @template.ui.form(page = page, action = editUrl, content = @`<button class="link-button" name="add_reviewers" value="${login}">Ask again</button>`)
+          @if(hasAccount)
+            @template.ui.form(page = page, action = editUrl, content = @`<button class="link-button" name="add_reviewers" value="${login}">Ask again</button>`)
+          @endif
           @if(page.access().has(Permission.ADMIN))
             <details id="dismiss-${counted.vote().getSummaryId()}" class="disclosure">
               <summary class="link-button">Dismiss vote</summary>

@@ -19,6 +19,12 @@
         <div class="grow">
           <a class="title-link" href="${context.getFilesUrl(0, number)}">Revision ${number}</a>
           <a class="ref" href="${page.projectUrl()}/commit/${revision.getHeadId()}">${abbreviateId(revision.getHeadId())}</a>
+          @if(revision.getImported().getWithheld())
+            <span class="badge warning">private at the old host</span>
+          @elseif(revision.getImported().getCommitMissing())
+            <span class="badge warning" title="${revision.getImported().getCommitId()}">the old host did not have this commit</span>
+          @endif
+          @template.review.importedVotes(revision)
           @for(CommitStatus status : context.listStatuses(revision.getHeadId()).items())
             <span class="badge ${Mark.of(status).tone()}">${status.getContext()} ${Mark.of(status).text()}</span>
           @endfor

@@ -2,6 +2,7 @@
 @import dev.legate.core.proto.Review
 @import dev.legate.core.proto.ReviewUser
 @import dev.legate.core.review.Reviews
+@import dev.legate.server.auth.Permission
 @import dev.legate.server.web.page.Page
 @import dev.legate.server.web.page.Urls
 @import dev.legate.server.web.review.ConversationView
@@ -34,7 +35,8 @@
       `)
     @endif
   </section>
-  @if(Reviews.isOpen(review))
+  @template.review.imported(context)
+  @if(Reviews.isOpen(review) || !context.reviews().listAttention(context.number()).isEmpty())
     <section id="attention" class="stack tight">
       <h2 class="caption">Waiting for</h2>
       @for(Attention attention : context.reviews().listAttention(context.number()))
@@ -49,7 +51,7 @@
       @else
         <p class="muted">Nobody.</p>
       @endfor
-      @if(editable)
+      @if(editable && Reviews.isOpen(review))
         @template.ui.form(page = page, action = context.url() + "/attention", layout = "row", content = @`
           <input class="grow" name="login" aria-label="Wait for a user" placeholder="Wait for a user" list="users" autocomplete="off" required>
           <button class="button" name="required" value="true">Add</button>
@@ -87,6 +89,16 @@
       @template.ui.copyField("git fetch " + url + " pull/" + review.getNumber() + "/head && git checkout FETCH_HEAD")
     @endfor
   </section>
+  @if(page.access().has(Permission.WRITE) && review.getState() == Review.State.MERGED)
+    <section class="stack tight">
+      <h2 class="caption">New review from this one</h2>
+      @template.ui.form(page = page, action = context.url() + "/cherry-pick", layout = "row", reload = true, content = @`
+        <input class="grow" name="base" aria-label="Branch for the cherry-pick" placeholder="Branch" required>
+        <button class="button">Cherry-pick</button>
+      `)
+      @template.ui.form(page = page, action = context.url() + "/revert", reload = true, content = @`<button class="button">Revert</button>`)
+    </section>
+  @endif
   @if(context.mayEdit() && review.getState() != Review.State.MERGED)
     <section id="state-actions" class="stack tight">
       @template.ui.unreachable(page, context.owner(), "Changing the state of this review")

@@ -16,7 +16,8 @@
 @param boolean withExcerpt
 !{CommentAnchor anchor = thread.anchor();}
 !{String url = context.getThreadUrl(thread);}
-!{boolean isOpen = !thread.resolved() || !thread.drafts().isEmpty();}
+<%-- Gerrit keeps the general text of a review in a thread on this path, which is usually resolved. --%>
+!{boolean isOpen = !thread.resolved() || !thread.drafts().isEmpty() || anchor.getPath().equals("/PATCHSET_LEVEL");}
 <details id="${thread.elementId()}" class="card thread" open="${isOpen}" data-open="${isOpen}">
   <summary class="card-header">
     @if(withExcerpt)

@@ -87,6 +87,21 @@ async function loadOptions(element) {
 delegateEvent("focusin", COMPLETED_FIELD_SELECTOR, loadOptions);
 delegateEvent("input", COMPLETED_FIELD_SELECTOR, loadOptions);
 
+delegateEvent("keydown", ".menu-panel:has(> [data-options])", (panel, event) => {
+  const stops = findElements("input, [data-options] a", panel);
+  const index = stops.findIndex((stop) => stop === document.activeElement);
+  if (event.key === "Enter" && index === 0 && !event.isComposing) {
+    event.preventDefault();
+    // The list may still show the matches of an earlier text.
+    void loadOptions(requireType(stops[0], HTMLElement)).then(() =>
+      findElement("[data-options] a", panel)?.click(),
+    );
+  } else if (event.key === "ArrowDown" || event.key === "ArrowUp") {
+    event.preventDefault();
+    stops[index + (event.key === "ArrowDown" ? 1 : -1)]?.focus();
+  }
+});
+
 /** Follows a link to a comment or a thread that is on another page of the conversation. */
 async function showLinkedComment() {
   const reviewUrl = findElement("#timeline")?.dataset.reviewUrl;

@@ -24,8 +24,21 @@ export function isInViewport(element) {
   return top < innerHeight && bottom > Math.max(0, toolbarBottom);
 }
 
-/** @param {HTMLElement} body the placeholder of a file's lines */
-async function loadFile(body) {
+/** @type {WeakMap<HTMLElement, Promise<void>>} */
+const pendingLoads = new WeakMap();
+
+/**
+ * Starts at most one request at a time for a file.
+ * @param {HTMLElement} body the placeholder of a file's lines
+ */
+export function loadFile(body) {
+  const load = pendingLoads.get(body) ?? fetchFile(body).finally(() => pendingLoads.delete(body));
+  pendingLoads.set(body, load);
+  return load;
+}
+
+/** @param {HTMLElement} body */
+async function fetchFile(body) {
   const sourceUrl = getFile(body).dataset.source ?? "";
   await reportFailure(body, async () => {
     const fragment = await fetchFragment(sourceUrl);

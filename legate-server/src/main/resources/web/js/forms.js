@@ -91,7 +91,7 @@ async function submitForm(form, submitter) {
   }
   document.dispatchEvent(new Event("form-accepted"));
   if (response.status === 202) {
-    // The change has not reached the sites that the text names.
+    // The text says what the request has not achieved.
     alert(await response.text());
   }
   const region = form.closest("[data-region]");

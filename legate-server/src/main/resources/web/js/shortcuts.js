@@ -2,11 +2,12 @@
 
 import { clearSelection, commentOnSelection, selectLine } from "./comments.js";
 import { closeMenus } from "./controls.js";
-import { isInViewport } from "./diff.js";
+import { isInViewport, loadFile } from "./diff.js";
 import { delegateEvent, findElement, findElements, requireType } from "./dom.js";
 
 // One cell for each row: the new side of a split row, or the old side if it has no other.
 const LINE_SELECTOR = ".file .code:not(:has(~ .code))";
+const COMMENTED_FILE_SELECTOR = ".file:has([data-has-threads]:not([hidden]))";
 const CHANGED_ROW = "tr.changed";
 const CHANGE_SELECTOR = `.file ${CHANGED_ROW}:not(${CHANGED_ROW} + *) > .code:not(:has(~ .code))`;
 
@@ -24,21 +25,30 @@ function setCursor(element) {
 }
 
 /**
- * Moves the cursor to the next or previous visible match, and returns whether there is one.
+ * Returns the next or previous visible match.
  * @param {string} selector
  * @param {1 | -1} direction
  */
-function moveCursor(selector, direction) {
+function findNext(selector, direction) {
   const candidates = direction > 0 ? findElements(selector) : findElements(selector).reverse();
   const position =
     direction > 0 ? Node.DOCUMENT_POSITION_FOLLOWING : Node.DOCUMENT_POSITION_PRECEDING;
   const origin = cursor?.isConnected ? cursor : null;
-  const target = candidates.find(
+  return candidates.find(
     (candidate) =>
       (!origin ||
         (origin.compareDocumentPosition(candidate) & position && !candidate.contains(origin))) &&
       candidate.checkVisibility(),
   );
+}
+
+/**
+ * Moves the cursor to the next or previous visible match, and returns whether there is one.
+ * @param {string} selector
+ * @param {1 | -1} direction
+ */
+function moveCursor(selector, direction) {
+  const target = findNext(selector, direction);
   if (target) {
     setCursor(target);
     if (!target.matches("a")) {
@@ -48,6 +58,27 @@ function moveCursor(selector, direction) {
     target.scrollIntoView({ block: target.matches(".file") ? "start" : "nearest" });
   }
   return target !== undefined;
+}
+
+/**
+ * Like moveCursor, but first loads each file that comes before the match and may have one.
+ * @param {string} selector
+ * @param {string} fileSelector the files that may have a match
+ * @param {1 | -1} direction
+ */
+async function moveAcrossFiles(selector, fileSelector, direction) {
+  const candidateSelector = `${selector}, ${fileSelector} > .file-body[data-lazy]`;
+  let next = findNext(candidateSelector, direction);
+  while (next?.matches(".file-body")) {
+    await loadFile(next);
+    if (next.isConnected) {
+      // The placeholder shows the failure.
+      next.scrollIntoView({ block: "nearest" });
+      return;
+    }
+    next = findNext(candidateSelector, direction);
+  }
+  moveCursor(selector, direction);
 }
 
 /** @param {1 | -1} direction */
@@ -100,10 +131,10 @@ const actions = new Map([
   ["k", () => moveLine(-1)],
   ["J", () => extendSelection(1)],
   ["K", () => extendSelection(-1)],
-  ["n", () => moveCursor(CHANGE_SELECTOR, 1)],
-  ["p", () => moveCursor(CHANGE_SELECTOR, -1)],
-  ["N", () => moveCursor(".thread", 1)],
-  ["P", () => moveCursor(".thread", -1)],
+  ["n", () => moveAcrossFiles(CHANGE_SELECTOR, ".file", 1)],
+  ["p", () => moveAcrossFiles(CHANGE_SELECTOR, ".file", -1)],
+  ["N", () => moveAcrossFiles(".thread", COMMENTED_FILE_SELECTOR, 1)],
+  ["P", () => moveAcrossFiles(".thread", COMMENTED_FILE_SELECTOR, -1)],
   ["]", () => moveFile(1)],
   ["[", () => moveFile(-1)],
   ["c", () => selectCursorLine() && commentOnSelection()],

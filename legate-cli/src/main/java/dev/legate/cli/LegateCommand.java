@@ -1,11 +1,16 @@
 package dev.legate.cli;
 
+import dev.legate.cli.catalog.OrganizationCommand;
 import dev.legate.cli.catalog.ProjectCommand;
+import dev.legate.cli.catalog.ReleaseCommand;
+import dev.legate.cli.catalog.RulesetCommand;
+import dev.legate.cli.catalog.TeamCommand;
 import dev.legate.cli.catalog.UserCommand;
 import dev.legate.cli.client.TerminalText;
 import dev.legate.cli.cluster.BackupCommand;
 import dev.legate.cli.cluster.CertificateCommand;
 import dev.legate.cli.cluster.NodeCommand;
+import dev.legate.cli.installation.ConfigureCommand;
 import dev.legate.cli.local.LocalCommand;
 import dev.legate.cli.review.ReviewCommand;
 import dev.legate.cli.site.LeaseCommand;
@@ -32,12 +37,17 @@ import picocli.CommandLine.ScopeType;
     subcommands = {
       ProjectCommand.class,
       ReviewCommand.class,
+      ReleaseCommand.class,
       UserCommand.class,
+      OrganizationCommand.class,
+      TeamCommand.class,
+      RulesetCommand.class,
       LeaseCommand.class,
       SiteCommand.class,
       ServerCommand.class,
       NodeCommand.class,
       BackupCommand.class,
+      ConfigureCommand.class,
       CertificateCommand.class,
       LocalCommand.class,
       HelpCommand.class,

@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param recordRetention how long a delivered record stays in its project's log
  * @param exclusionDelay silence of a member after which the others can restart without it
  * @param rebuildDelay silence of a node after which its copies are rebuilt on spare nodes
+ * @param fetchesPerCopy fetches a second for each copy of a shard, beyond which it gets read copies
  * @param witnessDirectory shared by the site's nodes, outside their disks and the snapshots of
  *     those; absent only at a site without peers
  */
@@ -33,6 +34,7 @@ public record ClusterConfig(
     Duration recordRetention,
     Duration exclusionDelay,
     Duration rebuildDelay,
+    int fetchesPerCopy,
     @Nullable Path witnessDirectory) {
   public ClusterConfig {
     checkAtLeast("electionTimeout", electionTimeout, Duration.ofMillis(50));
@@ -44,6 +46,7 @@ public record ClusterConfig(
     checkAtLeast("recordRetention", recordRetention, payloadRetention);
     checkAtLeast("exclusionDelay", exclusionDelay, Duration.ofSeconds(1));
     checkAtLeast("rebuildDelay", rebuildDelay, Duration.ofSeconds(1));
+    checkAtLeast("fetchesPerCopy", fetchesPerCopy, 1);
   }
 
   public static ClusterConfig defaults() {
@@ -57,6 +60,7 @@ public record ClusterConfig(
         Duration.ofDays(180),
         Duration.ofSeconds(30),
         Duration.ofMinutes(10),
+        /* fetchesPerCopy= */ 150,
         /* witnessDirectory= */ null);
   }
 

@@ -2,6 +2,7 @@ package dev.legate.cluster;
 
 import com.google.common.base.Ticker;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import dev.legate.cluster.admin.ForcedRecoveryService;
 import dev.legate.cluster.admin.NodeAdministration;
 import dev.legate.cluster.backup.BackupSource;
 import dev.legate.cluster.backup.SiteBackupSource;
@@ -11,9 +12,11 @@ import dev.legate.cluster.rpc.RpcChannel;
 import dev.legate.cluster.rpc.RpcClient;
 import dev.legate.cluster.rpc.RpcServer;
 import dev.legate.cluster.shard.CatalogCopy;
+import dev.legate.cluster.shard.ErasureGuard;
 import dev.legate.cluster.shard.Listeners;
 import dev.legate.cluster.shard.LoadReporter;
 import dev.legate.cluster.shard.NodeContext;
+import dev.legate.cluster.shard.PeerRepackSource;
 import dev.legate.cluster.shard.PeerRepairSource;
 import dev.legate.cluster.shard.PlacementReconciler;
 import dev.legate.cluster.shard.PlacementRepair;
@@ -23,10 +26,12 @@ import dev.legate.cluster.shard.RunningRequests;
 import dev.legate.cluster.shard.Shard;
 import dev.legate.cluster.shard.ShardRegistry;
 import dev.legate.cluster.shard.TransferService;
+import dev.legate.cluster.shard.UploadCopier;
 import dev.legate.cluster.tls.NodeIdentity;
 import dev.legate.cluster.topology.LoadCollector;
 import dev.legate.cluster.topology.ProjectDirectory;
 import dev.legate.cluster.topology.ProjectMoves;
+import dev.legate.cluster.topology.ReadCopyController;
 import dev.legate.cluster.topology.SiteTopology;
 import dev.legate.cluster.witness.SiteWitness;
 import dev.legate.core.ProjectView;
@@ -34,7 +39,9 @@ import dev.legate.core.proto.Command;
 import dev.legate.core.proto.CommandResult;
 import dev.legate.core.proto.ObjectPayload;
 import dev.legate.core.proto.StoredFile;
+import dev.legate.core.proto.VersionVector;
 import dev.legate.storage.NodeStore;
+import dev.legate.storage.scheduler.BackgroundWork;
 import dev.legate.storage.scheduler.Scheduler;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
@@ -42,8 +49,10 @@ import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.eclipse.jgit.lib.ObjectId;
 import org.slf4j.Logger;
@@ -61,11 +70,15 @@ public final class ClusterNode implements SiteCluster, AutoCloseable {
   private final ProjectMoves moves;
   private final LoadReporter loadReporter;
   private final RunningRequests runningRequests;
+  private final ErasureGuard erasureGuard;
   private final PlacementReconciler placementReconciler;
   private final NodeAdministration administration;
   private final PurgedObjectEraser eraser;
   private final SiteWitness witness;
+  private final SiteFormats formats;
   private final ClusterTasks tasks;
+  private volatile Function<List<Long>, Map<Long, VersionVector>> deliveredVectorSource =
+      _ -> Map.of();
   private final NodeReadiness readiness;
   private final RetentionClock retentionClock;
   private volatile BooleanSupplier serverStarted = () -> true;
@@ -95,19 +108,33 @@ public final class ClusterNode implements SiteCluster, AutoCloseable {
 
     runningRequests = new RunningRequests(context, projectDirectory);
     runningRequests.register(rpcServer);
+    erasureGuard = new ErasureGuard(context.store()::getCurrentTask);
     placementReconciler = new PlacementReconciler(context, shards, runningRequests);
     administration = new NodeAdministration(this, shards);
     administration.register(rpcServer);
+    new ForcedRecoveryService(context).register(rpcServer);
     new TransferService(shards).register(rpcServer);
-    UpgradeCheck.register(rpcServer, context.store());
+    UpgradeCheck.register(rpcServer, context.store(), context.topology());
+    formats = new SiteFormats(this, context, rpcServer);
     context.store().setRepairSource(new PeerRepairSource(context, shards));
+    context.store().setRepackSource(new PeerRepackSource(context, shards));
     tasks = new ClusterTasks(this, context, shards);
     tasks.addTask("catalog-refresh", catalog.getRefreshInterval(), catalog::sync);
     tasks.addTask("leadership-placement", Duration.ofMillis(250), this::advanceLeadership);
     tasks.addTask("rpc-port-probe", RpcPortProbe.INTERVAL, new RpcPortProbe(context)::probePeers);
     tasks.addTask("corruption-check", Duration.ofSeconds(1), this::drainIfCorrupt);
-    tasks.addControllerTasks(
-        projectDirectory, new LoadCollector(loadReporter::tryFetchReport), foundingTopology);
+    LoadCollector loads = new LoadCollector(loadReporter::tryFetchReport);
+    tasks.addControllerTasks(projectDirectory, loads, foundingTopology);
+    tasks.addTask(
+        "read-copy-placement",
+        ReadCopyController.INTERVAL,
+        new ReadCopyController(
+                this,
+                context.topology(),
+                loads,
+                loadReporter::tryReadFetchCounts,
+                context.config().fetchesPerCopy())
+            ::placeCopies);
     PlacementRepair repair = new PlacementRepair(this, shards, projectDirectory);
     repair.register(rpcServer);
     tasks.addPlacementTasks(runningRequests, moves, repair);
@@ -175,7 +202,7 @@ public final class ClusterNode implements SiteCluster, AutoCloseable {
     context
         .consensus()
         .health()
-        .start(readiness::canServe, shards::listServingIds, context.rpcClient()::renewConnections);
+        .start(readiness::canServe, shards::listReadableIds, context.rpcClient()::renewConnections);
     shards.start();
     rpcServer.start();
     tasks.start();
@@ -242,6 +269,11 @@ public final class ClusterNode implements SiteCluster, AutoCloseable {
   }
 
   @Override
+  public UploadCopier newUploadCopier(long projectId) {
+    return new UploadCopier(projectId, () -> router.getShardOf(projectId), context);
+  }
+
+  @Override
   public boolean isFileLost(long projectId, StoredFile file) throws IOException {
     return router.getShardOf(projectId).isFileLost(projectId, file);
   }
@@ -250,13 +282,25 @@ public final class ClusterNode implements SiteCluster, AutoCloseable {
   public ProjectHandle read(long projectId) {
     loadReporter.countRequest(projectId);
     runningRequests.addCurrentRequest(projectId);
-    return router.readProject(projectId, Shard::read);
+    return erasureGuard.check(router.readProject(projectId, Shard::read));
+  }
+
+  @Override
+  public ProjectHandle readSince(long projectId, long sinceNanos) {
+    loadReporter.countRequest(projectId);
+    runningRequests.addCurrentRequest(projectId);
+    return erasureGuard.check(router.readProject(projectId, shard -> shard.readSince(sinceNanos)));
   }
 
   @Override
   public ProjectHandle readStale(long projectId) {
     runningRequests.addCurrentRequest(projectId);
-    return router.readProject(projectId, Shard::readStale);
+    return erasureGuard.check(router.readProject(projectId, Shard::readStale));
+  }
+
+  @Override
+  public void setErasureGuard(long projectId, boolean enabled) {
+    erasureGuard.setEnabled(projectId, enabled);
   }
 
   @Override
@@ -302,6 +346,24 @@ public final class ClusterNode implements SiteCluster, AutoCloseable {
     }
     Shard shard = router.getShardOf(projectId);
     return !readiness.shouldProxyForDiskSpace(shard.id()) && shard.confirmServing();
+  }
+
+  @Override
+  public boolean confirmLocalForFetch(long projectId) {
+    // The project's next shard has the same members, but not the same read copies.
+    return (router.getShardOf(projectId).hasServingReadCopy()
+            && !context.topology().get().getMove().getProjectIdsList().contains(projectId))
+        || confirmLocal(projectId);
+  }
+
+  @Override
+  public List<String> listReadCopyNodes(long projectId) {
+    return router.getShardOf(projectId).listServingReaders();
+  }
+
+  @Override
+  public void countFetch(long projectId) {
+    router.getShardOf(projectId).countFetch();
   }
 
   @Override
@@ -367,6 +429,11 @@ public final class ClusterNode implements SiteCluster, AutoCloseable {
   }
 
   @Override
+  public BackgroundWork getBackgroundWork() {
+    return context.store().getBackgroundWork();
+  }
+
+  @Override
   public boolean isReady() {
     return readiness.isReady();
   }
@@ -377,6 +444,11 @@ public final class ClusterNode implements SiteCluster, AutoCloseable {
   }
 
   @Override
+  public SiteFormats formats() {
+    return formats;
+  }
+
+  @Override
   public SiteWitness witness() {
     return witness;
   }
@@ -384,6 +456,16 @@ public final class ClusterNode implements SiteCluster, AutoCloseable {
   @Override
   public void addRecordListener(RecordListener listener) {
     context.listeners().addRecordListener(listener);
+  }
+
+  @Override
+  public void setDeliveredVectorSource(Function<List<Long>, Map<Long, VersionVector>> source) {
+    deliveredVectorSource = source;
+  }
+
+  @Override
+  public Map<Long, VersionVector> fetchDeliveredVectors(List<Long> projectIds) {
+    return deliveredVectorSource.apply(projectIds);
   }
 
   @Override

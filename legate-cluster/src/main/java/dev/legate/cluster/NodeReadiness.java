@@ -4,6 +4,7 @@ import dev.legate.cluster.concurrent.Deadline;
 import dev.legate.cluster.health.HealthMonitor;
 import dev.legate.cluster.proto.ShardPlacement;
 import dev.legate.cluster.proto.Topology;
+import dev.legate.cluster.raft.Quorums;
 import dev.legate.cluster.shard.CatalogCopy;
 import dev.legate.cluster.shard.NodeContext;
 import dev.legate.cluster.shard.Shard;
@@ -50,7 +51,14 @@ final class NodeReadiness {
   private boolean isIsolated() {
     return context.topology().get().getNodesCount() > 1
         && context.consensus().health().getOwnHealth().getLinkLatencyMicrosCount() == 0
-        && catalog.isRefreshOverdue(ISOLATION_TIMEOUT);
+        && (catalog.isRefreshOverdue(ISOLATION_TIMEOUT) || hasMetadataMajorityStopped());
+  }
+
+  /** Unlike silence, a refused connection cannot be a short stall. */
+  private boolean hasMetadataMajorityStopped() {
+    return !Quorums.isMajority(
+        context.topology().getPlacement(SiteCluster.METADATA_SHARD_ID).getMembersList(),
+        node -> !context.consensus().isRefusing(node));
   }
 
   /** Like {@link #isReady}, whether or not the node is slower than its peers. */

@@ -1,9 +1,14 @@
 package dev.legate.cluster;
 
 import dev.legate.cluster.witness.SiteWitness;
+import dev.legate.core.proto.VersionVector;
 import dev.legate.core.stream.RecordParts;
+import dev.legate.storage.scheduler.BackgroundWork;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
 import org.eclipse.jgit.lib.ObjectId;
 
 /**
@@ -29,7 +34,11 @@ public interface SiteCluster extends SiteLog, SitePlacement, SiteRpc {
   /** See {@link dev.legate.storage.NodeStore#isDiskBehind}. */
   boolean isDiskBehind();
 
+  BackgroundWork getBackgroundWork();
+
   SiteWitness witness();
+
+  SiteFormats formats();
 
   /**
    * Returns whether the bytes of a purged object have left the disks of all nodes. Each call
@@ -48,4 +57,13 @@ public interface SiteCluster extends SiteLog, SitePlacement, SiteRpc {
 
   /** Returns whether the node answers pings, even if it is slow. */
   boolean isConnected(String nodeName);
+
+  /** Sets the source of {@link #fetchDeliveredVectors}, before the node starts. */
+  void setDeliveredVectorSource(Function<List<Long>, Map<Long, VersionVector>> source);
+
+  /** Returns {@code TrimLog.delivered} by project ID, where another site has supplied it. */
+  Map<Long, VersionVector> fetchDeliveredVectors(List<Long> projectIds);
+
+  /** While enabled, the current request's reads of the project refuse a copy that was erased. */
+  void setErasureGuard(long projectId, boolean enabled);
 }

@@ -1,6 +1,7 @@
 package dev.legate.cluster;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import dev.legate.cluster.shard.UploadCopier;
 import dev.legate.core.ProjectView;
 import dev.legate.core.proto.Command;
 import dev.legate.core.proto.CommandResult;
@@ -38,6 +39,9 @@ public interface SiteLog {
    */
   void replicateFiles(long projectId, ObjectPayload payload);
 
+  /** Returns what does the same for one received pack, and starts while that arrives. */
+  UploadCopier newUploadCopier(long projectId);
+
   /**
    * Returns whether no node has the LFS object {@code file}. Otherwise this node, which must hold
    * the project, has it afterwards. Throws if a node that may have it does not answer.
@@ -49,6 +53,13 @@ public interface SiteLog {
    * SitePlacement#isLocal}.
    */
   ProjectHandle read(long projectId);
+
+  /**
+   * Like {@link #read(long)}, for the writes that were acknowledged before the {@link
+   * System#nanoTime} {@code sinceNanos}. It reuses the barrier of {@link
+   * SitePlacement#confirmLocal}.
+   */
+  ProjectHandle readSince(long projectId, long sinceNanos);
 
   /** Returns a snapshot of whatever this node has applied, without contacting another node. */
   ProjectHandle readStale(long projectId);

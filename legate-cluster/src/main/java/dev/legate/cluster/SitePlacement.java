@@ -14,6 +14,15 @@ public interface SitePlacement {
    */
   boolean confirmLocal(long projectId);
 
+  /** Like {@link #confirmLocal}, but a read copy counts too. Only a fetch may use that. */
+  boolean confirmLocalForFetch(long projectId);
+
+  /** Returns the nodes that serve fetches of the project without being in {@link #locate}. */
+  List<String> listReadCopyNodes(long projectId);
+
+  /** Counts one fetch towards the load by which read copies are placed. */
+  void countFetch(long projectId);
+
   /** Returns the project's shard, which is assigned on first use and never changes. */
   ShardLocation locate(long projectId);
 

@@ -60,19 +60,20 @@ final class UpgradeCheck {
   /** Blocks until enough nodes of the site have answered, and throws if the upgrade is unsafe. */
   static void upgradeStore(NodeSettings settings, NodeStore store, SiteTopology topology)
       throws IOException {
-    if (store.getFormatVersion() < FormatVersion.CURRENT) {
+    if (store.getFormatVersion() < FormatVersion.OLDEST_ACTIVE) {
       new UpgradeCheck(settings, topology, createReport(settings, store)).requireExactUpgrade();
-      store.raiseFormatVersion();
+      store.raiseFormatVersion(FormatVersion.OLDEST_ACTIVE);
     }
   }
 
   /** Lets a running node answer those that start later. An empty node vouches for nothing. */
-  static void register(RpcServer server, NodeStore store) {
+  static void register(RpcServer server, NodeStore store, SiteTopology topology) {
     server.register(
         EXCHANGE_REPORTS,
         (_, _) ->
             UpgradeReport.newBuilder()
                 .setUpgraded(store.openShard(METADATA_SHARD_ID).getAppliedPosition().index() > 0)
+                .setActiveFormatVersion(topology.getFormatLevels().getActive())
                 .build());
   }
 
@@ -134,6 +135,7 @@ final class UpgradeCheck {
       while (true) {
         // Read first, so that the refusal below rests on all reports.
         List<String> silentNodes = listSilentNodes();
+        requireNoEarlierReleaseRunning();
         List<Integer> shardIds = listUnsafeShardIds();
         if (shardIds.isEmpty()) {
           return;
@@ -155,6 +157,20 @@ final class UpgradeCheck {
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
       throw new InterruptedIOException("Interrupted while checking the upgrade");
+    }
+  }
+
+  private void requireNoEarlierReleaseRunning() throws IOException {
+    for (Map.Entry<String, UpgradeReport> node : reportsByNode.entrySet()) {
+      UpgradeReport report = node.getValue();
+      if (report.getUpgraded() && report.getActiveFormatVersion() < FormatVersion.OLDEST_ACTIVE) {
+        throw new IOException(
+            ("Refusing the upgrade: node %s writes format version %d, and this release joins a"
+                    + " running site only from version %d. Nothing was changed. Complete the"
+                    + " upgrade to the release in between, or stop all nodes of the site")
+                .formatted(
+                    node.getKey(), report.getActiveFormatVersion(), FormatVersion.OLDEST_ACTIVE));
+      }
     }
   }
 
@@ -197,6 +213,6 @@ final class UpgradeCheck {
     return ("Refusing the upgrade to format version %d: shards %s of %s may have acknowledged"
             + " writes that no node has applied. Nothing was changed. Start the earlier release on"
             + " all nodes of the site, wait until they are ready, stop them, and upgrade again")
-        .formatted(FormatVersion.CURRENT, shardIds, settings.site());
+        .formatted(FormatVersion.OLDEST_ACTIVE, shardIds, settings.site());
   }
 }

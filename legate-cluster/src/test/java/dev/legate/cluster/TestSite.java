@@ -116,6 +116,7 @@ final class TestSite implements AutoCloseable {
         defaults.recordRetention(),
         exclusionDelay,
         rebuildDelay,
+        defaults.fetchesPerCopy(),
         /* witnessDirectory= */ null);
   }
 
@@ -131,6 +132,7 @@ final class TestSite implements AutoCloseable {
         defaults.recordRetention(),
         defaults.exclusionDelay(),
         defaults.rebuildDelay(),
+        defaults.fetchesPerCopy(),
         witnessDirectory);
   }
 
@@ -197,14 +199,15 @@ final class TestSite implements AutoCloseable {
   void simulateFullDisk(String node) {
     Duration day = Duration.ofDays(1);
     storageConfigs.put(
-        node, new StorageConfig(16 << 20, 1 << 20, 1 << 20, 1L << 60, 512, 1 << 20, 1, day, day));
+        node,
+        new StorageConfig(16 << 20, 1 << 20, 1 << 20, 1L << 60, 512, 1 << 20, 1, 1, day, day));
   }
 
   void setOrphanGracePeriod(String node, Duration gracePeriod) {
     storageConfigs.put(
         node,
         new StorageConfig(
-            16 << 20, 1 << 20, 1 << 20, 0, 512, 1 << 20, 1, Duration.ofDays(1), gracePeriod));
+            16 << 20, 1 << 20, 1 << 20, 0, 512, 1 << 20, 1, 1, Duration.ofDays(1), gracePeriod));
   }
 
   NodeStore openStore(String node) throws IOException {

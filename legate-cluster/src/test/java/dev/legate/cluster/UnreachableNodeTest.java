@@ -3,7 +3,6 @@ package dev.legate.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatNoException;
 
-import dev.legate.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -75,18 +74,15 @@ class UnreachableNodeTest {
   }
 
   @Test
-  @ExpectedFailure(
-      journal = "bugs/faulty-node-stays-ready.md",
-      message = "readiness without peers.*be false but was true")
-  void nodeIsNotReadyOnceItReachesNoPeer() throws IOException {
-    // The delay is a tenth of this value plus a second.
+  void nodeIsNotReadyOnceItsPeersRefuseConnections() throws IOException {
+    // The catalog's refresh is overdue only after a tenth of this value, when the wait has failed.
     ClusterConfig config = createConfig(/* maxCatalogStaleness= */ Duration.ofMinutes(20));
     try (TestSite site = TestSite.create(directory, config, 1, "a", "b", "c")) {
       site.getNode("a").syncCatalog();
 
       site.stop("b", "c");
 
-      assertThat(site.getNode("a").isReady()).as("readiness without peers").isFalse();
+      TestSite.waitUntil(() -> !site.getNode("a").isReady());
     }
   }
 
@@ -102,6 +98,7 @@ class UnreachableNodeTest {
         defaults.recordRetention(),
         defaults.exclusionDelay(),
         defaults.rebuildDelay(),
+        defaults.fetchesPerCopy(),
         defaults.witnessDirectory());
   }
 

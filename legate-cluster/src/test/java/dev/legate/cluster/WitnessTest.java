@@ -38,6 +38,8 @@ class WitnessTest {
       site.start(NODES);
 
       awaitState(site, State.CURRENT, NODES);
+      // The others confirm the disks, possibly before the wiped node has opened its copy.
+      site.awaitReady("c");
       assertThat(site.read("c", PROJECT_ID, "key")).isEqualTo("value");
     }
   }
@@ -125,6 +127,39 @@ class WitnessTest {
 
       awaitState(site, State.OUTDATED, "a");
       assertThat(getWitness(site, "a").beginIncarnation(0, _ -> List.of())).isEqualTo(2);
+    }
+  }
+
+  @Test
+  void incarnationBeginsAlthoughTheSiteDetachesMeanwhile() throws IOException {
+    try (TestSite site = createSite("a")) {
+      SiteWitness siteWitness = getWitness(site, "a");
+
+      int ordinal =
+          siteWitness.beginIncarnation(
+              /* above= */ 0,
+              _ -> {
+                siteWitness.markOutdated("sealed");
+                return List.of();
+              });
+
+      assertThat(ordinal).isOne();
+      assertThat(siteWitness.getDiskStatus().reason()).isEmpty();
+    }
+  }
+
+  @Test
+  void sealOfAnEarlierIncarnationDoesNotMarkTheNextOne() throws IOException {
+    try (TestSite site = createSite("a")) {
+      SiteWitness siteWitness = getWitness(site, "a");
+
+      siteWitness.markOutdatedIf(_ -> false, "sealed");
+      assertThatThrownBy(() ->
+              siteWitness.markOutdatedIf(
+                  _ -> siteWitness.beginIncarnation(0, _ -> List.of()) == 1, "sealed"))
+          .isInstanceOf(RefusedException.class);
+
+      assertThat(siteWitness.getDiskStatus().reason()).isEmpty();
     }
   }
 

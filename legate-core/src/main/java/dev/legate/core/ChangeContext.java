@@ -5,9 +5,11 @@ import static dev.legate.core.InvariantViolationException.checkInvariant;
 import dev.legate.core.kv.Key;
 import dev.legate.core.kv.MutableTables;
 import dev.legate.core.proto.Change;
+import dev.legate.core.proto.LastHandover;
 import dev.legate.core.proto.ProjectRecordOrBuilder;
 import dev.legate.core.proto.ProjectState;
 import dev.legate.core.proto.SiteState;
+import dev.legate.core.stream.VersionVectors;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
@@ -96,6 +98,14 @@ public final class ChangeContext {
         record.getOrigin(),
         name,
         owner);
+  }
+
+  /** Returns false also for a record that the primary wrote before it learned of its role. */
+  public boolean isFromPrimary() {
+    LastHandover handover = view.state().getHandover();
+    return view.state().getPrimary().equals(record.getOrigin())
+        && VersionVectors.dependsOn(
+            record, handover.getTerm().getFormerSite(), handover.getSequence());
   }
 
   public void checkFromPrimary(String description) {

@@ -15,7 +15,7 @@ import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.proto.SiteState;
 import dev.legate.core.proto.StreamHead;
 import dev.legate.core.proto.VersionVector;
-import dev.legate.core.review.LentReviews;
+import dev.legate.core.review.merge.LentReviews;
 import dev.legate.core.stream.ArrivalStamp;
 import dev.legate.core.stream.LogView;
 import dev.legate.core.stream.LogWriter;
@@ -65,6 +65,9 @@ public final class CommandContext {
     }
     this.changes = new ChangeContext(tables, site, record, applier);
     appendToStream(changes.view().getOwnStream());
+    if (command.getProjectId() == ProjectView.CATALOG_ID && view().isPrimary()) {
+      record.setVersionOffset(view().state().getHandover().getVersionOffset());
+    }
 
     if (command.hasPush()) {
       // The state machine cannot see which LFS objects the pushed commits point to.
@@ -92,6 +95,7 @@ public final class CommandContext {
     record
         .setSequence(head.getSequence() + 1)
         .setPreviousHash(head.getHash())
+        .clearVersionOffset()
         .clearDependencies()
         .putAllDependencies(VersionVectors.getOtherSequences(applied, stream));
   }
@@ -119,6 +123,11 @@ public final class CommandContext {
     return record.getSequence();
   }
 
+  /** Returns the version that the catalog has after this record of its primary. */
+  public long catalogVersion() {
+    return Records.getVersion(record);
+  }
+
   public long timeMillis() {
     return record.getTimeMillis();
   }
@@ -134,6 +143,12 @@ public final class CommandContext {
 
   public CommandResult.Builder result() {
     return result;
+  }
+
+  /** Makes the record answer the repeats of another history's request with {@code firstResult}. */
+  public void answerRequest(String requestId, CommandResult firstResult) {
+    record.setRequestId(requestId);
+    result.clear().mergeFrom(firstResult).setSite(site());
   }
 
   /** Adds {@code change} to the record and applies it at once. */
@@ -203,7 +218,10 @@ public final class CommandContext {
         .findSite(name)
         .filter(member -> !member.getRetired())
         .orElseThrow(() ->
-            new RefusedException(Code.NOT_FOUND, "site %s is unknown or retired".formatted(name)));
+            new RefusedException(
+                Code.NOT_FOUND,
+                "site %s is unknown or retired, or its subscription does not let it write the project"
+                    .formatted(name)));
   }
 
   /** Appends the record to the log, unless the command changed nothing. */

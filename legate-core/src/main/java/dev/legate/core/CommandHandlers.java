@@ -5,6 +5,9 @@ import dev.legate.core.alias.AliasRows;
 import dev.legate.core.alias.BranchClaims;
 import dev.legate.core.catalog.CatalogStateMachine;
 import dev.legate.core.catalog.ProjectSpecs;
+import dev.legate.core.catalog.SubscriptionRules;
+import dev.legate.core.imports.Mirrors;
+import dev.legate.core.imports.ReviewImports;
 import dev.legate.core.lease.Delegations;
 import dev.legate.core.lease.Leases;
 import dev.legate.core.lease.Placement;
@@ -19,10 +22,12 @@ import dev.legate.core.proto.SiteSetting;
 import dev.legate.core.proto.StoredFile;
 import dev.legate.core.ref.Protection;
 import dev.legate.core.ref.PushHandler;
-import dev.legate.core.review.Drafts;
 import dev.legate.core.review.ReviewStateMachine;
+import dev.legate.core.review.comment.Drafts;
+import dev.legate.core.site.Handovers;
 import dev.legate.core.site.Membership;
 import dev.legate.core.site.Rejoins;
+import dev.legate.core.site.Subscribers;
 import dev.legate.core.stream.EarlyRecords;
 
 /** Dispatches the commands that write a record in the local site's stream. */
@@ -37,6 +42,7 @@ final class CommandHandlers {
       ProjectSpecs.createIfMissing(context, command.getApplySpec());
     }
     checkCommand(context);
+    Mirrors.checkCommand(context);
     switch (command.getKindCase()) {
       case PUSH -> PushHandler.handle(requireOpen(context), command.getPush());
       case REVIEW ->
@@ -57,7 +63,16 @@ final class CommandHandlers {
       case WRITE_DRAFT -> Drafts.writeDraft(requireOpen(context), command.getWriteDraft());
       case WRITE_SETTING -> writeSetting(context, command.getWriteSetting());
       case APPLY_SPEC -> ProjectSpecs.applySpec(context, command.getApplySpec());
-      case JOIN_SITES -> Membership.joinSites(context, command.getJoinSites());
+      case JOIN_SITES -> {
+        Membership.joinSites(context, command.getJoinSites());
+        command
+            .getJoinSites()
+            .getSubscriptionsList()
+            .forEach(edit -> SubscriptionRules.edit(context, edit));
+      }
+      case EDIT_SUBSCRIPTION -> SubscriptionRules.edit(context, command.getEditSubscription());
+      case LEAVE_PROJECT -> Subscribers.leave(context);
+      case UPDATE_SUBSCRIBER -> Subscribers.update(context, command.getUpdateSubscriber());
       case GRANT_LEASE ->
           Leases.grant(
               context, command.getGrantLease().getScope(), command.getGrantLease().getSite());
@@ -90,10 +105,15 @@ final class CommandHandlers {
               context,
               command.getReserveNumbers().getSite(),
               command.getReserveNumbers().getCount());
+      case IMPORT_REVIEWS -> ReviewImports.handle(requireOpen(context), command.getImportReviews());
+      case SET_MIRROR -> Mirrors.setState(requireOpen(context), command.getSetMirror());
       case SKIP_NUMBERS_THROUGH ->
           ReviewNumbers.skipThrough(context, command.getSkipNumbersThrough());
       case RETIRE_SITE ->
           Membership.seal(context, command.getRetireSite(), /* joiningIncarnation= */ 0);
+      case HAND_OVER -> Handovers.handOver(context, command.getHandOver());
+      case FINISH_SWITCHOVER -> Handovers.finishSwitchover(context, command.getFinishSwitchover());
+      case RESUME_NUMBERS -> ReviewNumbers.resumeShortNumbers(context, command.getResumeNumbers());
       case SEAL_SITE -> Rejoins.startRejoin(context, command.getSealSite());
       case ADMIT_SITE -> Rejoins.admit(context, command.getAdmitSite());
       default ->
@@ -104,8 +124,21 @@ final class CommandHandlers {
 
   /** Refuses a command unless this site may append a record to the project now. */
   static void checkCommand(CommandContext context) {
+    requireWriter(context.view(), context.command());
     requireWritable(context.view(), context.command().getIncarnation());
     Delegations.requireCurrentVersion(context);
+  }
+
+  /** A leaving or read-only copy forwards the commands that need no data of its own site. */
+  private static void requireWriter(ProjectView view, Command command) {
+    if (!view.isLeaving() && (view.isAdmitted() || !view.isServed())) {
+      return;
+    }
+    throw command.hasPush() || command.hasReview()
+        ? RefusedException.forOtherOwner("the project", view.state().getPrimary())
+        : new RefusedException(
+            Code.UNAVAILABLE,
+            "%s has stopped writing the project; try again".formatted(view.site()));
   }
 
   private static void requireWritable(ProjectView view, int incarnation) {
@@ -118,6 +151,12 @@ final class CommandHandlers {
           Code.UNAVAILABLE,
           "%s cannot write the project until it has rejoined or was promoted"
               .formatted(view.site()));
+    }
+    if (view.isSuspended()) {
+      throw new RefusedException(
+          Code.UNAVAILABLE,
+          "%s cannot write the project until %s has been promoted in it"
+              .formatted(view.site(), view.getEffectiveTerm().getSite()));
     }
     LogState log = view.log().state();
     if (log.getRolledBack()) {

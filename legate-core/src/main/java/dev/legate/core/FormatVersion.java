@@ -3,14 +3,34 @@ package dev.legate.core;
 import java.io.IOException;
 
 /**
- * The version of the store, snapshots, backups, records and the protocols inside a site. Raise it
- * with any change that makes the state machine produce other bytes from the same command.
+ * The versions of the store, snapshots, backups, records and the state machine's rules that this
+ * release knows. A site writes one of them, which its {@code FormatLevels} name. See
+ * journal/format-levels.md.
  */
 public final class FormatVersion {
-  public static final int CURRENT = 6;
+  /**
+   * The newest version. Raise it with any change that makes the state machine produce other bytes
+   * from the same command, and apply that change only to commands of the new version.
+   */
+  public static final int CURRENT;
+
+  /**
+   * The oldest version whose commands this release evaluates exactly. A site that writes at least
+   * this one can install the release one node at a time.
+   */
+  public static final int OLDEST_ACTIVE;
+
+  /** Nodes of a site talk only if this is equal, so an upgrade that raises it stops the site. */
+  public static final int PROTOCOL = 6;
 
   /** The first released version. */
   private static final int OLDEST = 3;
+
+  static {
+    // Not constants, which callers would inline: RollingUpgradeTest replaces only this class.
+    CURRENT = 6;
+    OLDEST_ACTIVE = 6;
+  }
 
   private FormatVersion() {}
 

@@ -8,15 +8,19 @@ import dev.legate.core.kv.Tables;
 import dev.legate.core.lease.LeaseView;
 import dev.legate.core.proto.LfsObject;
 import dev.legate.core.proto.LogState;
+import dev.legate.core.proto.ProjectRecord;
 import dev.legate.core.proto.ProjectState;
 import dev.legate.core.proto.ProtectionRule;
 import dev.legate.core.proto.SiteState;
+import dev.legate.core.proto.SiteState.CopyState;
 import dev.legate.core.proto.SnapshotEntry;
 import dev.legate.core.proto.Term;
 import dev.legate.core.ref.BranchPattern;
 import dev.legate.core.ref.RefView;
 import dev.legate.core.request.RequestView;
 import dev.legate.core.site.Incarnations;
+import dev.legate.core.site.MembershipIds;
+import dev.legate.core.site.Terms;
 import dev.legate.core.stream.EarlyAcknowledgements;
 import dev.legate.core.stream.LogView;
 import dev.legate.core.stream.Streams;
@@ -96,6 +100,9 @@ public final class ProjectView {
 
   /** Returns the primary and its incarnation, as of the applied records. */
   public Term getTerm() {
+    if (state().hasHandover()) {
+      return state().getHandover().getTerm();
+    }
     String primary = state().getPrimary();
     return Term.newBuilder()
         .setSite(primary)
@@ -106,7 +113,12 @@ public final class ProjectView {
   /** Returns whether a promotion has begun whose record this site has yet to apply. */
   public boolean isFenced() {
     LogState log = log().state();
-    return log.hasFence() && Incarnations.TERM_ORDER.compare(log.getFence(), getTerm()) > 0;
+    return log.hasFence() && Terms.ORDER.compare(log.getFence(), getTerm()) > 0;
+  }
+
+  /** Returns whether this site is the primary, but has promised the role to a candidate. */
+  public boolean isSuspended() {
+    return isPrimary() && isFenced() && !getEffectiveTerm().getSite().equals(site);
   }
 
   /** Returns the term under which this site exchanges records. */
@@ -116,11 +128,95 @@ public final class ProjectView {
 
   /** Returns whether the project names the incarnation that has adopted this copy as current. */
   public boolean isAdmitted() {
+    return findOwnMembership().filter(member -> !member.getRetired()).isPresent();
+  }
+
+  /** Returns this site's row, unless the copy is still replaying the history that precedes it. */
+  public Optional<SiteState> findOwnMembership() {
+    LogState log = log().state();
     return findSite(site)
-        .filter(member -> !member.getRetired())
-        .filter(member ->
-            !Incarnations.isAfter(log().state().getIncarnation(), member.getIncarnation()))
+        .filter(member -> !Incarnations.isAfter(log.getIncarnation(), member.getIncarnation()))
+        .filter(member -> MembershipIds.getId(member) >= log.getMinMembershipId());
+  }
+
+  /** Returns whether users may read this copy: it is admitted, or is a complete read-only one. */
+  public boolean isServed() {
+    return findOwnMembership().filter(ProjectView::isServing).isPresent();
+  }
+
+  /** Like {@link #isServed()}, on disks that continue the streams from {@code incarnation} on. */
+  public boolean isServed(int incarnation) {
+    return log().isAdopted(incarnation) && isServed();
+  }
+
+  /** Returns whether {@code name} serves its users itself, once it has this copy's records. */
+  public boolean isServedAt(String name) {
+    return findSite(name).filter(ProjectView::isServing).isPresent();
+  }
+
+  private static boolean isServing(SiteState member) {
+    return !member.getRetired() || member.getCopyState() == CopyState.READ_ONLY;
+  }
+
+  /** Returns whether the copy began empty, and has yet to reach a time at which it was served. */
+  public boolean isReplayingHistory() {
+    return findSite(site)
+        .filter(member -> member.getCopyState() != CopyState.JOINING)
+        .filter(member -> MembershipIds.getId(member) >= log().state().getMinMembershipId())
+        .isEmpty();
+  }
+
+  /**
+   * Returns whether {@code record} is from before this site's subscription, so that its webhooks
+   * and email must not announce it. The answer is final once the copy has replayed the history.
+   */
+  public boolean precedesSubscription(ProjectRecord record) {
+    return findSite(site)
+        .filter(member -> record.getLogicalTime() < member.getSubscriptionLogicalTime())
         .isPresent();
+  }
+
+  /** Returns whether this site has written its closing record, and awaits the primary's answer. */
+  public boolean isLeaving() {
+    return findOwnMembership()
+        .filter(member -> member.getCopyState() == CopyState.LEAVING)
+        .isPresent();
+  }
+
+  /**
+   * Returns the sites that may have records which the primary lacks. A leaving site counts until
+   * the primary has applied its closing record.
+   */
+  public List<String> listWriters() {
+    return state().getSitesList().stream()
+        .filter(member -> !member.getRetired())
+        .map(SiteState::getName)
+        .toList();
+  }
+
+  /** Returns the writers, and the sites with a joining or read-only copy. */
+  public List<String> listStoringSites() {
+    return state().getSitesList().stream()
+        .filter(ProjectView::isStoring)
+        .map(SiteState::getName)
+        .toList();
+  }
+
+  /** Returns whether {@code name} has joined the project, and has reported no erasure since. */
+  public boolean mayHaveCopyAt(String name) {
+    return findSite(name)
+        .filter(member -> member.getSubscriptionLogicalTime() != Long.MAX_VALUE)
+        .isPresent();
+  }
+
+  /** Returns whether {@code member} is among {@link #listStoringSites}. */
+  public static boolean isStoring(SiteState member) {
+    return !member.getRetired() || member.getCopyState() != CopyState.REGULAR;
+  }
+
+  /** Returns whether this site may answer a peer's records with records of its own. */
+  public boolean mayRespond() {
+    return isAdmitted() && !isSuspended() && !isLeaving();
   }
 
   /** Returns whether disks that continue the streams from {@code incarnation} on may write. */
@@ -147,12 +243,14 @@ public final class ProjectView {
 
   /**
    * Returns whether {@code origin} may have written records after {@code sequence} that this
-   * history lacks. The promotion of a running site ends its stream, but loses none.
+   * history lacks, or has left the project since. The promotion of a running site ends its stream,
+   * but loses none.
    */
   public boolean mayLackLaterRecords(String origin, long sequence) {
     return findSite(origin)
         .filter(member ->
             member.getRetired()
+                || sequence <= member.getClosingSequence()
                 || sequence
                     < Streams.getBase(
                         Streams.getNameOfIncarnation(origin, member.getFirstIncarnation())))
@@ -193,13 +291,18 @@ public final class ProjectView {
     return site.equals(primary)
         || !Streams.getName(origin, sequence).equals(getOwnStream())
         || VersionVectors.covers(log().getOutbox(primary).getAcknowledged(), origin, sequence)
-        || EarlyAcknowledgements.contains(tables(), sequence);
+        || EarlyAcknowledgements.contains(tables(), sequence)
+        || (site.equals(getTerm().getFormerSite())
+            && sequence <= state().getHandover().getSequence());
   }
 
   /** Returns the rules that protect the fully qualified {@code refName}. */
   public List<ProtectionRule> listProtectionRules(String refName) {
     return state().getProtectionRulesList().stream()
         .filter(rule -> new BranchPattern(rule.getPattern()).matches(refName))
+        .filter(rule ->
+            rule.getExcludedPatternsList().stream()
+                .noneMatch(pattern -> new BranchPattern(pattern).matches(refName)))
         .toList();
   }
 

@@ -25,12 +25,13 @@ import dev.legate.core.proto.StoredFile;
 import dev.legate.core.request.RequestTable;
 import dev.legate.core.rescue.Rescue;
 import dev.legate.core.rescue.RescueContext;
-import dev.legate.core.review.LentReviews;
-import dev.legate.core.review.ReviewLoans;
+import dev.legate.core.review.merge.LentReviews;
+import dev.legate.core.review.merge.ReviewLoans;
 import dev.legate.core.site.Membership;
 import dev.legate.core.site.Promotions;
 import dev.legate.core.site.Rejoins;
 import dev.legate.core.site.SavedCopies;
+import dev.legate.core.site.Subscribers;
 import dev.legate.core.status.MissedStatuses;
 import dev.legate.core.stream.ArrivalStamp;
 import dev.legate.core.stream.Divergence;
@@ -68,7 +69,11 @@ public final class ShardStateMachine {
   public Outcome apply(WriteBuffer buffer, Command command) {
     // Other commands must not be refused, and bound their own work.
     boolean limited =
-        command.hasPush() || command.hasReview() || command.hasCatalog() || command.hasProtect();
+        command.hasPush()
+            || command.hasReview()
+            || command.hasImportReviews()
+            || command.hasCatalog()
+            || command.hasProtect();
     WriteBuffer transaction = new WriteBuffer(limited ? new LimitedReader(buffer) : buffer);
     try {
       Outcome outcome = endLoans(transaction, command, evaluate(transaction, command));
@@ -127,9 +132,9 @@ public final class ShardStateMachine {
         log.acknowledge(command.getAcknowledge());
       }
       case STORE_RECORD_PART -> RecordParts.store(tables, site, command.getStoreRecordPart());
-      case TRIM_LOG -> LogRetention.trim(tables, command.getTrimLog());
+      case TRIM_LOG -> LogRetention.trim(tables, site, command.getTrimLog());
       case PRUNE_OBJECTS -> {
-        if (SavedCopies.exists(new ProjectView(tables, site))) {
+        if (SavedCopies.mayReturn(new ProjectView(tables, site))) {
           throw new RefusedException(
               Code.CONFLICT, "a saved copy of the project may need the objects");
         }
@@ -153,8 +158,9 @@ public final class ShardStateMachine {
       case DEQUEUE_RESCUE_NOTICE ->
           RescueContext.dequeueNotice(tables, command.getDequeueRescueNotice());
       case FENCE_DELEGATIONS -> Delegations.raiseFence(tables, command);
-      case CLEAR_STREAM_FAULT -> log.setStreamFault("", false);
+      case CLEAR_STREAM_FAULT -> log.resumeStreams();
       case PURGE_PROJECT -> LogRetention.purge(buffer, site, command);
+      case ERASE_COPY -> Subscribers.eraseCopy(buffer, site, command);
       case ADOPT_HISTORY -> Rejoins.adoptHistory(tables, site, command);
       case FENCE -> Promotions.storeFence(tables, site, command);
       case PROMOTE -> {
@@ -169,7 +175,9 @@ public final class ShardStateMachine {
         return writeRecord(tables, command);
       }
     }
-    return accept(List.of(), command.hasPruneObjects() || command.hasPurgeProject());
+    return accept(
+        List.of(),
+        command.hasPruneObjects() || command.hasPurgeProject() || command.hasEraseCopy());
   }
 
   private Outcome writeRecord(MutableTables tables, Command command) {
@@ -214,7 +222,7 @@ public final class ShardStateMachine {
     requireCurrentPruneEpoch(new LogView(tables), batch.getObjects());
     List<LoggedRecord> records = new ArrayList<>();
     for (Orphan orphan : batch.getRescueOrphans().getOrphansList()) {
-      if (Rescue.isMissing(new ProjectView(tables, site), orphan.getId())) {
+      if (Rescue.needsRecord(new ProjectView(tables, site), orphan)) {
         Command.Builder command = Rescue.createCommand(batch, orphan);
         if (!records.isEmpty()) {
           command.clearObjects();
@@ -243,7 +251,7 @@ public final class ShardStateMachine {
     ProjectSnapshots.install(buffer, site, command);
     MutableTables tables = new MutableTables(buffer, command.getProjectId());
     boolean mayRespond =
-        command.getInstallSnapshot().getLast() && new ProjectView(tables, site).isAdmitted();
+        command.getInstallSnapshot().getLast() && new ProjectView(tables, site).mayRespond();
     Command response = newResponse(command, command.getTimeMillis()).build();
     return accept(
         mayRespond
@@ -280,7 +288,7 @@ public final class ShardStateMachine {
                     || change.hasEarlyRecord());
     ProjectView view = new ProjectView(buffer, site, command.getProjectId());
     // A reopening and an admission both end with a change of a site.
-    if (!changesOwners || !view.isAdmitted() || view.isClosed()) {
+    if (!changesOwners || !view.mayRespond() || view.isClosed()) {
       return outcome;
     }
     List<LoggedRecord> records = new ArrayList<>(outcome.records());
@@ -351,7 +359,7 @@ public final class ShardStateMachine {
   private Outcome stopStream(
       WriteBuffer buffer, Command command, String reason, boolean rolledBack) {
     new LogWriter(new MutableTables(buffer, command.getProjectId()), site)
-        .setStreamFault(reason, rolledBack);
+        .stopStreams(command, reason, rolledBack);
     return refuse(new RefusedException(Code.STREAM_FAULT, reason));
   }
 

@@ -8,6 +8,7 @@ import dev.legate.core.proto.ProjectRecordOrBuilder;
 import dev.legate.core.proto.SiteSetting;
 import dev.legate.core.proto.SiteState;
 import dev.legate.core.proto.StreamHead;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -68,6 +69,13 @@ public final class SiteSettings {
     return view.tables().find(SETTINGS, Key.of(site + "/" + key));
   }
 
+  /** Finds the setting that any site wrote last, even a deleted one. */
+  public Optional<SiteSetting> findLatestRow(String key) {
+    return view.state().getSitesList().stream()
+        .flatMap(site -> findRow(site.getName(), key).stream())
+        .max(Comparator.comparingLong(SiteSetting::getLogicalTime));
+  }
+
   /** Returns the settings of all sites, including deleted ones, each with its site. */
   public List<SiteSetting> listRowsOfAllSites() {
     return view.state().getSitesList().stream()
@@ -120,7 +128,7 @@ public final class SiteSettings {
     if (setting.getValue().isEmpty()
         && setting.getSite().isEmpty()
         && context.record().getFormatVersion() >= 5
-        && context.record().getOrigin().equals(context.view().state().getPrimary())) {
+        && context.isFromPrimary()) {
       context.view().state().getSitesList().stream()
           .filter(SiteState::getRetired)
           .map(site -> Key.of(site.getName() + "/" + setting.getKey()))

@@ -11,9 +11,12 @@ import dev.legate.core.proto.BranchAlias;
 import dev.legate.core.proto.Command;
 import dev.legate.core.proto.CommandResult;
 import dev.legate.core.proto.Refusal;
+import dev.legate.core.proto.SubscriptionMode;
 import dev.legate.federation.failover.PrimaryRelay;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.Predicate;
 
 /**
@@ -33,6 +36,11 @@ public interface Federation {
 
   /** Returns the sites that are not retired, in the order of joining. */
   List<String> sites();
+
+  /** Returns the sites that can accept a write in {@code project}, in the order of joining. */
+  default List<String> listWriters(ProjectView project) {
+    return sites().stream().filter(project.listWriters()::contains).toList();
+  }
 
   /** Returns the links of this site: to each replica at the primary, to the primary elsewhere. */
   List<PeerState> peers();
@@ -56,6 +64,23 @@ public interface Federation {
    */
   boolean servesProject(long projectId);
 
+  /**
+   * Like {@link #servesProject}, but false for a read-only copy, whose writes the primary takes.
+   */
+  boolean writesProject(long projectId);
+
+  /** Returns what the catalog requires of this site. Its copy of the project follows later. */
+  SubscriptionMode getSubscriptionMode(long projectId);
+
+  /** Returns false if {@link #servesProject} holds for every project. It never blocks. */
+  boolean mayLackProjects();
+
+  /** Like {@link #servesProject}, for a snapshot. It starts no work. */
+  boolean servesCopy(ProjectView project);
+
+  /** Postpones the erasure of a copy that this site has left while {@code hold} gives a reason. */
+  void setErasureHold(Function<ProjectView, Optional<String>> hold);
+
   /** Never waits for another node. */
   SiteRole getRole();
 
@@ -68,7 +93,10 @@ public interface Federation {
   PrimaryRelay primaryRelay();
 
   /** Starts making this site the primary. {@link #getRole} shows the progress. */
-  void promoteSite(Actor actor, Set<String> lostSites);
+  void promoteSite(Actor actor, Set<String> lostSites, boolean keepsCredentials);
+
+  /** Never waits for another node. */
+  Optional<Switchover> findSwitchover();
 
   /** Returns all sites, also this one and the retired ones. Never crosses the link. */
   List<SiteSummary> summarizeSites();
@@ -94,8 +122,10 @@ public interface Federation {
   /**
    * Makes this site the owner of {@code scope} for one request, or refuses. The scope returns to
    * its owner in the background.
+   *
+   * @param answeredSites the peers that have just answered this request, and so need no probe
    */
-  void borrowLease(long projectId, String scope);
+  void borrowLease(long projectId, String scope, Set<String> answeredSites);
 
   /**
    * Applies a project's specification at the primary, and returns when this site has the result.
@@ -113,6 +143,9 @@ public interface Federation {
    */
   @CanIgnoreReturnValue
   boolean awaitClaims(ProjectView snapshot, Predicate<BranchAlias> filter);
+
+  /** Returns the provisional branches of all sites whose claims can be expected to end soon. */
+  List<BranchAlias> listRecentClaims(ProjectView view);
 
   /** Returns a linearizable snapshot of a project on this node, after {@link #awaitClaims}. */
   ProjectHandle readAfterClaims(long projectId, Predicate<BranchAlias> filter);

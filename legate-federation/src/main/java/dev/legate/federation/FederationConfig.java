@@ -20,11 +20,8 @@ import java.util.Map;
  * @param acknowledgementInterval how long acknowledgements are collected into one Raft entry
  * @param bulkConnections connections to each peer node for packs and backlog
  * @param outboxLimitBytes pending bytes for one peer above which the site refuses new objects
- * @param mergeWhileDisconnected lets the primary merge its own reviews to a protected branch
- *     without hearing from every site, which keeps those merges available in a cut and saves a
- *     round trip. It is off because such a merge can miss a failing status, a thread or a veto that
- *     a replica has acknowledged. Turn it on only if that is better than waiting for the link. See
- *     journal/bugs/merge-during-cut.md.
+ * @param tunnelBytesPerSecond limits the backlog that this node sends to one peer through a third
+ *     site. With 0, the node neither uses nor carries a tunnel.
  * @param mergeQueueTimeout how long the primary waits for the statuses of a queue's first commit
  */
 public record FederationConfig(
@@ -36,7 +33,7 @@ public record FederationConfig(
     Duration acknowledgementInterval,
     int bulkConnections,
     long outboxLimitBytes,
-    boolean mergeWhileDisconnected,
+    long tunnelBytesPerSecond,
     Duration mergeQueueTimeout,
     Leases leases) {
 
@@ -96,9 +93,9 @@ public record FederationConfig(
         Duration.ofSeconds(3),
         Duration.ofSeconds(20),
         Duration.ofMillis(250),
-        10,
+        16,
         Long.MAX_VALUE,
-        /* mergeWhileDisconnected= */ false,
+        /* tunnelBytesPerSecond= */ 4 << 20,
         Duration.ofHours(1),
         new Leases(Duration.ofMinutes(30), Duration.ofMinutes(1), 32, true));
   }

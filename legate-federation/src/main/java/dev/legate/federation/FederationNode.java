@@ -1,6 +1,5 @@
 package dev.legate.federation;
 
-import com.google.common.base.Stopwatch;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.Message;
 import dev.legate.cluster.ProjectHandle;
@@ -13,23 +12,25 @@ import dev.legate.core.proto.BranchAlias;
 import dev.legate.core.proto.Command;
 import dev.legate.core.proto.CommandResult;
 import dev.legate.core.proto.Refusal;
-import dev.legate.federation.admin.ContentVerifier;
-import dev.legate.federation.admin.DigestExchange;
+import dev.legate.core.proto.SubscriptionMode;
 import dev.legate.federation.admin.PrimaryAuthorizer;
 import dev.legate.federation.admin.SiteMembership;
-import dev.legate.federation.admin.SiteMonitor;
-import dev.legate.federation.admin.SiteVerifier;
-import dev.legate.federation.admin.StreamResumer;
 import dev.legate.federation.failover.Copies;
+import dev.legate.federation.failover.CopyReconciler;
+import dev.legate.federation.failover.DeliveredVectors;
 import dev.legate.federation.failover.OrphanedCopies;
 import dev.legate.federation.failover.PrimaryRelay;
 import dev.legate.federation.failover.PromotionDriver;
 import dev.legate.federation.failover.PromotionService;
 import dev.legate.federation.failover.RejoinDriver;
 import dev.legate.federation.failover.RejoinService;
-import dev.legate.federation.link.CreditIssuer;
+import dev.legate.federation.failover.ReusedIdPruner;
+import dev.legate.federation.failover.SubscriptionDriver;
+import dev.legate.federation.failover.SwitchoverDriver;
+import dev.legate.federation.failover.SwitchoverService;
 import dev.legate.federation.link.Links;
 import dev.legate.federation.link.SiteTransport;
+import dev.legate.federation.monitor.SiteMonitor;
 import dev.legate.federation.placement.ActivityObserver;
 import dev.legate.federation.placement.BranchClaimer;
 import dev.legate.federation.placement.Delegator;
@@ -37,6 +38,7 @@ import dev.legate.federation.placement.LeaseDefaults;
 import dev.legate.federation.placement.LeaseReconciler;
 import dev.legate.federation.placement.PersonalScopes;
 import dev.legate.federation.project.ProjectReconciler;
+import dev.legate.federation.proto.SiteIdentity;
 import dev.legate.federation.repair.ContentRepairer;
 import dev.legate.federation.rescue.OrphanReceiver;
 import dev.legate.federation.rescue.OrphanUploader;
@@ -46,6 +48,10 @@ import dev.legate.federation.site.ProjectWatcher;
 import dev.legate.federation.stream.EarlyDelivery;
 import dev.legate.federation.stream.StreamReceiver;
 import dev.legate.federation.stream.StreamScheduler;
+import dev.legate.federation.upgrade.StreamResumer;
+import dev.legate.federation.verify.ContentVerifier;
+import dev.legate.federation.verify.DigestExchange;
+import dev.legate.federation.verify.SiteVerifier;
 import dev.legate.federation.write.CallOrdering;
 import dev.legate.federation.write.CommandRouter;
 import dev.legate.federation.write.ForwardReceiver;
@@ -56,8 +62,11 @@ import dev.legate.storage.admission.Admission;
 import dev.legate.storage.scheduler.Scheduler;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.time.Clock;
+import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.Predicate;
 
 /** Assembles one node's share of the work between sites. Construct it before the cluster starts. */
@@ -66,7 +75,6 @@ public final class FederationNode implements Federation, AutoCloseable {
   private final Admission admission;
   private final Scheduler scheduler;
   private final Clock clock;
-  private final CreditIssuer credits;
   private final LocalSite site;
   private final Links links;
   private final StreamScheduler streams;
@@ -84,12 +92,16 @@ public final class FederationNode implements Federation, AutoCloseable {
   private final LeaseReconciler leaseReconciler;
   private final SiteMonitor monitor;
   private final PrimaryRelay primaryRelay;
+  private final Copies copies;
   private final SiteVerifier verifier;
   private final ContentVerifier contentVerifier;
   private final RejoinDriver rejoinDriver;
+  private final SubscriptionDriver subscriptionDriver;
   private final RejoinService rejoins;
   private final PromotionDriver promotionDriver;
   private final PromotionService promotions;
+  private final SwitchoverDriver switchoverDriver;
+  private final SwitchoverService switchovers;
   private final SiteMembership membership;
   private final ContentRepairer repairer;
 
@@ -106,8 +118,7 @@ public final class FederationNode implements Federation, AutoCloseable {
     this.clock = clock;
     this.cutRefusals = new CutRefusals(meters);
     site = new LocalSite(cluster, config, clock);
-    credits = new CreditIssuer(meters);
-    links = new Links(site, cluster, config, scheduler, clock, credits, meters);
+    links = new Links(site, cluster, config, scheduler, clock, meters);
     ProjectWatcher watcher = new ProjectWatcher(cluster);
     SiteTransport transport = new SiteTransport(site, cluster, config, links);
     streams =
@@ -143,6 +154,7 @@ public final class FederationNode implements Federation, AutoCloseable {
             calls,
             leaseSteps,
             this::reconcileForRouter,
+            admission,
             meters);
     reconciler = new ProjectReconciler(site, cluster, scheduler, links, calls, router);
     new ForwardReceiver(site, cluster, config, scheduler, router, handoffs).registerMethods(calls);
@@ -166,15 +178,13 @@ public final class FederationNode implements Federation, AutoCloseable {
     verifier = new SiteVerifier(site, cluster, scheduler, links, digests, monitor, meters);
     membership = new SiteMembership(site, cluster, config, scheduler, links, reconciler, delegator);
     primaryRelay = new PrimaryRelay(site, cluster, links, transport, calls, meters);
-    Copies copies = new Copies(site, cluster, config);
+    copies =
+        new Copies(site, cluster, config, new ReusedIdPruner(site, cluster, scheduler, transport));
     rejoins = new RejoinService(site, cluster, config, links, transport, streams);
-    rejoinDriver =
-        new RejoinDriver(
+    CopyReconciler copyReconciler =
+        new CopyReconciler(
             site,
-            cluster,
-            scheduler,
             transport,
-            calls,
             copies,
             new OrphanedCopies(
                 site,
@@ -182,9 +192,15 @@ public final class FederationNode implements Federation, AutoCloseable {
                 scheduler,
                 transport,
                 new OrphanUploader(cluster, scheduler, transport)));
+    rejoinDriver = new RejoinDriver(site, cluster, scheduler, calls, copies, copyReconciler);
+    subscriptionDriver = new SubscriptionDriver(site, cluster, scheduler, copyReconciler);
     promotionDriver =
         new PromotionDriver(site, cluster, config, scheduler, links, transport, copies);
     promotions = new PromotionService(site, cluster, config, links, transport, streams, copies);
+    switchoverDriver = new SwitchoverDriver(site, cluster, scheduler, transport, copies);
+    switchovers = new SwitchoverService(site, cluster, links, transport, calls, copies);
+    cluster.setDeliveredVectorSource(
+        new DeliveredVectors(site, cluster, config, transport)::fetchVectors);
 
     List.of(watcher, streams, receiver, handoffs, activity, leaseReconciler, claimer)
         .forEach(cluster::addRecordListener);
@@ -208,9 +224,12 @@ public final class FederationNode implements Federation, AutoCloseable {
     verifier.start();
     membership.start();
     rejoinDriver.start();
+    subscriptionDriver.start();
     promotionDriver.start();
+    switchoverDriver.start();
     repairer.start(scheduler);
-    new RescueNotifier(site, cluster, scheduler).start();
+    new RescueNotifier(site, cluster, scheduler, router).start();
+    scheduler.repeat("advance-format-levels", Duration.ofSeconds(1), site::advanceFormatLevels);
     new StreamResumer(site, cluster).start(scheduler);
   }
 
@@ -251,12 +270,59 @@ public final class FederationNode implements Federation, AutoCloseable {
 
   @Override
   public boolean servesProject(long projectId) {
-    return promotionDriver.servesProject(projectId) && rejoinDriver.servesProject(projectId);
+    switchoverDriver.expediteProject(projectId);
+    cluster.setErasureGuard(projectId, false);
+    boolean served =
+        promotionDriver.servesProject(projectId)
+            && rejoinDriver.servesProject(projectId)
+            && subscriptionDriver.servesProject(projectId);
+    cluster.setErasureGuard(projectId, served);
+    return served;
   }
 
   @Override
-  public void promoteSite(Actor actor, Set<String> lostSites) {
-    var _ = promotions.promote(actor, lostSites);
+  public boolean writesProject(long projectId) {
+    return servesProject(projectId) && !subscriptionDriver.isReadOnly(projectId);
+  }
+
+  @Override
+  public SubscriptionMode getSubscriptionMode(long projectId) {
+    return site.getSubscriptionMode(site.name(), projectId);
+  }
+
+  @Override
+  public boolean mayLackProjects() {
+    return !site.topology().isPrimary()
+        && (site.identity().hasRejoin() || site.catalog().subscriptions().hasRules(site.name()));
+  }
+
+  @Override
+  public boolean servesCopy(ProjectView project) {
+    SiteIdentity identity = site.identity();
+    return project.isServed()
+        && (!identity.hasRejoin() || copies.isServable(project, identity.getIncarnation()));
+  }
+
+  @Override
+  public void setErasureHold(Function<ProjectView, Optional<String>> hold) {
+    copies.setErasureHold(hold);
+  }
+
+  @Override
+  public void promoteSite(Actor actor, Set<String> lostSites, boolean keepsCredentials) {
+    var _ =
+        promotions.promote(
+            actor,
+            new PromotionService.Options(
+                lostSites,
+                keepsCredentials,
+                /* renewsNumbers= */ false,
+                /* allowsMissingProjects= */ false));
+  }
+
+  @Override
+  public Optional<Switchover> findSwitchover() {
+    return site.findSwitchover();
   }
 
   @Override
@@ -297,27 +363,20 @@ public final class FederationNode implements Federation, AutoCloseable {
     }
     try {
       if (command.getObjects().getObjectsCount() + command.getObjects().getFilesCount() > 0) {
-        monitor.requireOutboxSpace();
+        monitor.requireOutboxSpace(command.getProjectId());
       }
     } catch (RefusedException e) {
       return e.toResult(site.name());
     }
-    Stopwatch stopwatch = Stopwatch.createStarted();
     CommandResult result = recordEffect(router.execute(command));
     cutRefusals.countRefusal(command, result.getRefusal());
-    // The time of a forward or of a large pack says nothing about the load on this site.
-    if (result.getSequence() > 0
-        && result.getSite().equals(site.name())
-        && command.getObjects().getFilesCount() == 0) {
-      credits.recordWriteLatency(stopwatch.elapsed());
-    }
     return result;
   }
 
   @Override
-  public void borrowLease(long projectId, String scope) {
+  public void borrowLease(long projectId, String scope, Set<String> answeredSites) {
     admission.getCurrentTask().beginCommand();
-    router.borrowLease(projectId, scope);
+    router.borrowLease(projectId, scope, answeredSites);
   }
 
   @CanIgnoreReturnValue
@@ -330,6 +389,11 @@ public final class FederationNode implements Federation, AutoCloseable {
   @Override
   public boolean awaitClaims(ProjectView snapshot, Predicate<BranchAlias> filter) {
     return claimer.awaitClaims(snapshot, filter);
+  }
+
+  @Override
+  public List<BranchAlias> listRecentClaims(ProjectView view) {
+    return claimer.listRecentClaims(view);
   }
 
   @Override
@@ -411,6 +475,10 @@ public final class FederationNode implements Federation, AutoCloseable {
 
   public RejoinService rejoins() {
     return rejoins;
+  }
+
+  public SwitchoverService switchovers() {
+    return switchovers;
   }
 
   public PromotionService promotions() {

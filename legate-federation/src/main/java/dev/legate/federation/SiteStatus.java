@@ -29,7 +29,9 @@ public record SiteStatus(
    * What this site has yet to deliver to one peer, and how fast it does.
    *
    * @param lag the age of the oldest pending record
+   * @param largestBacklogs by project ID, the pending bytes of the few projects with the most
    * @param stalls by project ID, why a stream makes no progress although the link is up
+   * @param tunnelSite a third site through which some node reaches the peer
    */
   public record Peer(
       PeerState link,
@@ -39,7 +41,9 @@ public record SiteStatus(
       double recordsPerSecond,
       double bytesPerSecond,
       Duration lag,
-      Map<Long, String> stalls) {
+      Map<Long, Long> largestBacklogs,
+      Map<Long, String> stalls,
+      Optional<String> tunnelSite) {
 
     /** Returns the time to drain at the current rates, or empty if the outbox is not draining. */
     public Optional<Duration> estimateTimeRemaining() {

@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Ascii;
 import dev.legate.core.RefusedException;
+import dev.legate.core.codeowners.CodeOwners;
 import dev.legate.core.ref.BranchPattern;
-import dev.legate.core.review.CodeOwners;
 import dev.legate.server.auth.SshPublicKey;
 import dev.legate.server.config.ConfigException;
 import dev.legate.server.config.NodeConfig;

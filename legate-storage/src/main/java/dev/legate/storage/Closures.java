@@ -97,22 +97,26 @@ public final class Closures {
   /** Returns the commits that the review refs of {@code view} name, and this copy lacks. */
   public static Set<ObjectId> listMissingRevisions(ProjectObjects project, ProjectView view)
       throws IOException {
+    return listMissingTips(project, view.refs()::scanReviewRefs);
+  }
+
+  static Set<ObjectId> listMissingTips(
+      ProjectObjects project, BiConsumer<String, Predicate<RefState>> scanner) throws IOException {
     Set<ObjectId> missingIds = new LinkedHashSet<>();
     try (ObjectReader reader = project.newReader()) {
-      view.refs()
-          .scanReviewRefs(
-              "",
-              ref -> {
-                ObjectId id = ObjectId.fromString(ref.getObjectId());
-                try {
-                  if (!reader.has(id)) {
-                    missingIds.add(id);
-                  }
-                  return true;
-                } catch (IOException e) {
-                  throw new UncheckedIOException(e);
-                }
-              });
+      scanner.accept(
+          "",
+          ref -> {
+            ObjectId id = ObjectId.fromString(ref.getObjectId());
+            try {
+              if (!reader.has(id)) {
+                missingIds.add(id);
+              }
+              return true;
+            } catch (IOException e) {
+              throw new UncheckedIOException(e);
+            }
+          });
     }
     return missingIds;
   }

@@ -2,6 +2,7 @@ package dev.legate.storage;
 
 import com.google.common.util.concurrent.RateLimiter;
 import dev.legate.storage.db.Database;
+import dev.legate.storage.scheduler.BackgroundWork;
 import dev.legate.storage.scheduler.PeriodicTask;
 import java.io.FilterOutputStream;
 import java.io.IOException;
@@ -30,6 +31,10 @@ final class DiskPacer implements AutoCloseable {
 
   private static final long MIN_BYTES_PER_SECOND = 8 << 20;
   private static final long MAX_BYTES_PER_SECOND = 2L << 30;
+
+  /** A flush at the disk's full rate would delay users' syncs before any probe could notice it. */
+  private static final long MAX_DATABASE_BYTES_PER_SECOND_WITH_USERS = 24 << 20;
+
   private static final double DECREASE_FACTOR = 0.7;
   private static final double GROWTH_FACTOR = 1.01;
 
@@ -37,6 +42,7 @@ final class DiskPacer implements AutoCloseable {
   private static final double MAINTENANCE_FRACTION = 0.5;
 
   private final Database database;
+  private final BackgroundWork background;
   private final long maxMaintenanceBytesPerSecond;
   private final RateLimiter maintenanceLimiter;
   private final LongAdder maintenanceBytes = new LongAdder();
@@ -46,10 +52,11 @@ final class DiskPacer implements AutoCloseable {
   private long fastestProbeNanos = Long.MAX_VALUE;
   private long pacedBytes;
   private long sampleNanos = System.nanoTime();
-  private volatile boolean behind;
+  private volatile Database.Debt debt = Database.Debt.NONE;
 
   DiskPacer(NodeResources resources, Path probeFile) {
     database = resources.database();
+    background = resources.background();
     maxMaintenanceBytesPerSecond = resources.config().maintenanceBytesPerSecond();
     maintenanceLimiter = RateLimiter.create((double) maxMaintenanceBytesPerSecond);
     this.probeFile = probeFile;
@@ -75,7 +82,7 @@ final class DiskPacer implements AutoCloseable {
    * Returns whether the database takes writes faster than it can flush them at the present rate.
    */
   boolean isBehind() {
-    return behind;
+    return debt != Database.Debt.NONE;
   }
 
   @Override
@@ -85,15 +92,23 @@ final class DiskPacer implements AutoCloseable {
 
   private void tryAdjustRate() {
     try {
+      database.syncIfDue();
       adjustRate();
+      database.setBackgroundBytesPerSecond(Math.min((long) bytesPerSecond, getDatabaseLimit()));
     } catch (IOException | RuntimeException e) {
       // The writes that matter report a failed or full disk themselves.
       logger.debug("Cannot probe the disk", e);
     }
   }
 
+  private long getDatabaseLimit() {
+    return !background.hasUsers() || debt == Database.Debt.NEAR_STALL
+        ? MAX_BYTES_PER_SECOND
+        : MAX_DATABASE_BYTES_PER_SECOND_WITH_USERS * (isBehind() ? 4 : 1);
+  }
+
   private void adjustRate() throws IOException {
-    if (countPacedBytes() == pacedBytes && !behind) {
+    if (countPacedBytes() == pacedBytes && !isBehind()) {
       sampleNanos = System.nanoTime();
       return;
     }
@@ -105,8 +120,7 @@ final class DiskPacer implements AutoCloseable {
     pacedBytes = totalBytes;
     sampleNanos = nowNanos;
 
-    Database.Debt debt = database.getDebt();
-    behind = debt != Database.Debt.NONE;
+    debt = database.getDebt();
     if (debt == Database.Debt.NEAR_STALL) {
       // A stalled database delays writes for longer than any queue.
       bytesPerSecond *= 2;
@@ -120,7 +134,6 @@ final class DiskPacer implements AutoCloseable {
     }
     bytesPerSecond =
         Math.clamp(bytesPerSecond, (double) MIN_BYTES_PER_SECOND, (double) MAX_BYTES_PER_SECOND);
-    database.setBackgroundBytesPerSecond((long) bytesPerSecond);
     maintenanceLimiter.setRate(
         Math.min((double) maxMaintenanceBytesPerSecond, MAINTENANCE_FRACTION * bytesPerSecond));
   }

@@ -10,6 +10,8 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.legate.core.proto.StoredFile;
 import dev.legate.storage.io.CorruptDataException;
 import dev.legate.storage.io.Disk;
+import dev.legate.storage.io.PartialHashes;
+import dev.legate.storage.io.Spool;
 import dev.legate.storage.io.VerifyingInputStream;
 import dev.legate.storage.pack.ObjectSource;
 import dev.legate.storage.proto.SnapshotFrame;
@@ -25,6 +27,10 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.security.DigestInputStream;
+import java.security.DigestOutputStream;
+import java.security.MessageDigest;
+import java.util.HexFormat;
 import java.util.regex.Pattern;
 
 /** A project's immutable files, named by their SHA-256. */
@@ -171,14 +177,17 @@ public final class FileStore {
       Files.move(getPartialPath(file), working, StandardCopyOption.ATOMIC_MOVE);
     }
     try {
-      if (!append(working, offset, content, file.getSize())) {
+      PartialHashes hashes = source.caches().getPartialHashes();
+      MessageDigest digest = hashes.takeDigest(file.getSha256(), working, offset);
+      if (!append(working, offset, new DigestInputStream(content, digest), file.getSize())) {
+        hashes.putDigest(file.getSha256(), working, digest);
         return false;
       }
-      String actualHash = MoreFiles.asByteSource(working).hash(Hashing.sha256()).toString();
-      if (!actualHash.equals(file.getSha256())) {
+      try {
+        requireHash(file, digest);
+      } catch (CorruptDataException e) {
         Files.delete(working);
-        throw new CorruptDataException(
-            "received content has SHA-256 %s instead of %s", actualHash, file.getSha256());
+        throw e;
       }
       Disk.touch(working);
       source.disk().publish(working, target);
@@ -188,6 +197,36 @@ public final class FileStore {
       return true;
     } finally {
       keepForResumption(file, working);
+    }
+  }
+
+  /** Returns a spool for a file whose hash is not known yet; see {@link #publishSpool}. */
+  public Spool newSpool() {
+    return source.disk().newFileSpool();
+  }
+
+  /**
+   * Durably stores {@code content} as {@code file}.
+   *
+   * @throws CorruptDataException if it has another hash
+   */
+  public void publishSpool(StoredFile file, Spool content) throws IOException {
+    MessageDigest digest = VerifyingInputStream.newSha256();
+    content
+        .openRange(0, content.size())
+        .transferTo(new DigestOutputStream(OutputStream.nullOutputStream(), digest));
+    requireHash(file, digest);
+    content.publish(getPath(file));
+    source.caches().invalidatePack(getPath(file));
+    setDamaged(file, false);
+  }
+
+  private static void requireHash(StoredFile file, MessageDigest digest)
+      throws CorruptDataException {
+    String actualHash = HexFormat.of().formatHex(digest.digest());
+    if (!actualHash.equals(file.getSha256())) {
+      throw new CorruptDataException(
+          "received content has SHA-256 %s instead of %s", actualHash, file.getSha256());
     }
   }
 
@@ -241,9 +280,8 @@ public final class FileStore {
       do {
         source.disk().requireReserve();
         // Aligned, so that a file that arrives in small chunks is synced on the way too.
-        long length =
-            Math.min(
-                Disk.SYNC_INTERVAL_BYTES - position % Disk.SYNC_INTERVAL_BYTES, size - position);
+        long intervalBytes = source.disk().getSyncIntervalBytes();
+        long length = Math.min(intervalBytes - position % intervalBytes, size - position);
         long copiedBytes;
         try {
           copiedBytes = ByteStreams.limit(content, length).transferTo(output);
@@ -254,7 +292,7 @@ public final class FileStore {
           return false;
         }
         try {
-          channel.force(true);
+          source.disk().syncFile(channel, /* metaData= */ true);
         } catch (IOException e) {
           // Linux reports a lost write only once, so a resumed transfer would seem durable.
           Files.delete(path);

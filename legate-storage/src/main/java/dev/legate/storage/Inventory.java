@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -72,6 +73,18 @@ record Inventory(
 
   /** Returns whether objects have been pruned, brought back or replaced since. */
   boolean isOutdated() {
+    return hasChanged(project, replacementCount, manifest);
+  }
+
+  /** Returns what {@link #isOutdated} would for an inventory taken now. */
+  static BooleanSupplier watchForChange(ProjectObjects project) {
+    long replacementCount = project.getShard().getReplacementCount();
+    ObjectManifest manifest = project.getSource().tables().getManifest();
+    return () -> hasChanged(project, replacementCount, manifest);
+  }
+
+  private static boolean hasChanged(
+      ProjectObjects project, long replacementCount, ObjectManifest manifest) {
     return project.getShard().getReplacementCount() != replacementCount
         || project.getSource().tables().getManifest().getTombstoneVersion()
             != manifest.getTombstoneVersion();

@@ -17,7 +17,9 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
@@ -66,6 +68,9 @@ final class Maintenance implements AutoCloseable {
   private final Set<ProjectObjects> damagedProjects = ConcurrentHashMap.newKeySet();
   private final Set<ProjectObjects> projectsNeedingBitmaps = ConcurrentHashMap.newKeySet();
 
+  /** The hot objects that each project had when its repack was last postponed. */
+  private final Map<ProjectObjects, Long> accumulatedObjectCounts = new ConcurrentHashMap<>();
+
   /**
    * Starts the periodic scrub.
    *
@@ -111,8 +116,8 @@ final class Maintenance implements AutoCloseable {
   }
 
   void scheduleRepackIfNeeded(ProjectObjects project, ObjectManifest manifest) {
-    if (!(choosePlan(manifest, projectsNeedingBitmaps.contains(project))
-        instanceof RepackPlan.None)) {
+    if (!scheduledProjects.contains(project)
+        && !(choosePlan(project, manifest) instanceof RepackPlan.None)) {
       schedule(project, REPACK_DELAY);
     }
   }
@@ -124,7 +129,10 @@ final class Maintenance implements AutoCloseable {
     }
   }
 
-  /** Deletes the files of a project that has moved away, without waiting for the next scrub. */
+  /**
+   * Deletes the files of a project that has moved away or was erased, without waiting for the next
+   * scrub.
+   */
   void scheduleCleanup(ProjectObjects project) {
     Instant cutoff = Instant.now();
     executor.execute(
@@ -190,6 +198,12 @@ final class Maintenance implements AutoCloseable {
     return plan instanceof RepackPlan.Full || plan instanceof RepackPlan.Bitmaps;
   }
 
+  private RepackPlan choosePlan(ProjectObjects project, ObjectManifest manifest) {
+    return repacker.getSharing().isRequested(project, manifest)
+        ? new RepackPlan.Full()
+        : choosePlan(manifest, projectsNeedingBitmaps.contains(project));
+  }
+
   private RepackPlan choosePlan(ObjectManifest manifest, boolean needsBitmaps) {
     return RepackPlan.choose(
         manifest,
@@ -247,15 +261,39 @@ final class Maintenance implements AutoCloseable {
         damagedProjects.remove(project);
       }
     }
-    if (!deferral.isDeferred(project.getSource().tables().getManifest(), System.nanoTime())) {
-      try (var _ = resources.startMaintenance()) {
-        repacker.repack(project, projectsNeedingBitmaps.contains(project));
-      }
-      if (!hasOutdatedBitmaps(project)) {
-        projectsNeedingBitmaps.remove(project);
+    ObjectManifest manifest = project.getSource().tables().getManifest();
+    Optional<RepackPlan> interimPlan =
+        deferral.findInterimPlan(
+            manifest,
+            resources.getMaxRepackObjectCount(),
+            resources.background().hasBacklog(),
+            System.nanoTime());
+    try (var _ = resources.startMaintenance()) {
+      RepackPlan plan = interimPlan.orElseGet(() -> choosePlan(project, manifest));
+      if (!shouldAccumulate(project, manifest, plan)) {
+        repacker.runPlan(project, plan);
       }
     }
+    if (!hasOutdatedBitmaps(project)) {
+      projectsNeedingBitmaps.remove(project);
+    }
     Scrubber.requireRepaired(lostLfsObjects);
+  }
+
+  /** Lets a hot tier that is still growing reach a size at which a repack costs less per object. */
+  private boolean shouldAccumulate(
+      ProjectObjects project, ObjectManifest manifest, RepackPlan plan) {
+    Long previousCount = accumulatedObjectCounts.remove(project);
+    long hotObjectCount = manifest.getHotObjectCount();
+    boolean accumulates =
+        plan instanceof RepackPlan.Incremental
+            && manifest.getPacksCount() <= RepackPlan.MAX_PACK_COUNT
+            && RepackPlan.hasSmallHotTier(manifest, resources.config().repackObjectCount())
+            && (previousCount == null || previousCount < hotObjectCount);
+    if (accumulates) {
+      accumulatedObjectCounts.put(project, hotObjectCount);
+    }
+    return accumulates;
   }
 
   @CanIgnoreReturnValue

@@ -1,16 +1,17 @@
 package dev.legate.storage;
 
+import com.github.benmanes.caffeine.cache.LoadingCache;
 import dev.legate.storage.admission.Admission;
 import dev.legate.storage.admission.Task;
 import dev.legate.storage.db.Database;
 import dev.legate.storage.io.Disk;
 import dev.legate.storage.pack.ObjectCaches;
 import dev.legate.storage.pack.PackBuilder;
+import dev.legate.storage.scheduler.BackgroundWork;
 import dev.legate.storage.scheduler.Scheduler;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicReference;
-import java.util.function.BiConsumer;
 import java.util.function.LongFunction;
 import java.util.function.Predicate;
 import org.eclipse.jgit.lib.ObjectId;
@@ -19,6 +20,7 @@ import org.eclipse.jgit.lib.ObjectId;
 record NodeResources(
     StorageConfig config,
     Database database,
+    StoreFormat format,
     Disk disk,
     ObjectCaches caches,
     Admission admission,
@@ -27,10 +29,14 @@ record NodeResources(
     Admission.Job transferJob,
     StorageMeters meters,
     AtomicReference<LongFunction<Set<ObjectId>>> purgeList,
-    List<BiConsumer<Long, Quarantine>> createdObjectChecks,
+    LoadingCache<ProjectObjects, TipFindings> tipFindings,
     List<Predicate<ObjectId>> allowLists) {
   boolean isAllowedObject(ObjectId id) {
     return allowLists.stream().anyMatch(list -> list.test(id));
+  }
+
+  BackgroundWork background() {
+    return disk.getBackgroundWork();
   }
 
   Task startMaintenance() {

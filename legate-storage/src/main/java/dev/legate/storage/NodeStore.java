@@ -1,18 +1,14 @@
 package dev.legate.storage;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.Objects.requireNonNull;
-
-import com.google.common.primitives.Ints;
-import dev.legate.core.FormatVersion;
+import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.legate.storage.admission.Admission;
 import dev.legate.storage.admission.Task;
 import dev.legate.storage.db.Database;
-import dev.legate.storage.db.DatabaseBatch;
 import dev.legate.storage.db.DeletedValueEraser;
-import dev.legate.storage.db.Keyspace;
 import dev.legate.storage.io.Disk;
 import dev.legate.storage.pack.ObjectCaches;
+import dev.legate.storage.scheduler.BackgroundWork;
+import dev.legate.storage.scheduler.MonotonicClock;
 import dev.legate.storage.scheduler.PeriodicTask;
 import dev.legate.storage.scheduler.Scheduler;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -24,7 +20,6 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicReference;
-import java.util.function.BiConsumer;
 import java.util.function.LongFunction;
 import java.util.function.Predicate;
 import org.eclipse.jgit.lib.ObjectId;
@@ -33,8 +28,6 @@ import org.eclipse.jgit.lib.ObjectId;
 public final class NodeStore implements AutoCloseable {
 
   private static final String DATABASE_DIRECTORY = "database";
-
-  private static final byte[] FORMAT_VERSION_KEY = "format-version".getBytes(UTF_8);
 
   private final Path directory;
   private final NodeResources resources;
@@ -89,14 +82,19 @@ public final class NodeStore implements AutoCloseable {
     // Opened first, because its lock keeps a second process out of the directory.
     var database = new Database(root.resolve(DATABASE_DIRECTORY), config.databaseCacheBytes());
     try {
-      requireKnownFormat(database, root);
-      var disk = new Disk(root, config.minimumFreeBytes(), admission);
+      var format = new StoreFormat(database, root);
+      var background =
+          new BackgroundWork(
+              MonotonicClock.SYSTEM, config.backgroundShare(), admission::hasIdleProcessors);
+      background.registerGauges(meters);
+      var disk = new Disk(root, config.minimumFreeBytes(), admission, background);
       disk.syncParents(root.resolve(DATABASE_DIRECTORY));
       return new NodeStore(
           root,
           new NodeResources(
               config,
               database,
+              format,
               disk,
               new ObjectCaches(config.objectCacheBytes()),
               admission,
@@ -105,7 +103,10 @@ public final class NodeStore implements AutoCloseable {
               admission.newJob("replication", Double.MAX_VALUE),
               StorageMeters.register(meters, database, disk),
               new AtomicReference<>(_ -> Set.of()),
-              new CopyOnWriteArrayList<>(),
+              Caffeine.newBuilder()
+                  .executor(Runnable::run)
+                  .expireAfterAccess(Duration.ofHours(1))
+                  .build(_ -> new TipFindings()),
               new CopyOnWriteArrayList<>()));
     } catch (IOException | RuntimeException e) {
       database.close();
@@ -126,17 +127,20 @@ public final class NodeStore implements AutoCloseable {
   }
 
   public int getFormatVersion() {
-    return Ints.fromByteArray(
-        requireNonNull(resources.database().latest().get(Keyspace.NODE, FORMAT_VERSION_KEY)));
+    return resources.format().getVersion();
   }
 
-  /** Marks the store as one of this release, which earlier releases then refuse. */
-  public void raiseFormatVersion() throws IOException {
-    writeCurrentFormat(resources.database());
+  /** Makes the releases that cannot read {@code version} refuse the store. */
+  public void raiseFormatVersion(int version) throws IOException {
+    resources.format().raiseVersion("The upgrade", version);
   }
 
   public ObjectEraser getEraser() {
     return eraser;
+  }
+
+  public BackgroundWork getBackgroundWork() {
+    return resources.background();
   }
 
   public Task getCurrentTask() {
@@ -157,9 +161,9 @@ public final class NodeStore implements AutoCloseable {
     maintenance.getScrubber().setRepairSource(repairSource);
   }
 
-  /** Adds a check, by project ID, that can refuse the objects of a {@link WritableQuarantine}. */
-  public void addCreatedObjectCheck(BiConsumer<Long, Quarantine> check) {
-    resources.createdObjectChecks().add(check);
+  /** Lets this node copy the results of full repacks. Without a source, it computes them. */
+  public void setRepackSource(RepackSource repackSource) {
+    maintenance.getRepacker().getSharing().setSource(repackSource);
   }
 
   /** Lets packs contain the malformed or dangerous objects that match {@code isAllowed}. */
@@ -213,24 +217,5 @@ public final class NodeStore implements AutoCloseable {
     compaction.interrupt();
     resources.database().close();
     compaction.close();
-  }
-
-  private static void requireKnownFormat(Database database, Path root) throws IOException {
-    byte[] stored = database.latest().get(Keyspace.NODE, FORMAT_VERSION_KEY);
-    if (stored == null) {
-      writeCurrentFormat(database);
-    } else {
-      FormatVersion.requireReadable(root.toString(), Ints.fromByteArray(stored));
-    }
-  }
-
-  private static void writeCurrentFormat(Database database) throws IOException {
-    try (DatabaseBatch batch = database.newBatch()) {
-      batch
-          .newWriter(Keyspace.NODE)
-          .put(FORMAT_VERSION_KEY, Ints.toByteArray(FormatVersion.CURRENT));
-      batch.write();
-    }
-    database.sync();
   }
 }

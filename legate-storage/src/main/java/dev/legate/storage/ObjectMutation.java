@@ -56,6 +56,7 @@ final class ObjectMutation {
 
   void apply(Command command) {
     if (command.hasPurgeProject()
+        || command.hasEraseCopy()
         || command.getPlacementStep().getKind() == PlacementStep.Kind.DROP) {
       purge();
       return;

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
+import dev.legate.core.ProjectView;
 import dev.legate.core.RefusedException;
 import dev.legate.core.kv.Tables;
 import dev.legate.core.proto.LogState;
@@ -23,6 +24,7 @@ import dev.legate.storage.pack.RawIds;
 import dev.legate.storage.pack.TieredObjectReader;
 import dev.legate.storage.proto.ObjectManifest;
 import dev.legate.storage.proto.PackInfo;
+import dev.legate.storage.proto.PackOffer;
 import io.micrometer.core.instrument.Timer;
 import java.io.File;
 import java.io.IOException;
@@ -32,8 +34,10 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Supplier;
 import org.eclipse.jgit.lib.ObjectId;
 import org.eclipse.jgit.lib.ObjectReader;
 import org.jspecify.annotations.Nullable;
@@ -45,6 +49,9 @@ import org.jspecify.annotations.Nullable;
  * Objects enter it only through the payload of an accepted command.
  */
 public final class ProjectObjects {
+  /** Keeps the command within one Raft entry. */
+  public static final int MAX_PRUNED_OBJECT_COUNT = 40_000;
+
   private static final int MAX_DESCRIPTION_COUNT = 99;
 
   private final ShardStore shard;
@@ -106,12 +113,19 @@ public final class ProjectObjects {
    */
   public Quarantine ingest(InputStream pack, Collection<? extends ObjectId> tips)
       throws IOException {
+    return ingest(pack, tips, UploadListener.NONE);
+  }
+
+  public Quarantine ingest(
+      InputStream pack, Collection<? extends ObjectId> tips, UploadListener listener)
+      throws IOException {
     NodeResources resources = shard.getResources();
     resources.disk().requireSpaceForUpload();
     Timer.Sample sample = Timer.start();
     ObjectPayload.Builder payload = newPayload();
 
     var staged = new StagedPack(source);
+    staged.getData().setGrowthListener(listener::onGrowth);
     try (TieredObjectReader store = source.newReader();
         var check = new ConnectivityCheck(staged, resources::isAllowedObject)) {
       PackReceiver.receive(staged, store, pack, resources.config().maxPackBytes(), check);
@@ -119,12 +133,33 @@ public final class ProjectObjects {
           .findRequiredIds(source, store, tips)
           .forEach(id -> payload.addRequiredIds(RawIds.encode(id)));
       sample.stop(resources.meters().ingests());
-      return new Quarantine(source, staged, payload.build());
+      return new Quarantine(source, staged, payload.build(), listener);
     } catch (IOException | RuntimeException e) {
 
       staged.close();
       throw e;
     }
+  }
+
+  /**
+   * Refuses a write that would store a purged object again, or point a ref at a history with one.
+   */
+  public void requireUnpurged(Quarantine pushed, Collection<? extends ObjectId> tips)
+      throws IOException {
+    for (ObjectId id : getPurgedIds().ids()) {
+      if (pushed.contains(id)) {
+        throw createPurgeRefusal(
+            "the change contains %s, which an administrator has purged".formatted(id.name()));
+      }
+    }
+    requireUnpurged(pushed::newReader, tips);
+  }
+
+  /** Checks tips of {@code view}, after a lookup of those in {@code scope} if that is due. */
+  public TipCheck openTipCheck(ProjectView view, TipCheck.Scope scope) throws IOException {
+    TipFindings findings = getTipFindings();
+    findings.scanIfOutdated(this, view, scope);
+    return new TipCheck(this, newUnrestrictedReader(), findings.getMissingIdsByTip());
   }
 
   public WritableQuarantine newQuarantine() {
@@ -134,7 +169,7 @@ public final class ProjectObjects {
   /**
    * Returns the payload of a command that only points refs at stored objects.
    *
-   * @throws RefusedException if one of {@code ids} is missing
+   * @throws RefusedException if one of {@code ids} is missing, or reaches a purged object
    */
   public ObjectPayload referTo(Collection<? extends ObjectId> ids) throws IOException {
     ObjectPayload payload =
@@ -145,6 +180,7 @@ public final class ProjectObjects {
     if (!missing.isEmpty()) {
       throw new RefusedException(Code.INVALID, "missing object " + missing.getFirst().name());
     }
+    requireUnpurged(this::newUnrestrictedReader, ids);
     return payload;
   }
 
@@ -191,19 +227,38 @@ public final class ProjectObjects {
   }
 
   /**
+   * Returns the packs of the last full repack, for another node to copy. If they have pruned
+   * objects or fewer than {@code minimumObjectCount}, it starts a repack and the offer is pending.
+   */
+  public PackOffer offerPacks(long minimumObjectCount) {
+    Maintenance maintenance = shard.getMaintenance();
+    PackOffer offer = maintenance.getRepacker().getSharing().createOffer(this, minimumObjectCount);
+    maintenance.scheduleRepackIfNeeded(this, source.tables().getManifest());
+    return offer;
+  }
+
+  /**
    * Walks the whole project for objects that no ref and no retained log record reaches. Submit the
    * result at once: the next record invalidates it.
    */
   public Optional<PruneObjects> planPrune() throws IOException {
-    try (var _ = shard.getResources().startMaintenance()) {
-      return PrunePlanner.plan(this);
-    }
+    return planPurge(Set.of());
   }
 
   /** Like {@link #planPrune} for {@code ids} and all that reaches them, whatever was delivered. */
   public Optional<PruneObjects> planPurge(Set<ObjectId> ids) throws IOException {
+    return planWithWatch(ids, () -> {});
+  }
+
+  /**
+   * Plans a purge, or a prune if {@code purgedIds} is empty, that unrelated records leave valid.
+   *
+   * @param watchStarter returns once this copy has applied the start of a {@code PruneWatch}
+   */
+  public Optional<PruneObjects> planWithWatch(Set<ObjectId> purgedIds, Runnable watchStarter)
+      throws IOException {
     try (var _ = shard.getResources().startMaintenance()) {
-      return PrunePlanner.planPurge(this, ids);
+      return PrunePlanner.plan(this, MAX_PRUNED_OBJECT_COUNT, purgedIds, watchStarter);
     }
   }
 
@@ -237,6 +292,16 @@ public final class ProjectObjects {
     return lines;
   }
 
+  /**
+   * Starts the walk that repairs incomplete refs or withholds them, unless one was started
+   * recently.
+   */
+  public void reportIncompleteHistory() {
+    if (getTipFindings().tryStartWalk()) {
+      reportMissingObjects();
+    }
+  }
+
   /** Walks the refs, and copies the objects that they lack from another node, if that has them. */
   public void copyMissingObjects() throws IOException {
     try (var _ = shard.getResources().startTransfer()) {
@@ -267,6 +332,10 @@ public final class ProjectObjects {
     source.corruptionListener().run();
   }
 
+  TipFindings getTipFindings() {
+    return shard.getResources().tipFindings().get(this);
+  }
+
   ShardStore getShard() {
     return shard;
   }
@@ -277,6 +346,26 @@ public final class ProjectObjects {
 
   ObjectSource getSource() {
     return source;
+  }
+
+  private void requireUnpurged(
+      Supplier<TieredObjectReader> readers, Collection<? extends ObjectId> tips)
+      throws IOException {
+    if (getPurgedIds().ids().isEmpty()) {
+      return;
+    }
+    try (var check = new TipCheck(this, readers.get(), Map.of())) {
+      for (ObjectId tip : tips) {
+        Optional<String> fault = check.findFault(tip);
+        if (fault.isPresent()) {
+          throw createPurgeRefusal("cannot use %s: %s".formatted(tip.name(), fault.get()));
+        }
+      }
+    }
+  }
+
+  private static RefusedException createPurgeRefusal(String reason) {
+    return new RefusedException(Code.FORBIDDEN, reason + "; rebase onto the rewritten history");
   }
 
   /** Call before looking objects up, so that a prune in between refuses the command. */

@@ -8,7 +8,7 @@ import dev.legate.core.proto.ProjectRecord;
 import dev.legate.core.proto.PruneObjects;
 import dev.legate.core.proto.StoredFile;
 import dev.legate.core.review.ReviewRoots;
-import dev.legate.core.stream.Records;
+import dev.legate.core.stream.PruneWatches;
 import dev.legate.storage.pack.ObjectSet;
 import dev.legate.storage.pack.PackFiles;
 import dev.legate.storage.pack.RawIds;
@@ -22,7 +22,6 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.stream.Stream;
 import org.eclipse.jgit.lib.ObjectId;
 
 /**
@@ -32,9 +31,6 @@ import org.eclipse.jgit.lib.ObjectId;
  * what reaches a purged object.
  */
 final class PrunePlanner {
-  /** Keeps the command within one Raft entry. */
-  private static final int MAX_OBJECT_COUNT = 40_000;
-
   private static final int MAX_CATCH_UP_ROUNDS = 10;
 
   private final ProjectObjects project;
@@ -58,22 +54,14 @@ final class PrunePlanner {
     this.reader = reader;
   }
 
-  static Optional<PruneObjects> plan(ProjectObjects project) throws IOException {
-    return plan(project, MAX_OBJECT_COUNT);
-  }
-
   static Optional<PruneObjects> plan(ProjectObjects project, int maxObjectCount)
       throws IOException {
-    return plan(project, maxObjectCount, Set.of());
+    return plan(project, maxObjectCount, Set.of(), () -> {});
   }
 
-  static Optional<PruneObjects> planPurge(ProjectObjects project, Set<ObjectId> purgedIds)
+  static Optional<PruneObjects> plan(
+      ProjectObjects project, int maxObjectCount, Set<ObjectId> purgedIds, Runnable watchStarter)
       throws IOException {
-    return plan(project, MAX_OBJECT_COUNT, purgedIds);
-  }
-
-  private static Optional<PruneObjects> plan(
-      ProjectObjects project, int maxObjectCount, Set<ObjectId> purgedIds) throws IOException {
     Inventory inventory;
     Iterable<ObjectId> candidates;
     // Listed before the roots, so that objects which arrive during the walk are never candidates.
@@ -88,12 +76,13 @@ final class PrunePlanner {
     try (TieredObjectReader reader = project.getSource().newReader()) {
 
       return new PrunePlanner(project, reader, purgedIds)
-          .selectUnreachable(candidates, inventory, maxObjectCount);
+          .selectUnreachable(candidates, inventory, maxObjectCount, watchStarter);
     }
   }
 
   private Optional<PruneObjects> selectUnreachable(
-      Iterable<ObjectId> candidates, Inventory initial, int maxObjectCount) throws IOException {
+      Iterable<ObjectId> candidates, Inventory initial, int maxObjectCount, Runnable watchStarter)
+      throws IOException {
     long purgedPosition = purgedIds.isEmpty() ? 0 : readDeliveredPosition();
     markedPosition = purgedPosition;
     Deque<ObjectId> unreachable;
@@ -106,17 +95,16 @@ final class PrunePlanner {
       requireUnneeded(snapshot, Set.copyOf(unreachable));
     }
     Inventory inventory = initial;
-    // Each round is shorter than the last, so a busy project still gets a current plan.
+    // Each round is shorter than the last, so that the watch has few records to list.
     for (int round = 0; round < MAX_CATCH_UP_ROUNDS; round++) {
       long previousPosition = markedPosition;
-      try (ShardSnapshot snapshot = project.getShard().openSnapshot()) {
-        markRoots(snapshot, /* includeRefs= */ false);
-      }
-      inventory = markNewObjects(inventory);
+      inventory = catchUp(inventory);
       if (markedPosition == previousPosition) {
         break;
       }
     }
+    watchStarter.run();
+    var _ = catchUp(inventory);
     List<ByteString> ids =
         unreachable.stream()
             .filter(id -> !reachable.contains(id))
@@ -132,6 +120,14 @@ final class PrunePlanner {
                 .setPurgedPosition(purgedPosition)
                 .addAllObjectIds(ids)
                 .build());
+  }
+
+  /** Marks what has arrived since {@code previous}, and returns the current inventory. */
+  private Inventory catchUp(Inventory previous) throws IOException {
+    try (ShardSnapshot snapshot = project.getShard().openSnapshot()) {
+      markRoots(snapshot, /* includeRefs= */ false);
+    }
+    return markNewObjects(previous);
   }
 
   private void requireUnneeded(ShardSnapshot snapshot, Set<ObjectId> ids) throws IOException {
@@ -211,15 +207,7 @@ final class PrunePlanner {
   }
 
   static void addRoots(ProjectRecord record, ObjectPayload payload, ObjectSet roots) {
-    Stream.concat(
-            Records.flatten(record)
-                .flatMap(part -> part.getChangesList().stream())
-                .map(change -> change.getRef().getOldId()),
-            Records.listTipIds(record).stream())
-        .filter(id -> !id.isEmpty())
-        .forEach(id -> roots.add(ObjectId.fromString(id)));
-    payload.getRequiredIdsList().forEach(id -> roots.add(RawIds.decode(id)));
-    payload.getObjectsList().forEach(object -> roots.add(RawIds.decode(object.getId())));
+    PruneWatches.streamRootIds(record, payload).forEach(id -> roots.add(RawIds.decode(id)));
   }
 
   private void mark(Iterable<ObjectId> roots) throws IOException {

@@ -3,12 +3,12 @@ package dev.legate.storage;
 import dev.legate.core.proto.ObjectPayload;
 import dev.legate.storage.ingest.StagedPack;
 import dev.legate.storage.pack.ObjectSource;
+import dev.legate.storage.pack.TieredObjectReader;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import org.eclipse.jgit.lib.ObjectId;
-import org.eclipse.jgit.lib.ObjectReader;
 import org.jspecify.annotations.Nullable;
 
 /** The checked objects of one push, invisible to others until a command stores them. */
@@ -17,11 +17,13 @@ public final class Quarantine implements AutoCloseable {
   private final StagedPack pack;
 
   private final ObjectPayload requirements;
+  private final UploadListener listener;
   private final List<Path> retainedFiles = new ArrayList<>();
   private @Nullable ObjectPayload payload;
 
-  Quarantine(ObjectSource source, StagedPack pack, ObjectPayload requirements) {
-
+  Quarantine(
+      ObjectSource source, StagedPack pack, ObjectPayload requirements, UploadListener listener) {
+    this.listener = listener;
     this.source = source;
     this.pack = pack;
 
@@ -34,12 +36,12 @@ public final class Quarantine implements AutoCloseable {
   }
 
   /** Returns whether the push has sent the object. */
-  public boolean contains(ObjectId id) {
+  boolean contains(ObjectId id) {
     return pack.findOffset(id) >= 0;
   }
 
   /** Reads the pushed objects and the project's store. */
-  public ObjectReader newReader() {
+  public TieredObjectReader newReader() {
     return source.newReader(pack);
   }
 
@@ -50,12 +52,15 @@ public final class Quarantine implements AutoCloseable {
   public ObjectPayload payload() throws IOException {
     if (payload == null) {
       ObjectPayload.Builder builder = requirements.toBuilder();
-      pack.addTo(builder);
+      pack.addTo(
+          builder,
+          file -> {
+            Path path = source.getPackPath(file.getSha256());
+            retainedFiles.add(path);
+            source.caches().getQuarantinedFiles().add(path);
+            listener.onPublished(file);
+          });
       payload = builder.build();
-      payload
-          .getFilesList()
-          .forEach(file -> retainedFiles.add(source.getPackPath(file.getSha256())));
-      source.caches().getQuarantinedFiles().addAll(retainedFiles);
     }
     return payload;
   }

@@ -14,6 +14,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Objects;
@@ -40,11 +41,13 @@ final class RefCheck {
    * The outcome of a check.
    *
    * @param missingIdsByRef one missing object for each incomplete ref
+   * @param missingIdsByTip the same objects, by the tip of the ref
    * @param reviewRefsWithoutTip the incomplete review refs whose missing object is their tip
    * @param neededIds the candidates that a ref reaches
    */
   record Result(
       SortedMap<String, ObjectId> missingIdsByRef,
+      Map<ObjectId, ObjectId> missingIdsByTip,
       Set<String> reviewRefsWithoutTip,
       Set<ObjectId> neededIds) {
     boolean isComplete() {
@@ -63,7 +66,8 @@ final class RefCheck {
 
   private final TieredObjectReader reader;
   private final Set<ObjectId> candidates;
-  private final Result result = new Result(new TreeMap<>(), new HashSet<>(), new HashSet<>());
+  private final Result result =
+      new Result(new TreeMap<>(), new HashMap<>(), new HashSet<>(), new HashSet<>());
   private final ObjectSet visited;
   private final Deque<ObjectId> pending = new ArrayDeque<>();
   private @Nullable ObjectId missingId;
@@ -101,7 +105,7 @@ final class RefCheck {
                 .getMaintenance()
                 .getScrubber()
                 .isMissingInAllCopies(project, missingIds)
-        ? new Result(new TreeMap<>(), Set.of(), result.neededIds())
+        ? new Result(new TreeMap<>(), Map.of(), Set.of(), result.neededIds())
         : result;
   }
 
@@ -141,6 +145,7 @@ final class RefCheck {
     if (missingId != null) {
       reader.reserveHeap(HEAP_BYTES_PER_INCOMPLETE_REF);
       result.missingIdsByRef().put(ref.getName(), missingId);
+      result.missingIdsByTip().put(tip, missingId);
       if (!missingId.equals(tip)) {
         // Some visited objects are incomplete.
         visited.clear();

@@ -3,9 +3,11 @@ package dev.legate.storage;
 import dev.legate.storage.proto.ObjectManifest;
 import dev.legate.storage.proto.PackInfo;
 import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
 
 /**
- * Postpones the repacking of received packs while more keep arriving, as in the drain of a backlog.
+ * Postpones repacks while the node sends or receives a backlog, or other packs keep arriving.
  * Repacking would write their bytes again and again when the disk is busiest. It reads no clock.
  * Thread-safe.
  */
@@ -17,7 +19,9 @@ final class RepackDeferral {
   private static final long MAX_LEAD_NANOS = Duration.ofSeconds(6).toNanos();
 
   /** Each lookup of a missing object searches every pack. */
-  private static final int MAX_PACK_COUNT = 96;
+  private static final int MAX_PACK_COUNT = 192;
+
+  private static final int MAX_HOT_OBJECT_COUNT = 16 << 10;
 
   private long lastArrivalNanos;
   private long leadNanos;
@@ -31,16 +35,33 @@ final class RepackDeferral {
     lastArrivalNanos = nowNanos;
   }
 
-  synchronized boolean isDeferred(ObjectManifest manifest, long nowNanos) {
-    long receivedBytes =
+  /**
+   * Returns what replaces the ordinary plan meanwhile: nothing, or a merge of the received packs,
+   * which rewrites each byte once at most.
+   */
+  synchronized Optional<RepackPlan> findInterimPlan(
+      ObjectManifest manifest, long maxObjectCount, boolean hasBacklog, long nowNanos) {
+    List<PackInfo> received =
         manifest.getPacksList().stream()
             .filter(pack -> pack.getKind() == PackInfo.Kind.RECEIVED)
-            .mapToLong(PackInfo::getSize)
-            .sum();
-    return computeLead(nowNanos) > MIN_LEAD_NANOS
-        && receivedBytes > RepackPlan.MAX_HOT_BYTES
-        && manifest.getPacksCount() <= MAX_PACK_COUNT
-        && manifest.getHotBytes() <= 4 * RepackPlan.MAX_HOT_BYTES;
+            .toList();
+    boolean receivesPacks =
+        computeLead(nowNanos) > MIN_LEAD_NANOS
+            && received.stream().mapToLong(PackInfo::getSize).sum() > RepackPlan.MAX_HOT_BYTES;
+    if (!(hasBacklog || receivesPacks)
+        || manifest.getTombstoneCount() > 0
+        || manifest.getHotObjectCount()
+                + received.stream().mapToLong(PackInfo::getObjectCount).sum()
+            > maxObjectCount
+        || manifest.getPacksCount() - received.size() > MAX_PACK_COUNT / 2) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        manifest.getPacksCount() > MAX_PACK_COUNT
+                || manifest.getHotObjectCount() > MAX_HOT_OBJECT_COUNT
+                || manifest.getHotBytes() > 4 * RepackPlan.MAX_HOT_BYTES
+            ? new RepackPlan.Incremental(received)
+            : new RepackPlan.None());
   }
 
   private long computeLead(long nowNanos) {

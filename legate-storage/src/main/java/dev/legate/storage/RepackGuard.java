@@ -2,6 +2,7 @@ package dev.legate.storage;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import dev.legate.storage.pack.ObjectSource;
 import dev.legate.storage.proto.PackInfo;
 import java.io.IOException;
 import java.time.Duration;
@@ -10,6 +11,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Set;
 import org.eclipse.jgit.lib.ObjectId;
+import org.eclipse.jgit.lib.ObjectReader;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -46,6 +48,20 @@ final class RepackGuard {
     }
     check.requireComplete();
     return inventory;
+  }
+
+  /** Throws if {@code pack} would add an object to this copy, or bring a pruned one back. */
+  static void requireStored(ObjectSource source, PackInfo pack) throws IOException {
+    try (ObjectReader reader = source.newReader()) {
+      for (ObjectId id : source.listIds(pack)) {
+        source.getTask().checkpoint();
+        if (!reader.has(id)) {
+          throw new IOException(
+              "Pack %s has an object that this copy lacks: objectId=%s"
+                  .formatted(pack.getSha256(), id.name()));
+        }
+      }
+    }
   }
 
   /** Throws unless each hot object and each object of {@code inputs} is copied or pruned. */

@@ -32,6 +32,9 @@ sealed interface RepackPlan {
    */
   long UNINDEXED_OBJECT_FACTOR = 32;
 
+  /** Times the object count threshold: the hot objects that a busy project may accumulate. */
+  int BUSY_OBJECT_FACTOR = 4;
+
   record None() implements RepackPlan {}
 
   /** Merges the hot objects and {@code packs} into one pack, without reading their content. */
@@ -58,15 +61,13 @@ sealed interface RepackPlan {
     if (countObjects(manifest) > maxObjectCount) {
       return chooseForLargeProject(manifest, objectCountThreshold, maxObjectCount);
     }
-    List<PackInfo> newerPacks = new ArrayList<>();
     long newerWeight = getHotWeight(manifest);
     long newerObjectCount = manifest.getHotObjectCount();
     long settledWeight = 0;
     for (PackInfo pack : manifest.getPacksList()) {
-      if (pack.getKind() == PackInfo.Kind.REACHABLE || pack.getKind() == PackInfo.Kind.REMAINDER) {
+      if (isSettled(pack)) {
         settledWeight += getWeight(pack);
       } else if (pack.getKind() != PackInfo.Kind.BITMAPS) {
-        newerPacks.add(pack);
         newerWeight += getWeight(pack);
         newerObjectCount += pack.getObjectCount();
       }
@@ -79,7 +80,30 @@ sealed interface RepackPlan {
                 : hasDoubled && newerWeight >= objectCountThreshold * UNREAD_WEIGHT_FACTOR);
     return outgrown || manifest.getTombstoneCount() > 0
         ? new Full()
-        : chooseIncremental(manifest, newerPacks, objectCountThreshold, maxObjectCount);
+        : chooseIncremental(manifest, objectCountThreshold, maxObjectCount);
+  }
+
+  /** Returns the plan for the objects that are newer than the last full repack. */
+  static RepackPlan chooseIncremental(
+      ObjectManifest manifest, int objectCountThreshold, long maxObjectCount) {
+    List<PackInfo> newerPacks = new ArrayList<>(manifest.getPacksList());
+    newerPacks.removeIf(pack -> isSettled(pack) || pack.getKind() == PackInfo.Kind.BITMAPS);
+    return chooseIncremental(manifest, newerPacks, objectCountThreshold, maxObjectCount);
+  }
+
+  /** Returns whether an incremental repack that is due can wait for more objects. */
+  static boolean hasSmallHotTier(ObjectManifest manifest, int objectCountThreshold) {
+    return manifest.getHotObjectCount() < (long) BUSY_OBJECT_FACTOR * objectCountThreshold
+        && manifest.getHotBytes() < MAX_HOT_BYTES;
+  }
+
+  /** Returns the packs of the last full repack. */
+  static List<PackInfo> listSettledPacks(ObjectManifest manifest) {
+    return manifest.getPacksList().stream().filter(RepackPlan::isSettled).toList();
+  }
+
+  private static boolean isSettled(PackInfo pack) {
+    return pack.getKind() == PackInfo.Kind.REACHABLE || pack.getKind() == PackInfo.Kind.REMAINDER;
   }
 
   private static RepackPlan chooseForLargeProject(
@@ -128,11 +152,11 @@ sealed interface RepackPlan {
   }
 
   /** Returns an upper bound: packs can overlap. */
-  private static long countObjects(ObjectManifest manifest) {
+  static long countObjects(ObjectManifest manifest) {
     return manifest.getHotObjectCount() + countObjects(manifest.getPacksList());
   }
 
-  private static long countObjects(List<PackInfo> packs) {
+  static long countObjects(List<PackInfo> packs) {
     return packs.stream().mapToLong(PackInfo::getObjectCount).sum();
   }
 

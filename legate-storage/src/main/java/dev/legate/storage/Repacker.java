@@ -1,21 +1,27 @@
 package dev.legate.storage;
 
 import com.google.common.collect.Lists;
+import dev.legate.storage.RepackSharing.Decision;
 import dev.legate.storage.pack.BitmapWriter;
 import dev.legate.storage.pack.ObjectSource;
 import dev.legate.storage.pack.OutgoingPack;
 import dev.legate.storage.pack.PackBuilder;
+import dev.legate.storage.pack.PackImport;
 import dev.legate.storage.pack.TieredObjectReader;
 import dev.legate.storage.proto.ObjectManifest;
 import dev.legate.storage.proto.PackInfo;
+import dev.legate.storage.scheduler.BackgroundWork;
 import io.micrometer.core.instrument.Timer;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.OutputStream;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
+import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import org.eclipse.jgit.errors.CorruptObjectException;
 import org.eclipse.jgit.errors.MissingObjectException;
@@ -34,6 +40,7 @@ final class Repacker {
 
   private final NodeResources resources;
   private final UnaryOperator<OutputStream> throttle;
+  private final RepackSharing sharing;
   private final RepackGuard guard = new RepackGuard();
   private final Set<ProjectObjects> runningProjects = ConcurrentHashMap.newKeySet();
 
@@ -43,13 +50,34 @@ final class Repacker {
   Repacker(NodeResources resources, UnaryOperator<OutputStream> throttle) {
     this.resources = resources;
     this.throttle = throttle;
+    this.sharing = new RepackSharing(resources);
   }
 
-  /** Runs the repack that is due, if any. Calls for one project must not overlap. */
-  void repack(ProjectObjects project, boolean needsBitmaps) throws IOException {
+  RepackSharing getSharing() {
+    return sharing;
+  }
+
+  /** Calls for one project must not overlap. */
+  void runPlan(ProjectObjects project, RepackPlan plan) throws IOException {
+    if (!(plan instanceof RepackPlan.Full)) {
+      sharing.cancelWait(project);
+    }
+    BooleanSupplier isOutdated = Inventory.watchForChange(project);
     runningProjects.add(project);
-    try {
-      runPlan(project, needsBitmaps);
+    try (var _ = BackgroundWork.markThread()) {
+      switch (plan) {
+        case RepackPlan.None _ -> {}
+        case RepackPlan.Incremental(List<PackInfo> packs) -> repackIncrementally(project, packs);
+        case RepackPlan.Full _ -> obtainFullRepack(project);
+        case RepackPlan.Purge _ -> runUnlessBusy(() -> purgeObjects(project));
+        case RepackPlan.Bitmaps _ -> runUnlessBusy(() -> extendBitmaps(project));
+      }
+    } catch (IOException e) {
+      // A prune, a move or the deletion of the shard's copy can remove what the repack was reading.
+      if (!isOutdated.getAsBoolean()) {
+        throw e;
+      }
+      logger.debug("Abandoned an outdated repack: {}", project, e);
     } finally {
       runningProjects.remove(project);
     }
@@ -58,22 +86,6 @@ final class Repacker {
   /** Returns whether the project may have new packs that its manifest does not name yet. */
   boolean isRunning(ProjectObjects project) {
     return runningProjects.contains(project);
-  }
-
-  private void runPlan(ProjectObjects project, boolean needsBitmaps) throws IOException {
-    ObjectManifest manifest = project.getSource().tables().getManifest();
-
-    switch (RepackPlan.choose(
-        manifest,
-        resources.config().repackObjectCount(),
-        resources.getMaxRepackObjectCount(),
-        needsBitmaps)) {
-      case RepackPlan.None _ -> {}
-      case RepackPlan.Incremental(List<PackInfo> packs) -> repackIncrementally(project, packs);
-      case RepackPlan.Full _ -> runUnlessBusy(() -> repackFully(project));
-      case RepackPlan.Purge _ -> runUnlessBusy(() -> purgeObjects(project));
-      case RepackPlan.Bitmaps _ -> runUnlessBusy(() -> extendBitmaps(project));
-    }
   }
 
   void purgeObjects(ProjectObjects project) throws IOException {
@@ -147,20 +159,87 @@ final class Repacker {
       // JGit's walk refuses some objects that Git accepts. The remainder then gets all objects.
       logger.warn("Repacking without bitmaps: {}: {}", project, e.toString());
     }
-    List<ObjectId> reachable = outputs.isEmpty() ? List.of() : source.listIds(outputs.getFirst());
+    completeFullRepack(inventory, source, outputs, PackInfo.Kind.REMAINDER);
+    sample.stop(resources.meters().fullRepacks());
+  }
+
+  /** Replaces all packs with another node's {@code packs}, and one for the newer objects. */
+  void copyFullRepack(ProjectObjects project, RepackSource.Peer peer, List<PackInfo> packs)
+      throws IOException {
+    Timer.Sample sample = Timer.start();
+    Inventory inventory = guard.takeVerifiedInventory(project);
+    ObjectSource source = preloadHotObjects(project);
+    List<PackInfo> outputs = new ArrayList<>();
+    try {
+      for (PackInfo pack : packs) {
+        try (InputStream content = peer.openPack(pack)) {
+          PackImport.publishPack(source, pack, content, throttle);
+        }
+        outputs.add(pack);
+        RepackGuard.requireStored(source, pack);
+        PackImport.verifyPack(source, pack);
+      }
+    } catch (IOException | RuntimeException e) {
+      FileCleanup.deleteReplacedPacks(project, outputs);
+      throw e;
+    }
+    completeFullRepack(inventory, source, outputs, PackInfo.Kind.INCREMENTAL);
+    sample.stop(resources.meters().copiedRepacks());
+  }
+
+  private void obtainFullRepack(ProjectObjects project) throws IOException {
+    switch (sharing.decideFullRepack(project)) {
+      case Decision.RepackLocally _ -> runUnlessBusy(() -> repackFully(project));
+      case Decision.PollAgain _ -> repackWhileWaiting(project);
+      case Decision.CopyPacks(RepackSource.Peer peer, List<PackInfo> packs) ->
+          runUnlessBusy(() -> copyOrRepackFully(project, peer, packs));
+    }
+  }
+
+  private void copyOrRepackFully(
+      ProjectObjects project, RepackSource.Peer peer, List<PackInfo> packs) throws IOException {
+    try {
+      copyFullRepack(project, peer, packs);
+    } catch (IOException e) {
+      if (Thread.currentThread().isInterrupted()) {
+        throw e;
+      }
+      logger.info("Cannot copy another node's repack: {}: {}", project, e.toString());
+      repackFully(project);
+    }
+  }
+
+  /** Bounds the hot tier, however long another node takes for its repack. */
+  private void repackWhileWaiting(ProjectObjects project) throws IOException {
+    ObjectManifest manifest = project.getSource().tables().getManifest();
+    int threshold = resources.config().repackObjectCount();
+    if (!RepackPlan.hasSmallHotTier(manifest, threshold)
+        && RepackPlan.chooseIncremental(manifest, threshold, resources.getMaxRepackObjectCount())
+            instanceof RepackPlan.Incremental(List<PackInfo> packs)) {
+      repackIncrementally(project, packs);
+    }
+  }
+
+  /** Writes the objects that {@code outputs} lack to a pack of {@code kind}, and installs all. */
+  private void completeFullRepack(
+      Inventory inventory, ObjectSource source, List<PackInfo> outputs, PackInfo.Kind kind)
+      throws IOException {
+    Predicate<ObjectId> isPacked = _ -> false;
+    for (PackInfo output : outputs) {
+      isPacked = isPacked.or(source.listIds(output)::contains);
+    }
     try (var builder = new PackBuilder(source)) {
       for (ObjectId id : inventory.listAllIds()) {
-        if (!reachable.contains(id)) {
+        if (!isPacked.test(id)) {
           builder.add(id);
         }
       }
-      publishUnlessEmpty(builder, PackInfo.Kind.REMAINDER, outputs);
+      publishUnlessEmpty(builder, kind, outputs);
     } catch (MissingObjectException e) {
       discardOutputs(inventory, outputs, e);
       return;
     }
     install(inventory, inventory.manifest().getPacksList(), outputs, inventory.tombstones());
-    sample.stop(resources.meters().fullRepacks());
   }
 
   /** Rethrows {@code failure} unless a concurrent prune or snapshot explains it. */

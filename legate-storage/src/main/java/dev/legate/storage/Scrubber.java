@@ -52,16 +52,8 @@ final class Scrubber {
 
   /** Returns whether every copy in the shard has answered that it stores none of {@code ids}. */
   boolean isMissingInAllCopies(ProjectObjects project, Set<ObjectId> ids) {
-    ShardStore shard = project.getShard();
-    RepairSource peers = repairSource;
     try {
-      return !project.storesAnyObject(ids)
-          && (peers == null
-              || !peers.storesAnyObject(
-                  shard.getShardId(),
-                  project.getProjectId(),
-                  shard.getAppliedPosition().index(),
-                  ids));
+      return !project.storesAnyObject(ids) && !hasPeerWithAnyObject(project, ids);
     } catch (IOException e) {
       logger.info("Cannot look for missing objects in every copy: {}: {}", project, e.toString());
       return false;
@@ -180,7 +172,7 @@ final class Scrubber {
     return false;
   }
 
-  /** Each node repacks on its own, so a peer has the same objects but rarely the same pack. */
+  /** A peer has the same objects, but often in other packs. */
   private void replacePacks(Inventory inventory, List<PackInfo> damaged) throws IOException {
     ProjectObjects project = inventory.project();
     // Bitmaps are computed again.
@@ -213,12 +205,42 @@ final class Scrubber {
   /** Tries once, because the objects may be missing on every node. */
   void copyMissingObjects(ProjectObjects project) throws IOException {
     Inventory inventory = Inventory.take(project);
-    Collection<ObjectId> missingIds = RefCheck.checkRefs(project).missingIdsByRef().values();
-    if (missingIds.isEmpty()) {
-      return;
+    RefCheck.Result check = RefCheck.checkRefs(project);
+    try {
+      if (!check.isComplete()) {
+        logger.error("{} refs lack objects: {}", check.missingIdsByRef().size(), project);
+        resources.meters().corruptions().increment();
+        copyObjects(inventory, check.missingIdsByRef().values());
+      }
+    } finally {
+      // Not earlier, because no ref may be withheld for damage that another node can repair.
+      project.getTipFindings().recordWalk(check.missingIdsByTip());
     }
-    logger.error("{} refs lack objects: {}", missingIds.size(), project);
-    resources.meters().corruptions().increment();
+  }
+
+  /** Copies the missing objects {@code ids} if another node answers that it has one of them. */
+  void copyFromPeers(ProjectObjects project, Set<ObjectId> ids) {
+    try (var _ = resources.startTransfer()) {
+      if (hasPeerWithAnyObject(project, ids)) {
+        copyMissingObjects(project);
+      }
+    } catch (IOException e) {
+      logger.info("Cannot copy missing objects: {}: {}", project, e.toString());
+    }
+  }
+
+  private boolean hasPeerWithAnyObject(ProjectObjects project, Set<ObjectId> ids)
+      throws IOException {
+    ShardStore shard = project.getShard();
+    RepairSource peers = repairSource;
+    return peers != null
+        && peers.storesAnyObject(
+            shard.getShardId(), project.getProjectId(), shard.getAppliedPosition().index(), ids);
+  }
+
+  private void copyObjects(Inventory inventory, Collection<ObjectId> missingIds)
+      throws IOException {
+    ProjectObjects project = inventory.project();
     PackInfo copy = copyAllObjects(project);
     if (missingIds.stream().anyMatch(project.getSource().listIds(copy)::contains)) {
       installPacks(inventory, List.of(), List.of(copy));

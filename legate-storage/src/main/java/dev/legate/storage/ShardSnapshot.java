@@ -116,6 +116,11 @@ public final class ShardSnapshot implements AutoCloseable {
     return view;
   }
 
+  /** Returns a version that no row exceeds, because the store's is raised before a write. */
+  int getFormatVersion() {
+    return shard.getResources().format().getVersion();
+  }
+
   ShardKeyspaces getKeyspaces() {
     return keyspaces;
   }

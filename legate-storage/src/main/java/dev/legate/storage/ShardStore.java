@@ -12,12 +12,14 @@ import dev.legate.storage.db.Keyspace;
 import dev.legate.storage.io.Disk;
 import dev.legate.storage.proto.CopyState;
 import dev.legate.storage.proto.SnapshotFrame;
+import dev.legate.storage.scheduler.BackgroundWork;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReadWriteLock;
@@ -115,11 +117,22 @@ public final class ShardStore {
       appliedPosition = position;
       exports.forEach(export -> export.recordWrite(buffer, objectBuffer, commands));
       commands.stream()
-          .filter(command -> command.getPlacementStep().getKind() == PlacementStep.Kind.DROP)
+          .filter(command ->
+              command.hasEraseCopy()
+                  || command.getPlacementStep().getKind() == PlacementStep.Kind.DROP)
           .forEach(command -> maintenance.scheduleCleanup(objects(command.getProjectId())));
     } finally {
       writeLock.unlock();
     }
+  }
+
+  /** Call before storing {@code subject}. Throws if this release cannot read {@code version}. */
+  public void raiseFormatVersion(String subject, int version) throws IOException {
+    resources.format().raiseVersion(subject, version);
+  }
+
+  public BackgroundWork getBackgroundWork() {
+    return resources.background();
   }
 
   public ObsoletePacks obsoletePacks() {
@@ -313,11 +326,24 @@ public final class ShardStore {
     @Override
     public void scan(
         byte[] startKey, byte[] endKey, ScanOrder order, BiPredicate<byte[], byte[]> visitor) {
-      try (ShardSnapshot snapshot = openSnapshot()) {
-        snapshot
-            .getView()
-            .newReader(selector.apply(snapshot.getKeyspaces()))
-            .scan(startKey, endKey, order, visitor);
+      // An iterator reads one moment. Unlike a snapshot, it costs nothing for a cached empty range.
+      long countBefore = replacementCount.get();
+      var hasStarted = new AtomicBoolean();
+      database
+          .latest()
+          .newReader(selector.apply(keyspaces))
+          .scan(
+              startKey,
+              endKey,
+              order,
+              (key, value) -> {
+                if (replacementCount.get() == countBefore) {
+                  hasStarted.setPlain(true);
+                }
+                return hasStarted.getPlain() && visitor.test(key, value);
+              });
+      if (!hasStarted.getPlain() && replacementCount.get() != countBefore) {
+        scan(startKey, endKey, order, visitor);
       }
     }
   }

@@ -3,7 +3,6 @@ package dev.legate.storage;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
-import dev.legate.core.FormatVersion;
 import dev.legate.core.proto.StoredFile;
 import dev.legate.storage.ShardSnapshot.FrameVisitor;
 import dev.legate.storage.db.DatabaseBatch;
@@ -50,7 +49,7 @@ final class SnapshotCodec {
   }
 
   static void visitFrames(ShardSnapshot snapshot, FrameVisitor visitor) throws IOException {
-    visitor.visit(SnapshotFrame.newBuilder().setFormatVersion(FormatVersion.CURRENT).build());
+    visitor.visit(SnapshotFrame.newBuilder().setFormatVersion(snapshot.getFormatVersion()).build());
     visitEntries(
         snapshot.getView(),
         snapshot.getKeyspaces().state(),
@@ -84,7 +83,7 @@ final class SnapshotCodec {
   static LogPosition read(InputStream source, ShardStore shard, ShardKeyspaces target)
       throws IOException {
     var input = new BufferedInputStream(source, BUFFER_BYTES);
-    FormatVersion.requireReadable("The snapshot", readFrame(input).getFormatVersion());
+    shard.raiseFormatVersion("The snapshot", readFrame(input).getFormatVersion());
     try (DatabaseBatch batch = shard.getResources().database().newBatch()) {
       while (true) {
         SnapshotFrame frame = readFrame(input);

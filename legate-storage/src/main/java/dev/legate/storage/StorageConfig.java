@@ -14,6 +14,8 @@ import java.time.Duration;
  * @param repackObjectCount number of a project's hot objects that starts a repack
  * @param maintenanceBytesPerSecond budget shared by repacking and scrubbing
  * @param maintenanceProcessors processors that repacking may keep busy on average
+ * @param backgroundShare fraction of the time in which backlog and repacks may sync or commit on a
+ *     node with users and busy processors
  * @param scrubInterval pause between two passes that verify every file and delete orphans
  * @param orphanGracePeriod time for which a file that no command has named is kept
  */
@@ -25,6 +27,7 @@ public record StorageConfig(
     int repackObjectCount,
     long maintenanceBytesPerSecond,
     double maintenanceProcessors,
+    double backgroundShare,
     Duration scrubInterval,
     Duration orphanGracePeriod) {
 
@@ -39,6 +42,10 @@ public record StorageConfig(
         maintenanceProcessors > 0,
         "maintenanceProcessors=%s must be positive",
         maintenanceProcessors);
+    checkArgument(
+        backgroundShare >= 0.05 && backgroundShare <= 1,
+        "backgroundShare=%s must be from 0.05 to 1",
+        backgroundShare);
     checkArgument(scrubInterval.isPositive(), "scrubInterval=%s must be positive", scrubInterval);
     checkArgument(
         orphanGracePeriod.isPositive(), "orphanGracePeriod=%s must be positive", orphanGracePeriod);
@@ -53,6 +60,7 @@ public record StorageConfig(
         512,
         64L << 20,
         Runtime.getRuntime().availableProcessors() / 8.0,
+        0.2,
         Duration.ofHours(24),
         Duration.ofHours(24));
   }

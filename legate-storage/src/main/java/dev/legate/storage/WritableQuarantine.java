@@ -57,11 +57,7 @@ public final class WritableQuarantine implements AutoCloseable {
       }
       pack.write(output.getMessageDigest().digest());
       try (Quarantine checked = project.ingest(pack.openRange(0, pack.size()), tips)) {
-        project
-            .getShard()
-            .getResources()
-            .createdObjectChecks()
-            .forEach(check -> check.accept(project.getProjectId(), checked));
+        project.requireUnpurged(checked, tips);
         return checked.payload();
       }
     }

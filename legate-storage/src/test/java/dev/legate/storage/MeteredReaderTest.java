@@ -28,8 +28,7 @@ class MeteredReaderTest {
         .forEach(index -> writer.put(ROWS, Key.of(index), "%01000d".formatted(index)));
     var admission =
         new Admission(
-            new AdmissionConfig(
-                /* memoryBytes= */ 8 << 20, 1, 1, 1, 1, Duration.ZERO, Duration.ZERO),
+            new AdmissionConfig(/* memoryBytes= */ 8 << 20, 1, 1, 1, Duration.ZERO, Duration.ZERO),
             new SimpleMeterRegistry());
     var tables = new Tables(new MeteredReader(store, admission), 1);
 

@@ -184,6 +184,55 @@ class PruneTest extends StoreFixture {
   }
 
   @Test
+  void watchLetsAPruneCommitAfterUnrelatedPushes() throws IOException {
+    PruneObjects plan = planWithWatch();
+    node.updateBranch("later", kept.name(), node.objects.referTo(List.of(kept)));
+
+    node.prune(plan);
+
+    assertThat(node.has(abandoned)).isFalse();
+    assertThat(node.getView().log().state().hasPruneWatch()).isFalse();
+    node.verifyClone(kept);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"ref", "child", "copy", "pack"})
+  void watchRefusesAPruneWhoseObjectsALaterPushUses(String use) throws IOException {
+    PruneObjects plan = planWithWatch();
+    ObjectId tip =
+        switch (use) {
+          case "ref" -> abandoned;
+          case "pack" -> commitLargeFile(1);
+          default -> history.commitEdit();
+        };
+    // A copy and a pack bring the objects again, and so require none of them.
+    Set<ObjectId> known = Set.of(use.equals("ref") || use.equals("child") ? abandoned : kept);
+    node.updateBranch("later", tip.name(), node.ingest(history.createPack(tip, known), tip));
+
+    assertThatThrownBy(() -> node.prune(plan)).isInstanceOf(RefusedException.class);
+    node.verifyClone(tip);
+  }
+
+  @Test
+  void watchThatStartsAfterAPushDoesNotCoverIt() throws IOException {
+    PruneObjects plan = planWithWatch();
+    node.updateBranch("restored", abandoned.name(), node.objects.referTo(List.of(abandoned)));
+    startWatch();
+
+    assertThatThrownBy(() -> node.prune(plan)).isInstanceOf(RefusedException.class);
+  }
+
+  private PruneObjects planWithWatch() throws IOException {
+    node.trimLog();
+    return node.objects.planWithWatch(Set.of(), this::startWatch).orElseThrow();
+  }
+
+  private void startWatch() {
+    assertThatNoException()
+        .isThrownBy(() -> node.prune(PruneObjects.newBuilder().setStartsWatch(true).build()));
+  }
+
+  @Test
   void pushCommittedAfterThePlanRefusesThePrune() throws IOException {
     node.trimLog();
     PruneObjects plan = node.objects.planPrune().orElseThrow();

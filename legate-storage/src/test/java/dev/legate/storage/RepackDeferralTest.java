@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.legate.storage.proto.ObjectManifest;
 import dev.legate.storage.proto.PackInfo;
 import java.util.Collections;
+import java.util.Optional;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
@@ -19,10 +20,26 @@ class RepackDeferralTest {
     LongStream.range(0, 100)
         .forEach(index -> deferral.recordPack(PACK_BYTES, index * SECOND_NANOS));
 
-    assertThat(deferral.isDeferred(createManifest(20), 100 * SECOND_NANOS)).isTrue();
-    assertThat(deferral.isDeferred(createManifest(0), 100 * SECOND_NANOS)).isFalse();
-    assertThat(deferral.isDeferred(createManifest(100), 100 * SECOND_NANOS)).isFalse();
-    assertThat(deferral.isDeferred(createManifest(20), 110 * SECOND_NANOS)).isFalse();
+    assertThat(findPlan(createManifest(20), 100)).contains(new RepackPlan.None());
+    assertThat(findPlan(createManifest(0), 100)).isEmpty();
+    assertThat(findPlan(createManifest(200), 100))
+        .contains(new RepackPlan.Incremental(createManifest(200).getPacksList()));
+    assertThat(findPlan(createManifest(20), 110)).isEmpty();
+  }
+
+  @Test
+  void backlogDefersEveryRepackButThatOfPrunedObjects() {
+    ObjectManifest manifest = ObjectManifest.newBuilder().setHotObjectCount(600).build();
+    ObjectManifest pruned = manifest.toBuilder().setTombstoneCount(1).build();
+
+    assertThat(deferral.findInterimPlan(manifest, 1000, /* hasBacklog= */ true, 0))
+        .contains(new RepackPlan.None());
+    assertThat(deferral.findInterimPlan(pruned, 1000, /* hasBacklog= */ true, 0)).isEmpty();
+  }
+
+  private Optional<RepackPlan> findPlan(ObjectManifest manifest, long nowSeconds) {
+    return deferral.findInterimPlan(
+        manifest, /* maxObjectCount= */ 1000, /* hasBacklog= */ false, nowSeconds * SECOND_NANOS);
   }
 
   private static ObjectManifest createManifest(int packCount) {

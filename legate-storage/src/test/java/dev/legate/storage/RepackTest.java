@@ -1,6 +1,7 @@
 package dev.legate.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.awaitility.Awaitility.await;
 import static org.eclipse.jgit.lib.Constants.OBJ_COMMIT;
 
@@ -43,6 +44,23 @@ class RepackTest extends StoreFixture {
         node.objects.getSource().getPackPath(node.getManifest().getPacks(0).getSha256());
     assertThat(Files.readAllBytes(clonePack)).startsWith(node.fetch(tip));
     node.verifyClone(abandoned);
+  }
+
+  @Test
+  void deletionOfTheShardDuringARepackIsNoFailure() throws IOException {
+    pushEdits("topic", 3);
+    node.repackIncrementally();
+    Repacker repacker =
+        new Repacker(
+            node.shard.getResources(),
+            output -> {
+              assertThatNoException().isThrownBy(node.shard::destroy);
+              return output;
+            });
+
+    repacker.runPlan(node.objects, new RepackPlan.Full());
+
+    assertThat(node.listFiles()).isEmpty();
   }
 
   @Test

@@ -2,6 +2,7 @@ package dev.legate.storage;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.primitives.Ints;
@@ -20,6 +21,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import org.eclipse.jgit.lib.ObjectId;
 import org.junit.jupiter.api.Test;
 
@@ -64,6 +66,27 @@ class SnapshotTest extends StoreFixture {
       assertThat(follower.objects.files().has(pushed)).isTrue();
       follower.verifyClone(tip);
     }
+  }
+
+  @Test
+  void scanDuringImportsNeverSeesAClearedState() throws IOException {
+    pushEdits("topic", 1);
+    byte[] snapshot = export(node);
+    CompletableFuture<Void> imports =
+        CompletableFuture.runAsync(
+            () -> {
+              for (int count = 0; count < 30; count++) {
+                assertThatNoException()
+                    .isThrownBy(
+                        () -> node.shard.importSnapshot(new ByteArrayInputStream(snapshot)));
+              }
+            },
+            Thread.ofPlatform()::start);
+
+    while (!imports.isDone()) {
+      assertThat(node.getView().refs().stream("refs/heads/")).hasSize(1);
+    }
+    imports.join();
   }
 
   @Test

@@ -80,6 +80,7 @@ final class TestNode implements AutoCloseable {
         repackObjectCount,
         1L << 40,
         2,
+        1,
         Duration.ofDays(1),
         Duration.ofDays(1));
   }

@@ -20,9 +20,10 @@ import picocli.CommandLine.Parameters;
 @Command(
     name = "project",
     description = "Manage projects.",
-    subcommands = {ImportCommand.class, ExportCommand.class})
+    subcommands = {ImportCommand.class, ExportCommand.class, DisconnectedMergesCommand.class})
 public final class ProjectCommand {
   private static final String NAME_LABEL = "OWNER/NAME";
+  private static final String DELETED_PATH = "/api/legate/v1/deleted-repos";
   private static final Duration MOVE_POLL_INTERVAL = Duration.ofMillis(250);
 
   @Command(name = "list", description = "List the projects that you can read.")
@@ -57,6 +58,27 @@ public final class ProjectCommand {
                     "private",
                     !internal));
     options.printResult(project, project.path("clone_url").asText());
+  }
+
+  @Command(name = "list-deleted", description = "List the projects that can be restored.")
+  void listDeletedProjects(@Mixin ClientOptions options) {
+    options.printTable(
+        options.createClient().getAllPages(DELETED_PATH),
+        Column.of("ID", "/id"),
+        Column.of("PROJECT", "/full_name"),
+        Column.of("DESCRIPTION", "/description"));
+  }
+
+  @Command(name = "restore", description = "Bring a deleted project back, as an archived one.")
+  void restoreProject(
+      @Mixin ClientOptions options,
+      @Parameters(paramLabel = "ID", description = "From list-deleted.") long id) {
+    JsonNode project = options.createClient().post(DELETED_PATH + "/" + id + "/restore", null);
+    String fullName = project.path("full_name").asText();
+    options.printResult(
+        project,
+        "Restored %s. To accept pushes, run: legate project unarchive %s"
+            .formatted(fullName, fullName));
   }
 
   @Command(name = "grant", description = "Set a user's permission in a project.")

@@ -13,6 +13,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -43,6 +44,34 @@ public final class UserCommand {
     options.printResult(
         options.createClient().post("/api/v3/admin/users", Map.of("login", login, "email", email)),
         "Created user " + login);
+  }
+
+  @Command(
+      name = "rename",
+      description = "Change a login. The former one keeps leading to the user.")
+  void renameUser(
+      @Mixin ClientOptions options,
+      @Parameters(paramLabel = "LOGIN") String login,
+      @Parameters(paramLabel = "NEW_LOGIN") String newLogin) {
+    options.printResult(
+        options
+            .createClient()
+            .patch("/api/v3/admin/users/" + encode(login), Map.of("login", newLogin)),
+        "Renamed %s to %s".formatted(login, newLogin));
+  }
+
+  @Command(name = "edit", description = "Change a user's name or email address.")
+  void editUser(
+      @Mixin ClientOptions options,
+      @Parameters(paramLabel = "LOGIN") String login,
+      @Option(names = "--name", paramLabel = "TEXT") @Nullable String name,
+      @Option(names = "--email", paramLabel = "ADDRESS") @Nullable String email) {
+    Map<String, @Nullable String> body = new HashMap<>();
+    body.put("name", name);
+    body.put("email", email);
+    options.printResult(
+        options.createClient().patch("/api/legate/v1/users/" + encode(login), body),
+        "Updated " + login);
   }
 
   @Command(name = "suspend", description = "Disable all credentials of a user.")
@@ -103,7 +132,7 @@ public final class UserCommand {
               split = ",",
               defaultValue = "repo,user",
               description =
-                  "read:repo, repo, user, admin:org, metrics, site_admin. Default: repo,user.")
+                  "read:repo, repo, user, admin:org, metrics, scim:enterprise, site_admin. Default: repo,user.")
           List<String> scopes,
       @Option(
               names = "--days",

@@ -16,7 +16,7 @@ public final class TerminalText {
   }
 
   /** Escapes the control characters that JSON allows in a string. */
-  static String escapeJson(String json) {
+  public static String escapeJson(String json) {
     return UNESCAPED_JSON_CONTROL
         .matcher(json)
         .replaceAll(match -> "\\\\u%04X".formatted((int) match.group().charAt(0)));

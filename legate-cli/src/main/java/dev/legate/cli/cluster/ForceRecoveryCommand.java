@@ -5,15 +5,24 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import dev.legate.cli.CommandException;
+import dev.legate.cluster.NodeSettings;
 import dev.legate.cluster.admin.ForcedRecovery;
 import dev.legate.cluster.admin.ForcedRecovery.Outcome;
+import dev.legate.cluster.admin.ForcedRecoveryService;
+import dev.legate.cluster.proto.ForcedRecoveryResult;
+import dev.legate.cluster.proto.LostNodes;
+import dev.legate.cluster.rpc.RpcClient;
+import dev.legate.cluster.rpc.RpcException;
 import dev.legate.core.RefusedException;
 import dev.legate.server.config.NodeConfig;
 import dev.legate.storage.NodeStore;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.time.Duration;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -28,9 +37,12 @@ import picocli.CommandLine.Spec;
     name = "force-recovery",
     description = {
       "Stop shards that keep a majority from waiting for nodes that are lost for good.",
-      "Run it on each surviving node while that node is stopped. A lost node may return only with an empty data directory."
+      "Run it on one running node, which tells the others, or on each survivor while it is stopped.",
+      "A lost node may return only with an empty data directory."
     })
 final class ForceRecoveryCommand implements Callable<Integer> {
+  private static final Duration TIMEOUT = Duration.ofSeconds(30);
+
   @Spec private @Nullable CommandSpec spec;
   @Mixin private final ConfigOption configOption = new ConfigOption();
 
@@ -45,9 +57,11 @@ final class ForceRecoveryCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     NodeConfig config = configOption.load();
     PrintWriter out = requireNonNull(spec).commandLine().getOut();
+    Optional<Map<Integer, Outcome>> siteOutcomes;
     Map<Integer, Outcome> outcomes;
-    try (NodeStore store = ConfigOption.openStore(config)) {
-      outcomes = ForcedRecovery.skipLostNodes(config.toNodeSettings(), store, lostNodes);
+    try {
+      siteOutcomes = tryRecoverRunningSite(config.toNodeSettings());
+      outcomes = siteOutcomes.isPresent() ? siteOutcomes.get() : recoverStoppedNode(config);
     } catch (RefusedException e) {
       throw new CommandException(e.getRefusal().getMessage(), e);
     }
@@ -65,7 +79,34 @@ final class ForceRecoveryCommand implements Callable<Integer> {
               .formatted(lostIds, config.node()));
     }
     out.println(
-        "Start the node. Then start each lost node with an empty data directory, or replace it.");
+        (siteOutcomes.isPresent() ? "Start" : "Start the node. Then start")
+            + " each lost node with an empty data directory, or replace it.");
     return 0;
+  }
+
+  /** Returns empty if the node does not answer. */
+  private Optional<Map<Integer, Outcome>> tryRecoverRunningSite(NodeSettings node)
+      throws IOException {
+    try (RpcClient client = new RpcClient(node.identity().site(), node.tls())) {
+      ForcedRecoveryResult result =
+          client
+              .getChannel(node.identity(), node.self().host(), node.self().rpcPort(), "recovery")
+              .call(
+                  ForcedRecoveryService.RECOVER_SITE,
+                  LostNodes.newBuilder().addAllNames(lostNodes).build(),
+                  TIMEOUT);
+      return Optional.of(
+          Maps.transformValues(
+              new TreeMap<>(result.getMajoritySurvivesMap()),
+              survives -> survives ? Outcome.MAJORITY_SURVIVES : Outcome.MAJORITY_LOST));
+    } catch (RpcException _) {
+      return Optional.empty();
+    }
+  }
+
+  private Map<Integer, Outcome> recoverStoppedNode(NodeConfig config) throws IOException {
+    try (NodeStore store = ConfigOption.openStore(config)) {
+      return ForcedRecovery.skipLostNodes(config.toNodeSettings(), store, lostNodes);
+    }
   }
 }

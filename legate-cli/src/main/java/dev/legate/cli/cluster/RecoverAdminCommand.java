@@ -58,10 +58,16 @@ final class RecoverAdminCommand implements Callable<Integer> {
       description = "With --promote: the sites to continue without.")
   private List<String> lostSites = new ArrayList<>();
 
+  @Option(
+      names = "--keep-credentials",
+      description = "With --promote: leave tokens and SSH keys valid even if no site is current.")
+  private boolean keepsCredentials;
+
   @Override
   public Integer call() throws IOException, InterruptedException {
-    if (!promotes && !lostSites.isEmpty()) {
-      throw new CommandException("--lost requires --promote");
+    if (!promotes && (keepsCredentials || !lostSites.isEmpty())) {
+      throw new CommandException(
+          (keepsCredentials ? "--keep-credentials" : "--lost") + " requires --promote");
     }
     NodeSettings node = configOption.load().toNodeSettings();
     AdminRecoveryRequest request =
@@ -69,6 +75,7 @@ final class RecoverAdminCommand implements Callable<Integer> {
             .setLogin(login)
             .setLifetimeDays(days)
             .addAllLostSites(lostSites)
+            .setKeepCredentials(keepsCredentials)
             .build();
     try (RpcClient client = new RpcClient(node.identity().site(), node.tls())) {
       var channel =

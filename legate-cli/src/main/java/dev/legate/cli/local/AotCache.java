@@ -34,6 +34,7 @@ public final class AotCache {
       new ClusterSpec(
           List.of("training"),
           /* nodeCount= */ 2,
+          /* shardCount= */ 0,
           /* spareNodeCount= */ 0,
           /* spareSites= */ List.of(),
           /* isPartitionable= */ false,

@@ -95,7 +95,7 @@ final class ClusterProvisioner {
           directory.dataDirectory(node.name()),
           node.site(),
           listAddresses(node.site(), founderCount),
-          /* shardCount= */ founderCount);
+          layout.spec().shardCount() == 0 ? founderCount : layout.spec().shardCount());
     }
   }
 

@@ -11,6 +11,7 @@ import java.util.regex.Pattern;
  *
  * @param sites site names; the first is the primary
  * @param nodeCount the nodes of each site that bootstrap it
+ * @param shardCount the project shards with which each site starts, or 0 for one on each node
  * @param spareNodeCount further nodes of each site that are configured, but neither started nor
  *     members until an administrator adds them
  * @param spareSites further sites that are configured, but neither started nor joined
@@ -23,13 +24,14 @@ import java.util.regex.Pattern;
 public record ClusterSpec(
     List<String> sites,
     int nodeCount,
+    int shardCount,
     int spareNodeCount,
     List<String> spareSites,
     boolean isPartitionable,
     Map<String, Object> configOverrides,
     List<String> jvmOptions) {
   private static final Pattern SITE_NAME = Pattern.compile("[a-z][a-z0-9-]{0,30}");
-  private static final int MAX_SITE_COUNT = 5;
+  private static final int MAX_SITE_COUNT = 9;
   private static final int MAX_NODE_COUNT = 30;
 
   public ClusterSpec {

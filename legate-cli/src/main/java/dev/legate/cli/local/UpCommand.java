@@ -98,6 +98,7 @@ final class UpCommand extends LocalSubcommand implements Callable<Integer> {
           new ClusterSpec(
               siteNames,
               nodesPerSite,
+              /* shardCount= */ 0,
               /* spareNodeCount= */ 0,
               /* spareSites= */ List.of(),
               /* isPartitionable= */ false,

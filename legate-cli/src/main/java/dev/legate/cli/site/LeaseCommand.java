@@ -136,14 +136,19 @@ public final class LeaseCommand {
         lease.hasNonNull("pinnedTo")
             ? " It is pinned to %s.".formatted(lease.path("pinnedTo").asText())
             : "";
+    String writes =
+        lease.path("provisionalHere").asBoolean()
+            ? "This site can create the branch provisionally, also during a cut. Other writes"
+            : "Writes";
     options.printResult(
         lease,
-        "%s is owned by %s: %s.%s%nWrites at this site are %s."
+        "%s is owned by %s: %s.%s%n%s at this site are %s."
             .formatted(
                 lease.path("scope").asText(),
                 lease.path("site").asText(),
                 lease.path("reason").asText(),
                 pin,
+                writes,
                 lease.path("writesHere").asText()));
   }
 

@@ -35,19 +35,58 @@ final class PromoteCommand implements Callable<Integer> {
       description = "The name of the site at LEGATE_URL, which becomes the primary.")
   private String site = "";
 
+  @Option(
+      names = "--keep-credentials",
+      description =
+          "Leave tokens and SSH keys valid even if every site was restored or lost. Those that were revoked after the backups then work again.")
+  private boolean keepsCredentials;
+
+  @Option(
+      names = "--renew-numbers",
+      description =
+          "At the primary, with no loss: replace the span of review numbers that it has from a promotion.")
+  private boolean renewsNumbers;
+
+  @Option(
+      names = "--allow-missing-projects",
+      description =
+          "Promote a site that lacks projects. Those that no survivor has are empty until a site with a copy rejoins.")
+  private boolean allowsMissingProjects;
+
   @Override
   public Integer call() throws InterruptedException {
     JsonNode started =
         options
             .createClient()
-            .post(SitePoller.toSitePath(site) + "/promote", Map.of("lost", lostSites));
+            .post(
+                SitePoller.toSitePath(site) + "/promote",
+                Map.of(
+                    "lost",
+                    lostSites,
+                    "keep_credentials",
+                    keepsCredentials,
+                    "renew_numbers",
+                    renewsNumbers,
+                    "allow_missing_projects",
+                    allowsMissingProjects));
+    if (started.path("expiresCredentials").asBoolean()) {
+      options
+          .getErr()
+          .println(
+              "No site knows the revocations since the backup. All other tokens and SSH keys expire; the token of this command stays valid. Repeat later suspensions and removals of access.");
+    }
     started.path("lostSites").forEach(this::printLostSite);
     JsonNode status =
         new SitePoller(options)
             .pollUntil(
                 SitePoller.STATUS_PATH,
-                current -> !current.path("state").asText().equals("promoting"),
-                current -> site + " is " + SiteText.describeState(current));
+                current ->
+                    !current.path("state").asText().equals("promoting")
+                        && !(SiteText.isServing(current) && current.hasNonNull("switchover")),
+                current ->
+                    SiteText.isServing(current)
+                        ? SiteText.describeSwitchover(current.path("switchover"))
+                        : site + " is " + SiteText.describeState(current));
     if (!SiteText.isServing(status) || !status.path("primary").asText().equals(site)) {
       throw new CommandException(
           "The promotion has ended, but the primary is %s, and %s is %s"
@@ -62,8 +101,11 @@ final class PromoteCommand implements Callable<Integer> {
     options
         .getErr()
         .printf(
-            "Continuing without %s, whose last contact was %s. Its later writes are missing until it rejoins.%n",
-            name, lost.path("lastContact").asText("before this site's start"));
+            "Continuing without %s%s. Writes that only it has are missing until it rejoins.%n",
+            name,
+            lost.hasNonNull("lastContact")
+                ? ", whose last contact was " + lost.path("lastContact").asText()
+                : "");
     for (JsonNode hook : lost.path("webhooks")) {
       options.getErr().printf("This webhook of %s no longer fires: %s%n", name, hook.asText());
     }

@@ -58,6 +58,7 @@ final class RejoinCommand implements Callable<Integer> {
   private void printUnappliedEdits() {
     for (JsonNode edit : options.createClient().getAllPages("/api/legate/v1/unapplied-edits")) {
       if (edit.path("site").asText().equals(site)) {
+        String user = edit.path("user").asText();
         options
             .getErr()
             .println(
@@ -66,7 +67,7 @@ final class RejoinCommand implements Callable<Integer> {
                         .formatted(
                             edit.path("description").asText(),
                             edit.path("project").asText("catalog"),
-                            edit.path("user").asText("the site"),
+                            user.isEmpty() ? "the site" : user,
                             edit.path("time").asText())));
       }
     }

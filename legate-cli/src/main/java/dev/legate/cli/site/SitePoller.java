@@ -59,6 +59,16 @@ final class SitePoller {
         sites -> "%d projects to update".formatted(sites.path("outdatedProjects").asLong()));
   }
 
+  /** Waits until {@code site} stores exactly the projects of its subscription, and returns that. */
+  JsonNode awaitSubscription(String site) throws InterruptedException {
+    return pollUntil(
+        toSitePath(site) + "/subscription",
+        subscription ->
+            subscription.path("pendingProjects").asLong(-1) == 0
+                || subscription.path("role").asText().equals("retired"),
+        SiteText::describePendingProjects);
+  }
+
   void awaitDrain(Predicate<JsonNode> peerFilter) throws InterruptedException {
     boolean terminal =
         Optional.ofNullable(System.console()).filter(Console::isTerminal).isPresent();

@@ -5,6 +5,7 @@ import dev.legate.cli.client.ClientOptions;
 import dev.legate.cli.client.Column;
 import java.io.PrintWriter;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -13,6 +14,8 @@ import picocli.CommandLine.Option;
 /** The {@code legate site status} command. */
 @Command(name = "status", description = "Show this site's role, its links and their backlog.")
 final class SiteStatusCommand implements Callable<Integer> {
+  private static final int MAX_STALLED_LINE_COUNT = 20;
+
   @Mixin private final ClientOptions options = new ClientOptions();
 
   @Option(names = "--wait", description = "Show progress until the backlog is empty.")
@@ -48,7 +51,12 @@ final class SiteStatusCommand implements Callable<Integer> {
             "LINK",
             peer ->
                 peer.path("connected").asBoolean()
-                    ? "up, %d ms".formatted(peer.path("roundTripMillis").asLong())
+                    ? "%s, %d ms"
+                        .formatted(
+                            peer.hasNonNull("tunnelSite")
+                                ? "through " + peer.path("tunnelSite").asText()
+                                : "up",
+                            peer.path("roundTripMillis").asLong())
                     : "down"),
         Column.of("SINCE", "/since"),
         Column.of("RECORDS", "/pendingRecords"),
@@ -59,6 +67,12 @@ final class SiteStatusCommand implements Callable<Integer> {
   }
 
   private static void printRisks(JsonNode status, PrintWriter out) {
+    if (status.hasNonNull("switchover")) {
+      out.println(SiteText.describeSwitchover(status.path("switchover")));
+    }
+    if (!SiteText.describeProjects(status).equals("all")) {
+      out.printf("Projects: %s%n", SiteText.describeProjects(status));
+    }
     long unreplicatedMillis = status.path("unreplicatedMillis").asLong();
     if (unreplicatedMillis > 0) {
       out.printf(
@@ -66,7 +80,7 @@ final class SiteStatusCommand implements Callable<Integer> {
           DrainProgress.formatDuration(Duration.ofMillis(unreplicatedMillis)));
     }
     if (status.has("lastBackup")) {
-      out.printf("Last backup: %s%n", status.path("lastBackup").asText("none"));
+      out.printf("Last backup: %s%n", describeBackup(status.path("lastBackup")));
     }
     if (status.hasNonNull("witnessFailure")) {
       out.printf(
@@ -81,9 +95,27 @@ final class SiteStatusCommand implements Callable<Integer> {
     status
         .path("stoppedStreams")
         .forEach(stream -> out.println(SiteText.describeStoppedStream(stream)));
-    status
-        .path("stalledStreams")
-        .forEach(stream -> out.println(SiteText.describeStalledStream(stream)));
+    JsonNode stalled = status.path("stalledStreams");
+    stalled
+        .valueStream()
+        .limit(MAX_STALLED_LINE_COUNT)
+        .map(SiteText::describeStalledStream)
+        .forEach(out::println);
+    if (stalled.size() > MAX_STALLED_LINE_COUNT) {
+      out.printf(
+          "%d more streams are stalled; --json lists all.%n",
+          stalled.size() - MAX_STALLED_LINE_COUNT);
+    }
+  }
+
+  private static String describeBackup(JsonNode time) {
+    return time.isNull()
+        ? "none"
+        : "%s, %s ago"
+            .formatted(
+                time.asText(),
+                DrainProgress.formatDuration(
+                    Duration.between(Instant.parse(time.asText()), Instant.now())));
   }
 
   private static String formatBytes(JsonNode byteCount) {

@@ -12,6 +12,7 @@ import dev.legate.cli.catalog.ProjectName;
 import dev.legate.cli.client.ClientOptions;
 import dev.legate.cli.client.RestClient;
 import dev.legate.cli.transfer.HistorySummary.LfsPointer;
+import dev.legate.cli.transfer.host.GitProcess;
 import dev.legate.storage.io.Disk;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -113,7 +114,16 @@ public final class ExportCommand implements Callable<Integer> {
   /** Returns the number of refs. */
   private int writeRepository(ProjectName project, Path directory) throws IOException {
     GitProcess git = GitProcess.create(Files.createDirectory(directory), options);
-    git.runRemote("clone", "--quiet", "--mirror", "--", git.formatRemoteUrl(project), ".");
+    // The option makes the server refuse instead of omitting a branch that cannot be fetched.
+    git.runRemote(
+        "clone",
+        "--config=protocol.version=2",
+        "--server-option=complete",
+        "--quiet",
+        "--mirror",
+        "--",
+        git.formatRemoteUrl(project),
+        ".");
     // The server lists review refs only when it is asked for them by prefix.
     git.runRemote(
         "fetch", "--quiet", "origin", "+refs/pull/*:refs/pull/*", "+refs/changes/*:refs/changes/*");

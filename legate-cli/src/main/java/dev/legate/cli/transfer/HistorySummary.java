@@ -4,26 +4,44 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.json.JsonMapper;
+import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import dev.legate.cli.CommandException;
+import dev.legate.cli.transfer.gerrit.GerritReviews;
+import dev.legate.cli.transfer.gerrit.HiddenChanges;
+import dev.legate.cli.transfer.gerrit.ProjectConfig;
+import dev.legate.cli.transfer.host.GitProcess;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Gatherers;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What only a source's objects show. It follows from the refs alone, so a saved summary lets a
  * later import check the project without a clone.
  *
  * @param lastMentionedNumber the highest issue or review number in a message, or 0
+ * @param changeTargets the refs that Gerrit's changes have targeted, which may have been deleted
  */
-record HistorySummary(String refsDigest, List<LfsPointer> lfsPointers, int lastMentionedNumber) {
+record HistorySummary(
+    String refsDigest,
+    List<LfsPointer> lfsPointers,
+    int lastMentionedNumber,
+    HiddenChanges hiddenChanges,
+    @Nullable ProjectConfig gerritConfig,
+    Set<String> changeTargets) {
   record LfsPointer(String oid, long size) {}
 
   private static final JsonMapper JSON = new JsonMapper();
+
+  /** A saved summary with other fields has another digest. */
+  private static final int FORMAT_VERSION = 3;
+
   private static final int OBJECTS_PER_READ = 10_000;
   private static final int MAX_LFS_POINTER_BYTES = 1024;
 
@@ -39,18 +57,27 @@ record HistorySummary(String refsDigest, List<LfsPointer> lfsPointers, int lastM
           "(?i)(?:\\b(?:fix\\w*|close\\w*|resolve\\w*|issue|request|see):? #(?=\\d{1,7}\\b)"
               + "|(?<![\\w&])#(?=\\d{1,5}\\b))([1-9]\\d*)");
 
-  /** Reads the history of the refs of {@code plan}, which must be all those of the repository. */
-  static HistorySummary compute(GitProcess git, ImportPlan plan) {
+  /** Reads the history of all refs of the repository. */
+  static HistorySummary compute(
+      GitProcess git,
+      String refsDigest,
+      HiddenChanges hiddenChanges,
+      Optional<ProjectConfig> config) {
     return new HistorySummary(
-        computeDigest(plan), listLfsPointers(git), findLastMentionedNumber(git));
+        refsDigest,
+        listLfsPointers(git),
+        findLastMentionedNumber(git),
+        hiddenChanges,
+        config.orElse(null),
+        GerritReviews.listTargetRefs(git));
   }
 
-  /** Returns the summary in {@code file}, if it is that of the refs of {@code plan}. */
-  static Optional<HistorySummary> load(Path file, ImportPlan plan) throws IOException {
+  /** Returns the summary in {@code file}, if it has {@code refsDigest}. */
+  static Optional<HistorySummary> load(Path file, String refsDigest) throws IOException {
     try {
       return Files.exists(file)
           ? Optional.of(JSON.readValue(file.toFile(), HistorySummary.class))
-              .filter(summary -> summary.refsDigest().equals(computeDigest(plan)))
+              .filter(summary -> summary.refsDigest().equals(refsDigest))
           : Optional.empty();
     } catch (JsonProcessingException _) {
       // An import was interrupted while it saved the file.
@@ -90,9 +117,10 @@ record HistorySummary(String refsDigest, List<LfsPointer> lfsPointers, int lastM
   }
 
   static int findLastMentionedNumber(String messages) {
-    return MENTION
-        .matcher(messages)
-        .results()
+    return messages
+        .lines()
+        .filter(line -> line.contains("#"))
+        .flatMap(line -> MENTION.matcher(line).results())
         .mapToInt(match -> Integer.parseInt(match.group(1)))
         .max()
         .orElse(0);
@@ -117,7 +145,15 @@ record HistorySummary(String refsDigest, List<LfsPointer> lfsPointers, int lastM
     return git.run(List.of("cat-file", "--batch"), String.join("\n", ids));
   }
 
-  private static String computeDigest(ImportPlan plan) {
-    return Hashing.sha256().hashString(plan.idsByName().toString(), UTF_8).toString();
+  /** Covers the options that decide which of the refs a summary reads. */
+  static String computeDigest(RemoteRefs source, ImportOptions options) {
+    Hasher hasher =
+        Hashing.sha256()
+            .newHasher()
+            .putInt(FORMAT_VERSION)
+            .putBoolean(options.keepHostRefs())
+            .putBoolean(options.privateChanges() == ImportOptions.PrivateChanges.PUBLISH);
+    source.idsByName().forEach((name, id) -> hasher.putString(id + name + '\n', UTF_8));
+    return hasher.hash().toString();
   }
 }

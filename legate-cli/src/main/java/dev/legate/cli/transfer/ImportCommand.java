@@ -4,9 +4,13 @@ import dev.legate.cli.CommandException;
 import dev.legate.cli.client.ClientOptions;
 import dev.legate.cli.client.RestClient;
 import dev.legate.cli.client.RestResponse;
+import dev.legate.cli.transfer.ImportOptions.Mode;
+import dev.legate.cli.transfer.ImportOptions.PrivateChanges;
 import dev.legate.cli.transfer.ImportSources.Source;
+import dev.legate.cli.transfer.host.GitProcess;
+import dev.legate.cli.transfer.host.TextFiles;
+import dev.legate.cli.transfer.host.UserMap;
 import java.io.IOException;
-import java.net.URI;
 import java.nio.charset.CharacterCodingException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -30,11 +34,12 @@ import picocli.CommandLine.Parameters;
 @Command(
     name = "import",
     description =
-        "Import Git repositories with their LFS objects. Run it again to resume or to catch up.")
+        "Import Git repositories with their LFS objects and reviews. Run it again to resume or to catch up.")
 public final class ImportCommand implements Callable<Integer> {
   private static final int MAX_JOBS = 64;
 
   @Mixin private final ClientOptions options = new ClientOptions();
+  @Mixin private final HostOptions hostOptions = new HostOptions();
 
   @Parameters(
       paramLabel = "SOURCE",
@@ -58,7 +63,11 @@ public final class ImportCommand implements Callable<Integer> {
 
   @Option(
       names = "--keep-host-refs",
-      description = "Keep refs/pull/*, refs/changes/* and similar under refs/imported/.")
+      negatable = true,
+      defaultValue = "true",
+      fallbackValue = "true",
+      description =
+          "Keep refs/pull/*, refs/changes/* and similar under refs/imported/. Default: true.")
   private boolean keepHostRefs;
 
   @Option(names = "--skip-lfs", description = "Do not copy LFS objects.")
@@ -69,21 +78,31 @@ public final class ImportCommand implements Callable<Integer> {
       description = "Overwrite and delete the project's refs where the source differs.")
   private boolean force;
 
-  @Option(names = "--ignore-head", description = "Accept a source whose HEAD is no branch.")
+  @Option(
+      names = "--ignore-head",
+      description = "Accept a source whose HEAD is no existing branch.")
   private boolean ignoreHead;
 
-  @Option(
-      names = "--issues-from",
-      paramLabel = "URL",
-      description =
-          "The old host's GitHub API, whose issue numbers new reviews skip. Reads LEGATE_SOURCE_TOKEN.")
-  private @Nullable URI issueApiUrl;
+  @Option(names = "--skip-reviews", description = "Do not import Gerrit's changes as reviews.")
+  private boolean skipReviews;
+
+  @Option(names = "--skip-access", description = "Do not import teams, grants and protection.")
+  private boolean skipAccess;
 
   @Option(
-      names = "--last-number",
-      paramLabel = "N",
-      description = "The old host's highest issue or review number, which new reviews skip.")
-  private int lastNumber;
+      names = "--private-changes",
+      paramLabel = "fail|omit|publish",
+      description =
+          "What becomes of Gerrit's private changes and edits. Default: fail. Only publish imports refs/meta/config.")
+  private PrivateChanges privateChanges = PrivateChanges.FAIL;
+
+  @Option(
+      names = "--mirror",
+      description = "Keep each project read-only and equal to its source, until --finish.")
+  private boolean mirror;
+
+  @Option(names = "--finish", description = "Make a mirror's last pass, and then let users write.")
+  private boolean finish;
 
   @Option(
       names = "--allow-objects",
@@ -118,11 +137,12 @@ public final class ImportCommand implements Callable<Integer> {
       throw new CommandException(
           "--jobs must be between 1 and %d, and --push-size positive".formatted(MAX_JOBS));
     }
-    if (lastNumber < 0) {
-      throw new CommandException("--last-number=%d must not be negative".formatted(lastNumber));
+    if (hostOptions.readsPullRequests() && (skipReviews || !keepHostRefs)) {
+      throw new CommandException("--reviews-from excludes --skip-reviews and --no-keep-host-refs");
     }
     List<Source> sources = collectSources();
     RestClient api = options.createClient();
+    UserMap userMap = hostOptions.readUserMap(api);
     if (skipListFile != null) {
       readSkipList(skipListFile)
           .forEach(id -> api.put("/api/legate/v1/allowed-objects/" + id, null));
@@ -132,17 +152,23 @@ public final class ImportCommand implements Callable<Integer> {
     Files.createDirectories(
         workDirectory,
         PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+    GitProcess git = GitProcess.create(workDirectory.toAbsolutePath(), options);
     var importer =
         new ProjectImporter(
             api,
-            GitProcess.create(workDirectory.toAbsolutePath(), options),
-            new HostNumbers(
-                issueApiUrl == null
-                    ? null
-                    : new RestClient(issueApiUrl, System.getenv("LEGATE_SOURCE_TOKEN")),
-                lastNumber),
-            new ProjectImporter.Options(
-                keepHostRefs, skipLfs, force, ignoreHead, (long) pushMebibytes << 20));
+            git,
+            new AccountDirectory(api),
+            hostOptions.openHost(git, userMap, options.getErr()::println),
+            new ImportOptions(
+                finish ? Mode.FINISH : mirror ? Mode.MIRROR : Mode.COPY,
+                keepHostRefs,
+                skipLfs,
+                skipReviews || !keepHostRefs,
+                skipAccess,
+                privateChanges,
+                force,
+                ignoreHead,
+                (long) pushMebibytes << 20));
     var report = new ImportReport(sources.size(), options.getErr());
     try (ExecutorService executor = Executors.newFixedThreadPool(jobCount)) {
       for (Source source : sources) {
@@ -192,7 +218,7 @@ public final class ImportCommand implements Callable<Integer> {
   private static List<String> readSkipList(Path file) {
     List<String> ids = new ArrayList<>();
     try {
-      ImportSources.readLines(
+      TextFiles.readLines(
           file,
           line -> {
             if (!ObjectId.isId(line)) {

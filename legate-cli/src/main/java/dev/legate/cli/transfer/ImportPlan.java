@@ -2,14 +2,20 @@ package dev.legate.cli.transfer;
 
 import com.google.common.collect.Streams;
 import dev.legate.cli.CommandException;
+import dev.legate.cli.transfer.ImportOptions.PrivateChanges;
+import dev.legate.cli.transfer.gerrit.HiddenChanges;
 import dev.legate.core.ref.RefNames;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedMap;
+import java.util.SortedSet;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -20,16 +26,18 @@ import org.eclipse.jgit.lib.Constants;
  *
  * @param idsByName the refs that the project must have afterwards
  * @param omittedNames the other host's review and bookkeeping refs that are left out
- * @param headBranch the ref that HEAD must name, unless the source's is unborn or ignored
+ * @param hiddenNames the names in the project of the omitted refs that not every reader may see
+ * @param headBranch the ref that HEAD must name, unless the source's is ignored
  * @param reviewNumbers the numbers in the other host's review refs
+ * @param privateItems the private changes and edits whose refs are left out
  */
 record ImportPlan(
     SortedMap<String, String> idsByName,
     List<String> omittedNames,
+    Set<String> hiddenNames,
     Optional<String> headBranch,
-    List<Integer> reviewNumbers) {
-  private static final String IMPORTED_PREFIX = "refs/imported/";
-
+    List<Integer> reviewNumbers,
+    SortedSet<String> privateItems) {
   private static final Pattern REVIEW_REF =
       Pattern.compile(
           "refs/(?:pull|pull-requests|merge-requests|changes/\\d\\d)/(1?\\d{1,9}|20\\d{8})/.+");
@@ -45,7 +53,12 @@ record ImportPlan(
   private static final Pattern RESERVED_REF =
       Pattern.compile("refs/(?:[^/]+|(?:pull|changes|for|rescue)/.+)");
 
-  static ImportPlan create(RemoteRefs source, ProjectImporter.Options options) {
+  /** Only its author can read an edit that Gerrit has not published. */
+  private static final Pattern EDIT_REF = Pattern.compile("refs/users/\\d\\d/\\d+/edit-.+");
+
+  static ImportPlan create(RemoteRefs source, ImportOptions options, HiddenChanges hidden) {
+    Set<String> hiddenNames = new HashSet<>();
+    SortedSet<String> privateItems = new TreeSet<>();
     SortedMap<String, String> idsByName = new TreeMap<>();
     List<String> omittedNames = new ArrayList<>();
     List<Integer> reviewNumbers = new ArrayList<>();
@@ -60,29 +73,39 @@ record ImportPlan(
         reviewNumbers.add(Integer.parseInt(review.group(1)));
       }
       boolean isHostRef = review.matches() || BOOKKEEPING_REF.matcher(name).matches();
-      if (!isHostRef && !RESERVED_REF.matcher(name).matches()) {
+      int number = review.matches() ? reviewNumbers.getLast() : 0;
+      boolean isEdit = EDIT_REF.matcher(name).matches();
+      if (options.privateChanges() != PrivateChanges.PUBLISH
+          && (hidden.contains(number) || isEdit || name.equals(RefNames.GERRIT_CONFIG))) {
+        // Every project has a configuration, so its omission needs no decision by the operator.
+        if (isEdit || hidden.privateNumbers().contains(number)) {
+          privateItems.add(isEdit ? name : review.group(1));
+        }
+        omittedNames.add(name);
+        hiddenNames.add(isHostRef ? formatImportedName(name) : name);
+      } else if (!isHostRef && !RESERVED_REF.matcher(name).matches()) {
         putRef(idsByName, name, ref.getValue());
       } else if (options.keepHostRefs()) {
-        putRef(
-            idsByName, IMPORTED_PREFIX + name.substring(Constants.R_REFS.length()), ref.getValue());
+        putRef(idsByName, formatImportedName(name), ref.getValue());
       } else if (isHostRef) {
         omittedNames.add(name);
       } else {
         throw new CommandException(
-            "no project can have the ref %s; --keep-host-refs imports it below %s"
-                .formatted(name, IMPORTED_PREFIX));
+            "no project can have the ref %s; without --no-keep-host-refs it is imported below %s"
+                .formatted(name, RefNames.IMPORTED_PREFIX));
       }
     }
     return new ImportPlan(
         idsByName,
         omittedNames,
+        hiddenNames,
         options.ignoreHead() ? Optional.empty() : findHeadBranch(source, idsByName),
-        reviewNumbers);
+        reviewNumbers,
+        privateItems);
   }
 
   /** Returns the default branch of a new project. */
   String chooseDefaultBranch() {
-    // The HEAD of a bare repository often names a branch that was never pushed.
     return headBranch
         .or(() -> streamBranches(idsByName).findFirst())
         .map(RefNames::shortenBranch)
@@ -98,17 +121,23 @@ record ImportPlan(
   }
 
   /**
-   * Returns the names that only {@code target} has, apart from Legate's own refs and from those
-   * that an earlier import has kept.
+   * Returns the names that only {@code target} has, apart from Legate's own refs. Those that an
+   * earlier import has kept of the old host count only with {@code force}.
    */
-  List<String> listExtraNames(RemoteRefs target) {
+  List<String> listExtraNames(RemoteRefs target, boolean force) {
     return target.idsByName().keySet().stream()
         .filter(name ->
             !idsByName.containsKey(name)
+                && !hiddenNames.contains(name)
                 && !RESERVED_REF.matcher(name).matches()
                 && !name.startsWith(RefNames.QUEUE_PREFIX)
-                && !name.startsWith(IMPORTED_PREFIX))
+                && (force || !name.startsWith(RefNames.IMPORTED_PREFIX)))
         .toList();
+  }
+
+  /** Returns the hidden refs that an earlier import has given to {@code target}. */
+  List<String> listExposedNames(RemoteRefs target) {
+    return target.idsByName().keySet().stream().filter(hiddenNames::contains).toList();
   }
 
   boolean hasOtherHead(RemoteRefs target) {
@@ -116,12 +145,17 @@ record ImportPlan(
   }
 
   /** Returns the names of the refs, including HEAD, in which {@code target} differs. */
-  List<String> listDifferences(RemoteRefs target) {
+  List<String> listDifferences(RemoteRefs target, boolean force) {
     return Streams.concat(
             listPendingNames(target).stream(),
-            listExtraNames(target).stream(),
+            listExtraNames(target, force).stream(),
+            listExposedNames(target).stream(),
             Stream.of(Constants.HEAD).filter(_ -> hasOtherHead(target)))
         .toList();
+  }
+
+  private static String formatImportedName(String name) {
+    return RefNames.IMPORTED_PREFIX + name.substring(Constants.R_REFS.length());
   }
 
   private static void putRef(Map<String, String> idsByName, String name, String id) {
@@ -132,6 +166,13 @@ record ImportPlan(
 
   /** Like a clone, takes a detached HEAD for a branch at the same commit. */
   private static Optional<String> findHeadBranch(RemoteRefs source, Map<String, String> idsByName) {
+    if (source.headId().isEmpty()) {
+      if (streamBranches(idsByName).findAny().isPresent()) {
+        throw new CommandException(
+            "the source's HEAD names a missing branch, which a project with branches cannot do; change it there, or pass --ignore-head");
+      }
+      return source.headTarget().filter(RefNames::isBranch);
+    }
     return source
         .headId()
         .map(headId ->

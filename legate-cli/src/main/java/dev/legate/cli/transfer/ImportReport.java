@@ -4,12 +4,12 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.base.CharMatcher;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import dev.legate.cli.transfer.ImportSources.Source;
-import dev.legate.core.number.ReviewNumbers;
+import dev.legate.cli.transfer.host.GitProcess;
 import java.io.PrintWriter;
-import java.util.StringJoiner;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -18,6 +18,10 @@ final class ImportReport {
   private static final String IMPORTED = "imported";
   private static final String UNCHANGED = "unchanged";
   private static final String FAILED = "failed";
+
+  /** A step can quote a text of the source. */
+  private static final CharMatcher CONTROLS =
+      CharMatcher.javaIsoControl().and(CharMatcher.isNot('\n'));
 
   private final int sourceCount;
   private final PrintWriter progress;
@@ -30,34 +34,24 @@ final class ImportReport {
   }
 
   synchronized void printStep(Source source, String step) {
-    progress.printf("[%d/%d] %s: %s%n", entries.size(), sourceCount, source.formatProject(), step);
+    progress.printf(
+        "[%d/%d] %s: %s%n",
+        entries.size(), sourceCount, source.formatProject(), CONTROLS.replaceFrom(step, '?'));
   }
 
-  synchronized void addResult(Source source, ProjectImporter.Result result) {
-    ImportPlan plan = result.plan();
-    String status = result.changed() ? IMPORTED : UNCHANGED;
-    addEntry(source, status)
-        .put("refs", plan.idsByName().size())
-        .put("omitted_refs", plan.omittedNames().size())
-        .put("skipped_lfs_objects", result.skippedLfsCount())
-        .put("last_review_number", result.lastNumber());
-    var text =
-        new StringJoiner("; ")
-            .add("%s, %d refs verified".formatted(status, plan.idsByName().size()));
-    if (!plan.omittedNames().isEmpty()) {
-      text.add(
-          "left out %d refs of the old host, such as %s (--keep-host-refs keeps them)"
-              .formatted(plan.omittedNames().size(), plan.omittedNames().getFirst()));
+  synchronized void addResult(Source source, ImportResult result) {
+    String status = !result.isComplete() ? FAILED : result.isChanged() ? IMPORTED : UNCHANGED;
+    ObjectNode entry = addEntry(source, status).setAll(result.getCounts());
+    result.getNotes().forEach(entry.putArray("notes")::add);
+    printStep(source, status + ", " + String.join("; ", result.getNotes()));
+    result.getAccessGaps().forEach(entry.putArray("access_gaps")::add);
+    result.getAccessGaps().forEach(gap -> printStep(source, "access: " + gap));
+    if (!result.isComplete()) {
+      result
+          .getErrors()
+          .forEach(entry.put("error", result.getErrors().getFirst()).putArray("errors")::add);
+      result.getErrors().forEach(error -> printStep(source, error));
     }
-    if (result.skippedLfsCount() > 0) {
-      text.add("left out %d LFS objects".formatted(result.skippedLfsCount()));
-    }
-    if (ReviewNumbers.getRangeIndex(result.lastNumber()) > 0) {
-      text.add("new reviews reuse none of the old host's numbers");
-    } else if (result.lastNumber() > 0) {
-      text.add("new reviews are numbered above " + result.lastNumber());
-    }
-    printStep(source, text.toString());
   }
 
   synchronized void addFailure(Source source, String error) {

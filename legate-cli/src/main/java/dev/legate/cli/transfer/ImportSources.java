@@ -1,9 +1,11 @@
 package dev.legate.cli.transfer;
 
-import com.google.common.base.CharMatcher;
 import com.google.common.base.Splitter;
 import dev.legate.cli.CommandException;
 import dev.legate.cli.catalog.ProjectName;
+import dev.legate.cli.transfer.gerrit.GerritSites;
+import dev.legate.cli.transfer.host.GitProcess;
+import dev.legate.cli.transfer.host.TextFiles;
 import dev.legate.core.catalog.CatalogNames;
 import java.io.IOException;
 import java.net.URL;
@@ -18,6 +20,7 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -28,21 +31,23 @@ final class ImportSources {
   /** Matches {@code scheme://host/path} and the scp-style {@code host:path}. */
   private static final Pattern URL = Pattern.compile("(?:[a-zA-Z+]+://[^/]*/|[^/]+:)(?<path>.*)");
 
-  /** A comment starts a line or follows a space, outside double quotes. */
-  private static final Pattern COMMENT = Pattern.compile("^(\\s*\"[^\"]*\".*?|.*?)(?:^|\\s)#.*");
-
   private static final Pattern QUOTED_LINE =
       Pattern.compile("\"(?<source>[^\"]+)\"(?:\\s+(?<name>\\S+))?");
   private static final Pattern NAMED_LINE = Pattern.compile("(?<source>.*\\S)\\s+(?<name>\\S+)");
-
-  interface LineConsumer {
-    void accept(String line) throws IOException;
-  }
 
   /** A repository to import. {@code location} may contain credentials. */
   record Source(String location, ProjectName project) {
     String formatProject() {
       return project.owner() + "/" + project.name();
+    }
+
+    /** Returns whether the source is reached by a protocol that hosts with issues offer. */
+    boolean isHosted() {
+      return URL.matcher(location).matches() && !location.matches("(?:file|git)://.*");
+    }
+
+    Optional<Path> findDirectory() {
+      return URL.matcher(location).matches() ? Optional.empty() : Optional.of(Path.of(location));
     }
 
     /** Returns where a local source can have its Git directory. */
@@ -83,23 +88,7 @@ final class ImportSources {
 
   /** Adds the lines {@code SOURCE [OWNER/NAME]} of a file. */
   void addList(Path file) throws IOException {
-    readLines(file, this::addLine);
-  }
-
-  /** Passes each line to {@code consumer} without its comment, unless that leaves it blank. */
-  static void readLines(Path file, LineConsumer consumer) throws IOException {
-    List<String> lines = Files.readString(file).replace("\uFEFF", "").lines().toList();
-    for (int index = 0; index < lines.size(); index++) {
-      String line =
-          CharMatcher.whitespace().trimFrom(COMMENT.matcher(lines.get(index)).replaceFirst("$1"));
-      try {
-        if (!line.isEmpty()) {
-          consumer.accept(line);
-        }
-      } catch (CommandException e) {
-        throw new CommandException("%s:%d: %s".formatted(file, index + 1, e.getMessage()), e);
-      }
-    }
+    TextFiles.readLines(file, this::addLine);
   }
 
   List<Source> toList() {
@@ -133,9 +122,9 @@ final class ImportSources {
     if (name == null) {
       add(location);
     } else if (!URL.matcher(location).matches()) {
-      put(requireDirectory(location).toString(), ProjectName.parse(name));
+      put(requireDirectory(location).toString(), ProjectName.parse(CatalogNames.flattenPath(name)));
     } else {
-      put(location, ProjectName.parse(name));
+      put(location, ProjectName.parse(CatalogNames.flattenPath(name)));
     }
   }
 
@@ -151,7 +140,6 @@ final class ImportSources {
     }
   }
 
-  /** Joins the segments of a nested path with "-", because projects have only two levels. */
   private ProjectName deriveName(String location, String path) {
     List<String> segments =
         Splitter.on('/').omitEmptyStrings().splitToList(path.replaceFirst("\\.git/*$", ""));
@@ -160,12 +148,11 @@ final class ImportSources {
           "Cannot derive OWNER/NAME from %s; pass --owner or name it in a --list file"
               .formatted(GitProcess.redact(location)));
     }
-    if (owner == null) {
-      return new ProjectName(
-          segments.getFirst(), String.join("-", segments.subList(1, segments.size())));
-    }
-    return new ProjectName(
-        owner, URL.matcher(location).matches() ? segments.getLast() : String.join("-", segments));
+    String name =
+        owner != null && URL.matcher(location).matches()
+            ? segments.getLast()
+            : String.join("/", segments);
+    return ProjectName.parse(CatalogNames.flattenPath(owner == null ? name : owner + "/" + name));
   }
 
   private static Path requireDirectory(String location) {
@@ -188,7 +175,10 @@ final class ImportSources {
             if (!isRepository(directory)) {
               return FileVisitResult.CONTINUE;
             }
-            repositories.add(directory);
+            // All-Users has every user's password hash and drafts.
+            if (!GerritSites.isOwnRepository(directory)) {
+              repositories.add(directory);
+            }
             return FileVisitResult.SKIP_SUBTREE;
           }
         });

@@ -5,6 +5,11 @@ import dev.legate.cli.CommandException;
 import dev.legate.cli.client.RestClient;
 import dev.legate.cli.transfer.HistorySummary.LfsPointer;
 import dev.legate.cli.transfer.ImportSources.Source;
+import dev.legate.cli.transfer.gerrit.GerritReviews;
+import dev.legate.cli.transfer.gerrit.HiddenChanges;
+import dev.legate.cli.transfer.gerrit.ProjectConfig;
+import dev.legate.cli.transfer.host.GitProcess;
+import dev.legate.core.ref.RefNames;
 import dev.legate.storage.io.Disk;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -13,6 +18,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -75,14 +81,21 @@ final class Mirror {
     return RemoteRefs.listLocal(git);
   }
 
+  HiddenChanges findHiddenChanges(RemoteRefs refs) {
+    return refs.hasNoteDbRefs()
+        ? GerritReviews.findHiddenChanges(git, refs.idsByName())
+        : HiddenChanges.NONE;
+  }
+
   /** Deletes the refs that {@code plan} omits, and reads the history of the others. */
-  HistorySummary summarizeHistory(ImportPlan plan) {
+  HistorySummary summarizeHistory(ImportPlan plan, String refsDigest, HiddenChanges hidden) {
+    Optional<ProjectConfig> config = ProjectConfig.read(git, RefNames.GERRIT_CONFIG);
     git.run(
         List.of("update-ref", "--no-deref", "--stdin"),
         plan.omittedNames().stream()
             .map(name -> "delete " + name + "\n")
             .collect(Collectors.joining()));
-    return HistorySummary.compute(git, plan);
+    return HistorySummary.compute(git, refsDigest, hidden, config);
   }
 
   boolean hasAnyObject(Collection<String> ids) {

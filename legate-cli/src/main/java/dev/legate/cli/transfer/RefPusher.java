@@ -11,6 +11,8 @@ import com.google.common.collect.Streams;
 import com.google.common.graph.Traverser;
 import dev.legate.cli.CommandException;
 import dev.legate.cli.client.RestClient;
+import dev.legate.cli.transfer.host.GitProcess;
+import dev.legate.core.ref.RefNames;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -71,6 +73,10 @@ final class RefPusher {
       names.forEach(name -> rejections.add(name + " is not in the source; --force deletes it"));
       return;
     }
+    forceDeleteRefs(names);
+  }
+
+  void forceDeleteRefs(List<String> names) throws IOException {
     for (List<String> batch : Lists.partition(names, MAX_REFS_PER_PUSH)) {
       sendCommands(Maps.toMap(batch, _ -> ObjectId.zeroId().name()), BodyPublishers.noBody());
     }
@@ -103,6 +109,8 @@ final class RefPusher {
       }
       if (oldId == null
           || force
+          // Hosts rewrite their own refs routinely, and nobody works on the imported copies.
+          || name.startsWith(RefNames.IMPORTED_PREFIX)
           || (!name.startsWith(Constants.R_TAGS) && isFastForward(oldId, newId, objectsById))) {
         names.add(name);
       } else {
@@ -188,6 +196,7 @@ final class RefPusher {
     packets.end();
     // A provisional branch would have its name only for the importing user.
     packets.writeString("exclusive");
+    packets.writeString("import");
     packets.end();
     HttpRequest request =
         api.newRequest(url)

@@ -3,8 +3,13 @@ package dev.legate.cli.transfer;
 import com.google.common.base.Splitter;
 import dev.legate.cli.CommandException;
 import dev.legate.cli.client.RestClient;
+import dev.legate.cli.transfer.host.GitProcess;
+import dev.legate.core.ref.RefNames;
+import dev.legate.storage.io.Disk;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import java.util.SortedMap;
@@ -16,15 +21,34 @@ import org.eclipse.jgit.transport.PacketLineIn;
  * The refs that a repository advertises.
  *
  * @param headId empty if HEAD is unborn
- * @param headTarget empty if HEAD is unborn or detached
+ * @param headTarget empty if HEAD is detached, or is unborn and its branch unknown
  */
 record RemoteRefs(
     SortedMap<String, String> idsByName, Optional<String> headId, Optional<String> headTarget) {
   private static final String HEAD_CAPABILITY = "symref=HEAD:";
 
   /** Lists a source, as a clone by the operator would see it. */
-  static RemoteRefs listSource(GitProcess git, String location) {
-    return parse(git.runRemote("ls-remote", "--symref", "--", location));
+  static RemoteRefs listSource(GitProcess git, String location) throws IOException {
+    RemoteRefs refs = parse(git.runRemote("ls-remote", "--symref", "--", location));
+    if (refs.headId.isPresent() || refs.hasPrefix(RefNames.BRANCH_PREFIX)) {
+      return refs;
+    }
+    // Only a clone shows the name of an unborn HEAD.
+    Path clone = Files.createTempDirectory(git.directory(), "unborn");
+    try {
+      git.runRemote(
+          "clone",
+          "--quiet",
+          "--bare",
+          "--no-local",
+          "--no-tags",
+          "--",
+          location,
+          clone.toString());
+      return refs.withUnbornHead(git.inDirectory(clone).run("symbolic-ref", "HEAD").strip());
+    } finally {
+      Disk.deleteRecursively(clone);
+    }
   }
 
   static RemoteRefs listLocal(GitProcess git) {
@@ -50,6 +74,19 @@ record RemoteRefs(
       }
     }
     return parse(listing.toString());
+  }
+
+  boolean hasPrefix(String prefix) {
+    return !idsByName.subMap(prefix, prefix + Character.MAX_VALUE).isEmpty();
+  }
+
+  boolean hasNoteDbRefs() {
+    return idsByName.keySet().stream()
+        .anyMatch(name -> name.startsWith(RefNames.CHANGES_PREFIX) && name.endsWith("/meta"));
+  }
+
+  RemoteRefs withUnbornHead(String target) {
+    return new RemoteRefs(idsByName, Optional.empty(), Optional.of(target));
   }
 
   RemoteRefs withHeadOf(RemoteRefs other) {

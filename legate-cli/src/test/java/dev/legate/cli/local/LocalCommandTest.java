@@ -21,7 +21,7 @@ class LocalCommandTest {
           up --rtt 190          | is not of the form 190ms or 1.5s
           up --bandwidth 0mbit  | is not positive
           up --nodes 0          | --nodes must be 1 to 30, but is 0
-          up --sites a,a        | --sites must be 1 to 5 distinct names
+          up --sites a,a        | --sites must be 1 to 9 distinct names
           up --sites ../a       | does not match
           up --base-port 65530  | not all within 1 to 65535
           link cut              | No cluster in

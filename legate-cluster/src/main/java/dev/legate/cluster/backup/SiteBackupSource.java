@@ -7,7 +7,6 @@ import dev.legate.cluster.shard.ProjectRouter;
 import dev.legate.cluster.shard.Shard;
 import dev.legate.cluster.shard.ShardRegistry;
 import dev.legate.cluster.topology.ProjectMoves;
-import dev.legate.core.FormatVersion;
 import dev.legate.core.ProjectView;
 import dev.legate.core.RefusedException;
 import dev.legate.core.catalog.CatalogView;
@@ -50,7 +49,7 @@ public final class SiteBackupSource implements BackupSource {
     Map<Integer, Integer> hashes = hashSettings();
     return new Plan(
         context.settings().site(),
-        FormatVersion.CURRENT,
+        context.store().getFormatVersion(),
         topology.getPlacementEpoch(),
         topology.getShardsList().stream()
             .filter(shard -> !shard.getCreating())

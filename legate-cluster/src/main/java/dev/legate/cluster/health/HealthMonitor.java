@@ -32,6 +32,7 @@ public final class HealthMonitor implements AutoCloseable {
   private static final Logger logger = LoggerFactory.getLogger(HealthMonitor.class);
   private static final Duration DISK_PROBE_INTERVAL = Duration.ofMillis(250);
   private static final Duration WARM_UP_TIME = Duration.ofSeconds(90);
+  private static final double WARM_UP_STEP = 1.0 / WARM_UP_TIME.dividedBy(PING_INTERVAL);
 
   /** In a larger site the peers take turns. */
   private static final int MAX_PINGS_PER_INTERVAL = 4;
@@ -118,6 +119,10 @@ public final class HealthMonitor implements AutoCloseable {
             // A node that can open no connection gets no reports, so it cannot withdraw by itself.
             .filter(health -> node.equals(self) || health.getLinkLatencyMicrosCount() > 0)
             .isPresent();
+  }
+
+  public boolean isWithdrawn(String node) {
+    return findHealth(node).filter(NodeHealth::getWithdrawn).isPresent();
   }
 
   /** Returns whether {@code node} is healthy, and its copy of the shard could serve requests. */
@@ -242,8 +247,7 @@ public final class HealthMonitor implements AutoCloseable {
             .addAllServingShards(diskFull ? List.of() : servingShards.get())
             .clearLinkLatencyMicros();
     if (health.getReady()) {
-      health.setWarmUpProgress(
-          Math.min(1, health.getWarmUpProgress() + 1.0 / WARM_UP_TIME.dividedBy(PING_INTERVAL)));
+      health.setWarmUpProgress(Math.min(1, health.getWarmUpProgress() + WARM_UP_STEP));
     }
     Map<String, NodeHealth> reports = new HashMap<>();
     links.forEach((peer, link) ->

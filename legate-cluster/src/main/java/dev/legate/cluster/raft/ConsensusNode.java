@@ -30,6 +30,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
@@ -153,6 +154,41 @@ public final class ConsensusNode implements AutoCloseable {
   /** Returns whether {@code node} has been silent for so long that its copies should be rebuilt. */
   public boolean isLost(String node) {
     return health.getSilence(node).compareTo(config.rebuildDelay()) >= 0;
+  }
+
+  /** Returns whether the machine of {@code node} reports that no process listens on its port. */
+  public boolean isRefusing(String node) {
+    return client.isRefusing(node);
+  }
+
+  /** Returns what this node knows about the reason why a group has no leader. */
+  public Optional<String> describeOutage(int groupId) {
+    List<String> silent =
+        peers.listExpectedMembers(groupId).stream()
+            .filter(node -> !health.isConnected(node))
+            .sorted()
+            .toList();
+    return findGroup(groupId)
+        .flatMap(RaftGroup::describeRecovery)
+        .map(reason -> "%s is in recovery: %s".formatted(nodeName(), reason))
+        .or(() ->
+            Optional.of("%s cannot reach %s".formatted(nodeName(), String.join(", ", silent)))
+                .filter(_ -> !silent.isEmpty()));
+  }
+
+  /** Stops a group's member from waiting for {@code lostNodes}. Its directory must exist. */
+  public void skipLostMembers(int groupId, Set<String> lostNodes) throws IOException {
+    GroupDirectory directory = getDirectory(groupId);
+    // The member is reopened if it needs a snapshot.
+    directory.writeLostMembers(lostNodes);
+    RaftGroup group = groups.get(groupId);
+    if (group != null) {
+      group.skipLostMembers(lostNodes);
+      // Only the end of a recovery deletes the file, and it must not affect the next one.
+      if (group.isRecovered()) {
+        directory.markRecovered();
+      }
+    }
   }
 
   /** Returns whether this node has stopped its shards because the site was restored without it. */

@@ -16,6 +16,9 @@ import org.slf4j.LoggerFactory;
 final class ExclusionProposer {
   private static final Logger logger = LoggerFactory.getLogger(ExclusionProposer.class);
 
+  /** A firewall can refuse one node's connections, while another still reaches the member. */
+  private static final Duration MIN_STOPPED_SILENCE = Duration.ofMillis(300);
+
   private final ConsensusNode consensus;
   private final int groupId;
   private final MemberRunner runner;
@@ -56,7 +59,10 @@ final class ExclusionProposer {
       if (!member.equals(consensus.nodeName())) {
         silences.merge(member, Heartbeats.TICK_INTERVAL, Duration::plus);
       }
-      if (own.leading() && !isAnswering(member)) {
+      if (hasStopped(member)) {
+        answeredMembers.remove(member);
+      }
+      if (own.leading() && (!isAnswering(member) || awaitsAnswer(own, member))) {
         settled = false;
         consensus.requestStatus(member, groupId, this::recordAnswer);
       }
@@ -98,12 +104,24 @@ final class ExclusionProposer {
       return Optional.empty();
     }
     return Optional.of(silent.getFirst())
-        .filter(member -> getSilence(member).compareTo(consensus.config().exclusionDelay()) >= 0)
+        .filter(member ->
+            hasStopped(member)
+                || getSilence(member).compareTo(consensus.config().exclusionDelay()) >= 0)
         .filter(member -> hasMajorityWithout(own.membership().members(), member));
   }
 
+  /** Such a member needs both others to recover in any case, so its exclusion costs nothing. */
+  private boolean hasStopped(String member) {
+    return consensus.isRefusing(member)
+        && consensus.health().getSilence(member).compareTo(MIN_STOPPED_SILENCE) >= 0;
+  }
+
   private boolean isAnswering(String member) {
-    return getSilence(member).compareTo(pollDelay) <= 0;
+    return getSilence(member).compareTo(pollDelay) <= 0 && !hasStopped(member);
+  }
+
+  private boolean awaitsAnswer(MemberState own, String member) {
+    return own.exclusion().getMember().equals(member) && !answeredMembers.contains(member);
   }
 
   private Duration getSilence(String member) {

@@ -17,6 +17,7 @@ final class MessageReceiver {
   private final MemberRunner runner;
   private final long lineage;
   private final LogApplier applier;
+  private final ApplyTrigger applyTrigger;
   private final LeaderContact leaderContact;
   private final Executor executor;
 
@@ -24,11 +25,13 @@ final class MessageReceiver {
       MemberRunner runner,
       long lineage,
       LogApplier applier,
+      ApplyTrigger applyTrigger,
       LeaderContact leaderContact,
       Executor executor) {
     this.runner = runner;
     this.lineage = lineage;
     this.applier = applier;
+    this.applyTrigger = applyTrigger;
     this.leaderContact = leaderContact;
     this.executor = executor;
   }
@@ -46,6 +49,7 @@ final class MessageReceiver {
       NodePingReply.Group reply =
           runner.callStep(member -> member.receiveHeartbeat(leader, heartbeat));
       leaderContact.recordContact(leader, heartbeat.getTerm());
+      applyTrigger.requestThrough(runner.getState().commitIndex());
       return Optional.of(reply);
     } catch (IOException _) {
       return Optional.empty();
@@ -84,7 +88,11 @@ final class MessageReceiver {
 
   /** Takes a commit index from a leader's reply to a read or a proposal. */
   void receiveCommit(long leaderLineage, long term, long index) {
-    if (leaderLineage != lineage || index <= runner.getState().commitIndex()) {
+    if (leaderLineage != lineage) {
+      return;
+    }
+    applyTrigger.requestThrough(index);
+    if (index <= runner.getState().commitIndex()) {
       return;
     }
     // A reply that arrives before its caller waits for it is processed by that caller.

@@ -6,6 +6,7 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import dev.legate.cluster.NodeAddress;
 import dev.legate.cluster.concurrent.Deadline;
 import java.io.IOException;
+import java.net.ConnectException;
 import java.net.SocketTimeoutException;
 import java.net.UnknownHostException;
 import java.time.Duration;
@@ -123,6 +124,12 @@ final class PeerClient implements AutoCloseable {
     return call.result();
   }
 
+  /** Returns whether the latest attempt to connect found no process on the port of {@code node}. */
+  boolean isRefusing(String node) {
+    Pool pool = pools.get(node);
+    return pool != null && pool.refusing;
+  }
+
   @Override
   public void close() {
     closed = true;
@@ -209,6 +216,7 @@ final class PeerClient implements AutoCloseable {
     private final Semaphore idleCount = new Semaphore(0);
     private volatile Future<?> handshake = CompletableFuture.completedFuture(true);
     private volatile Deadline nextHandshakeRetry = Deadline.after(Duration.ZERO);
+    private volatile boolean refusing;
 
     Pool(String node) {
       this.node = node;
@@ -265,6 +273,17 @@ final class PeerClient implements AutoCloseable {
       }
     }
 
+    private PeerConnection openConnection(NodeAddress address) throws IOException {
+      try {
+        PeerConnection connection = PeerConnection.open(tls, site, address);
+        refusing = false;
+        return connection;
+      } catch (IOException e) {
+        refusing = e instanceof ConnectException;
+        throw e;
+      }
+    }
+
     private synchronized Future<?> startOrJoinHandshake() {
       if (handshake.state() == Future.State.SUCCESS
           || (handshake.isDone() && nextHandshakeRetry.isExpired())) {
@@ -273,7 +292,7 @@ final class PeerClient implements AutoCloseable {
             new FutureTask<>(() -> {
               NodeAddress address =
                   addresses.apply(node).orElseThrow(() -> new UnknownHostException(node));
-              PeerConnection connection = PeerConnection.open(tls, site, address);
+              PeerConnection connection = openConnection(address);
               Thread.ofPlatform()
                   .daemon()
                   .name("raft-replies")

@@ -8,7 +8,6 @@ import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
 import java.net.InetSocketAddress;
-import java.net.Proxy;
 import java.net.Socket;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLPeerUnverifiedException;
@@ -33,7 +32,7 @@ final class PeerConnection implements AutoCloseable {
   }
 
   static PeerConnection open(SSLContext tls, String site, NodeAddress address) throws IOException {
-    Socket socket = new Socket(Proxy.NO_PROXY);
+    Socket socket = new BufferedSocket();
     try {
       socket.setTcpNoDelay(true);
       socket.setSoTimeout(PeerServer.HANDSHAKE_TIMEOUT_MILLIS);

@@ -1,5 +1,6 @@
 package dev.legate.cluster.raft;
 
+import com.google.common.collect.ImmutableList;
 import com.google.common.util.concurrent.RateLimiter;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
@@ -26,6 +27,8 @@ record PeerRequest(Operation operation, int groupId, ByteString content) {
     PING(7),
     RELAY(8);
 
+    private static final ImmutableList<Operation> ALL = ImmutableList.copyOf(values());
+
     private final int code;
 
     Operation(int code) {
@@ -37,7 +40,7 @@ record PeerRequest(Operation operation, int groupId, ByteString content) {
     }
 
     static Operation fromCode(int code) throws IOException {
-      for (Operation operation : values()) {
+      for (Operation operation : ALL) {
         if (operation.code == code) {
           return operation;
         }
@@ -61,10 +64,10 @@ record PeerRequest(Operation operation, int groupId, ByteString content) {
 
   static PeerRequest readFrom(DataInputStream input) throws IOException {
     int formatVersion = -input.readByte();
-    if (formatVersion != FormatVersion.CURRENT) {
+    if (formatVersion != FormatVersion.PROTOCOL) {
       String message =
           "Refusing a node with format version %d, because this node has version %d; upgrade all nodes of the site"
-              .formatted(formatVersion, FormatVersion.CURRENT);
+              .formatted(formatVersion, FormatVersion.PROTOCOL);
       if (MISMATCH_LOG_LIMITER.tryAcquire()) {
         logger.error(message);
       }
@@ -85,7 +88,7 @@ record PeerRequest(Operation operation, int groupId, ByteString content) {
   }
 
   void writeTo(DataOutputStream output) throws IOException {
-    output.writeByte(-FormatVersion.CURRENT);
+    output.writeByte(-FormatVersion.PROTOCOL);
     output.writeByte(operation.code);
     output.writeInt(groupId);
     output.writeInt(content.size());

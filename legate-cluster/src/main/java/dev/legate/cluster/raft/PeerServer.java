@@ -52,7 +52,7 @@ final class PeerServer implements AutoCloseable {
   private final SSLContext tls;
   private final Executor executor;
   private final Handler handler;
-  private final ServerSocket listener = new ServerSocket();
+  private final ServerSocket listener = new BufferedSocket.Listener();
   private final Set<Socket> connections = ConcurrentHashMap.newKeySet();
   private final Thread acceptor =
       Thread.ofPlatform().daemon().name("raft-accept").unstarted(this::acceptConnections);

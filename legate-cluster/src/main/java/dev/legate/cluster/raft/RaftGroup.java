@@ -33,6 +33,7 @@ import java.util.function.Predicate;
 /** Connects a {@link RaftMember} to its disk, its state machine and the other nodes. */
 final class RaftGroup implements ConsensusGroup, MemberRunner.Listener {
   private static final long TARGET_SEGMENT_BYTES = 4 << 20;
+  private static final int TICKS_PER_APPLY_REQUEST = 4;
   private static final Duration CHANGE_POLL_INTERVAL = Duration.ofMillis(10);
   private static final Duration RECOVERY_RETRY_INTERVAL = Duration.ofSeconds(10);
 
@@ -47,7 +48,9 @@ final class RaftGroup implements ConsensusGroup, MemberRunner.Listener {
   private final MessageSender sender;
   private final MessageReceiver receiver;
   private final EntryApplier entryApplier;
+  private final ApplyTrigger applyTrigger;
   private final StallDetector stallDetector;
+  private final StallReporter stallReporter;
   private final ExclusionProposer exclusionProposer;
   private final PeriodicTask proposalTask;
   private final PeriodicTask applyTask;
@@ -55,6 +58,7 @@ final class RaftGroup implements ConsensusGroup, MemberRunner.Listener {
   private final BlockingQueue<Boolean> changeSignal = new ArrayBlockingQueue<>(1);
   private final LineageOrigin origin;
   private volatile boolean draining;
+  private long tickCount;
 
   RaftGroup(ConsensusNode consensus, int groupId, LogApplier applier, boolean preferredLeader)
       throws IOException {
@@ -90,27 +94,36 @@ final class RaftGroup implements ConsensusGroup, MemberRunner.Listener {
             preferredLeader,
             announcesCommits);
     RaftMember member = new RaftMember(settings, directory.readBallot(), log, guard, new Random());
-    if (!lostMembers.isEmpty() && !lostMembers.contains(applier.getExclusion().getMember())) {
-      member.overrideExclusion();
-    }
+    overrideExclusionOfSurvivor(member, lostMembers);
 
     Scheduler scheduler = consensus.scheduler();
     proposals = new Proposals(lineage);
     runner = new MemberRunner(member, directory, store, this, scheduler);
     sender = new MessageSender(groupId, runner, consensus.router(), consensus.executor());
+    applyTask =
+        scheduler.createTask(
+            "raft-apply-" + groupId, MemberRunner.IDLE_INTERVAL, this::applyCommitted);
+    applyTrigger =
+        new ApplyTrigger(
+            () -> runner.getState().getApplicableIndex(),
+            () -> applier.getAppliedPosition().index(),
+            applyTask::signal);
     receiver =
         new MessageReceiver(
-            runner, lineage, applier, new LeaderContact(consensus, groupId), consensus.executor());
+            runner,
+            lineage,
+            applier,
+            applyTrigger,
+            new LeaderContact(consensus, groupId),
+            consensus.executor());
     entryApplier = new EntryApplier(applier, guard::getInheritedIndex, proposals::completeApplied);
 
     stallDetector = new StallDetector(consensus, groupId, this, Heartbeats.TICK_INTERVAL);
+    stallReporter = new StallReporter(groupId);
     exclusionProposer = new ExclusionProposer(consensus, groupId, runner, applier);
     proposalTask =
         scheduler.createTask(
             "raft-propose-" + groupId, MemberRunner.IDLE_INTERVAL, this::appendProposals);
-    applyTask =
-        scheduler.createTask(
-            "raft-apply-" + groupId, MemberRunner.IDLE_INTERVAL, this::applyCommitted);
     recoveryTask =
         scheduler.createTask(
             "raft-recovery-" + groupId,
@@ -166,6 +179,11 @@ final class RaftGroup implements ConsensusGroup, MemberRunner.Listener {
       proposals.appendQueued(member, consensus.executor());
     });
     MemberState state = runner.getState();
+    // This replaces the heartbeats of a leader that is gone.
+    if (++tickCount % TICKS_PER_APPLY_REQUEST == 0) {
+      applyTrigger.requestThrough(state.commitIndex());
+    }
+    stallReporter.checkProgress(state, applier.getAppliedPosition().index());
     stallDetector
         .checkProgress(state, applier.getAppliedPosition().index())
         .ifPresent(runner::stop);
@@ -177,6 +195,14 @@ final class RaftGroup implements ConsensusGroup, MemberRunner.Listener {
     if (guard.markAbandoned(reason)) {
       runner.stop(new IOException(reason));
     }
+  }
+
+  void skipLostMembers(Set<String> lostMembers) throws IOException {
+    callStep(member -> {
+      guard.setLostMembers(lostMembers);
+      overrideExclusionOfSurvivor(member, lostMembers);
+      return true;
+    });
   }
 
   /** Asks the other members for their generations, without waiting for the answers. */
@@ -310,7 +336,14 @@ final class RaftGroup implements ConsensusGroup, MemberRunner.Listener {
   @Override
   public void onStep(MemberState previous, MemberState current, List<RaftMessage> messages) {
     if (current.getApplicableIndex() > previous.getApplicableIndex()) {
-      applyTask.signal();
+      // A new leader is ready only once it has applied its first entry. Nodes read the metadata
+      // shard without a barrier.
+      if (current.leader().equals(consensus.nodeName())
+          || groupId == SiteCluster.METADATA_SHARD_ID) {
+        applyTask.signal();
+      } else {
+        applyTrigger.signalIfDue();
+      }
     }
     messages.forEach(sender::sendMessage);
     if (current.leading() != previous.leading()) {
@@ -341,6 +374,12 @@ final class RaftGroup implements ConsensusGroup, MemberRunner.Listener {
     proposals.abandonAll();
   }
 
+  private void overrideExclusionOfSurvivor(RaftMember member, Set<String> lostMembers) {
+    if (!lostMembers.isEmpty() && !lostMembers.contains(applier.getExclusion().getMember())) {
+      member.overrideExclusion();
+    }
+  }
+
   private CompletableFuture<ProposalReply> enqueueProposal(ByteString content) {
     return runner.getState().leading() && findFailure().isEmpty()
         ? proposals.enqueue(content)
@@ -361,6 +400,7 @@ final class RaftGroup implements ConsensusGroup, MemberRunner.Listener {
 
   private void applyCommitted() {
     synchronized (entryApplier) {
+      stallReporter.setApplyingThread(Thread.currentThread());
       try {
         while (findFailure().isEmpty()) {
           long firstIndex = applier.getAppliedPosition().index() + 1;
@@ -373,6 +413,8 @@ final class RaftGroup implements ConsensusGroup, MemberRunner.Listener {
         }
       } catch (IOException | RuntimeException | Error e) {
         runner.stop(e);
+      } finally {
+        stallReporter.setApplyingThread(null);
       }
     }
   }

@@ -30,8 +30,8 @@ final class RecoveryGuard {
   private record Floor(long term, LogPosition lastEntry) {}
 
   private final String self;
-  private final Set<String> lostMembers;
   private final AtomicBoolean abandonedEarlier = new AtomicBoolean();
+  private volatile Set<String> lostMembers;
   private volatile @Nullable Floor floor;
   private volatile boolean recovered;
   private volatile long inheritedIndex;
@@ -64,12 +64,19 @@ final class RecoveryGuard {
         Maps.filterValues(
             statuses,
             status -> status.getLineage() == 0 || status.getLineage() == own.getLineage());
-    boolean sufficient =
-        updateFloor(related, maySkipExcluded ? findSkippedMembers(related) : Set.of());
+    Set<String> lost = lostMembers;
+    // A lost member may have known that the exclusion has ended.
+    Set<String> skipped =
+        maySkipExcluded && lost.isEmpty() ? findSkippedMembers(related) : Set.of();
+    boolean sufficient = updateFloor(related, skipped, lost);
     if (!sufficient && related.size() < statuses.size()) {
       waitReason = describeSeparation(Sets.difference(statuses.keySet(), related.keySet()));
     }
     return sufficient;
+  }
+
+  void setLostMembers(Set<String> lostMembers) {
+    this.lostMembers = lostMembers;
   }
 
   /** Makes all later comparisons fail, and returns false if an earlier call has done so. */
@@ -84,23 +91,24 @@ final class RecoveryGuard {
         .formatted(String.join(", ", nodes));
   }
 
-  private Set<String> findSkippedMembers(Map<String, MemberStatus> statuses) {
+  private static Set<String> findSkippedMembers(Map<String, MemberStatus> statuses) {
     MemberStatus newest =
         Collections.max(
             statuses.values(), Comparator.comparing(Quorums::getLastEntry, Quorums.LOG_ORDER));
     return ExclusionRules.findSkippableMember(newest.getExclusion())
-        // A lost member may have known that the exclusion has ended.
-        .filter(member -> !statuses.containsKey(member) && lostMembers.isEmpty())
+        .filter(member -> !statuses.containsKey(member))
         .map(Set::of)
         .orElse(Set.of());
   }
 
-  private boolean updateFloor(Map<String, MemberStatus> statuses, Set<String> skipped) {
+  private boolean updateFloor(
+      Map<String, MemberStatus> statuses, Set<String> skipped, Set<String> lost) {
     Optional<MemberStatus> newestMembership =
         statuses.values().stream()
             .filter(status -> status.getMembersCount() > 0)
             .max(Comparator.comparing(Quorums::getLastEntry, Quorums.LOG_ORDER));
-    if (newestMembership.isEmpty() || !hasWitnesses(newestMembership.get(), statuses, skipped)) {
+    if (newestMembership.isEmpty()
+        || !hasWitnesses(newestMembership.get(), statuses, skipped, lost)) {
       return false;
     }
     long term = statuses.values().stream().mapToLong(MemberStatus::getTerm).max().orElseThrow();
@@ -163,7 +171,10 @@ final class RecoveryGuard {
   }
 
   private boolean hasWitnesses(
-      MemberStatus membership, Map<String, MemberStatus> statuses, Set<String> skipped) {
+      MemberStatus membership,
+      Map<String, MemberStatus> statuses,
+      Set<String> skipped,
+      Set<String> lost) {
     Function<String, MemberStatus> lookup =
         node -> statuses.getOrDefault(node, MemberStatus.getDefaultInstance());
     if (Quorums.isQuorum(
@@ -171,7 +182,7 @@ final class RecoveryGuard {
       return true;
     }
     Set<String> members = Sets.difference(Quorums.listAllMembers(membership), skipped);
-    Set<String> silent = Sets.difference(members, Sets.union(statuses.keySet(), lostMembers));
+    Set<String> silent = Sets.difference(members, Sets.union(statuses.keySet(), lost));
     if (!silent.isEmpty()) {
       waitReason = "waiting to compare logs with " + String.join(", ", silent);
       return false;

@@ -47,11 +47,15 @@ final class HandlerStream<Q, R> extends BlockingStream<R, Q> {
 
   @Override
   void writeMessage(R message) {
+    sendHeaders();
+    call.sendMessage(message);
+  }
+
+  void sendHeaders() {
     if (!headersSent) {
       headersSent = true;
       call.sendHeaders(new Metadata());
     }
-    call.sendMessage(message);
   }
 
   @Override

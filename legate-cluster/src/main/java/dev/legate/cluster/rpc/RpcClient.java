@@ -12,6 +12,9 @@ public final class RpcClient implements AutoCloseable {
   /** The purpose of the connections that carry snapshots of shards. */
   public static final String SNAPSHOT_CHANNEL = "snapshots";
 
+  /** Begins the purposes of the connections that carry users' requests to another site. */
+  public static final String PROXY_CHANNEL_PREFIX = "proxy-";
+
   /**
    * On a busy machine, a round trip takes tens of milliseconds. A node copies few shards at once.
    */
@@ -39,12 +42,17 @@ public final class RpcClient implements AutoCloseable {
         purpose.equals(SNAPSHOT_CHANNEL)
             ? SNAPSHOT_WINDOW_BYTES
             : RpcChannel.SAME_SITE_WINDOW_BYTES;
-    int windowBytes =
-        peer.site().equals(site) ? sameSiteBytes : RpcChannel.FLOW_CONTROL_WINDOW_BYTES;
+    int otherSiteBytes =
+        purpose.startsWith(PROXY_CHANNEL_PREFIX)
+            ? RpcChannel.OTHER_SITE_WINDOW_BYTES
+            : RpcChannel.FLOW_CONTROL_WINDOW_BYTES;
+    int windowBytes = peer.site().equals(site) ? sameSiteBytes : otherSiteBytes;
     RpcChannel channel =
         channels.computeIfAbsent(
             new ChannelKey(peer, host, port, purpose),
-            _ -> new RpcChannel(peer, host, port, credentials, windowBytes));
+            _ ->
+                new RpcChannel(
+                    peer, host, port, credentials, windowBytes, !peer.site().equals(site)));
     if (closed) {
       channel.close();
     }

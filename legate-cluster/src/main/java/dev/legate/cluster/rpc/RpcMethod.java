@@ -14,8 +14,8 @@ public record RpcMethod<Q extends Message, R extends Message>(
   /** The largest message that a node accepts. */
   public static final int MAX_MESSAGE_BYTES = 32 << 20;
 
-  /** Hides a site's internal methods from its nodes of another format version, and theirs too. */
-  private static final String VERSION_SUFFIX = "V" + FormatVersion.CURRENT;
+  /** Hides a site's internal methods from its nodes of another protocol version, and theirs too. */
+  private static final String VERSION_SUFFIX = "V" + FormatVersion.PROTOCOL;
 
   /** Declares a method with one request and one response. {@code name} is "Service/Method". */
   public static <Q extends Message, R extends Message> RpcMethod<Q, R> unary(

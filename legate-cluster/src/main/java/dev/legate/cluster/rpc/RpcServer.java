@@ -10,6 +10,7 @@ import dev.legate.cluster.tls.TlsFiles;
 import dev.legate.core.OutcomeUnknownException;
 import dev.legate.core.RefusedException;
 import dev.legate.core.proto.Refusal;
+import io.grpc.Context;
 import io.grpc.Grpc;
 import io.grpc.HandlerRegistry;
 import io.grpc.Metadata;
@@ -62,11 +63,12 @@ public final class RpcServer implements AutoCloseable {
   private final Map<String, ServerMethodDefinition<?, ?>> methods = new ConcurrentHashMap<>();
   private final List<Predicate<NodeIdentity>> membershipChecks = new CopyOnWriteArrayList<>();
   private final Set<String> methodsForNonMembers = ConcurrentHashMap.newKeySet();
+  private final AcceptedSockets sockets = new AcceptedSockets();
   private final Server server;
 
   public RpcServer(String site, InetSocketAddress bindAddress, TlsFiles tls) throws IOException {
     this.site = site;
-    server =
+    NettyServerBuilder builder =
         NettyServerBuilder.forAddress(bindAddress, RpcCredentials.createForServer(tls))
             .directExecutor()
             .fallbackHandlerRegistry(new MethodRegistry())
@@ -75,8 +77,9 @@ public final class RpcServer implements AutoCloseable {
             .flowControlWindow(RpcChannel.FLOW_CONTROL_WINDOW_BYTES)
             .keepAliveTime(30, SECONDS)
             .permitKeepAliveTime(1, SECONDS)
-            .permitKeepAliveWithoutCalls(true)
-            .build();
+            .permitKeepAliveWithoutCalls(true);
+    Sockets.configureServer(builder, sockets::addSocket);
+    server = builder.build();
   }
 
   public <Q extends Message, R extends Message> void register(
@@ -110,6 +113,8 @@ public final class RpcServer implements AutoCloseable {
         method,
         (caller, call) -> {
           HandlerStream<Q, R> stream = new HandlerStream<>(call, caller.node());
+          findLinkSocket(caller, call)
+              .ifPresent(socket -> socket.prepareTransfer(/* idle= */ false));
           ServerCall.Listener<Q> listener = stream.start();
           Thread.ofVirtual().name(method.name()).start(() -> runHandler(handler, caller, stream));
           return listener;
@@ -172,6 +177,13 @@ public final class RpcServer implements AutoCloseable {
     return starter.startCall(caller, call);
   }
 
+  private Optional<LinkSocket> findLinkSocket(NodeIdentity caller, ServerCall<?, ?> call) {
+    return caller.site().equals(site)
+        ? Optional.empty()
+        : sockets.findLinkSocket(
+            requireNonNull(call.getAttributes().get(Grpc.TRANSPORT_ATTR_REMOTE_ADDR)));
+  }
+
   private boolean isNonMember(NodeIdentity caller) {
     return membershipChecks.stream().anyMatch(check -> check.test(caller));
   }
@@ -182,9 +194,10 @@ public final class RpcServer implements AutoCloseable {
   }
 
   /** The handler's thread starts with the request, so it never waits for the transport. */
-  private static <Q, R> ServerCall.Listener<Q> startUnaryCall(
+  private <Q extends Message, R extends Message> ServerCall.Listener<Q> startUnaryCall(
       UnaryHandler<Q, R> handler, NodeIdentity caller, ServerCall<Q, R> call) {
     HandlerStream<Q, R> stream = new HandlerStream<>(call, caller.node());
+    Optional<LinkSocket> socket = findLinkSocket(caller, call);
     call.request(2);
     return new ServerCall.Listener<>() {
       private @Nullable Q request;
@@ -192,16 +205,26 @@ public final class RpcServer implements AutoCloseable {
       @Override
       public void onMessage(Q message) {
         request = message;
+        if (socket.isPresent() && message.getSerializedSize() > RpcChannel.MAX_SMALL_BYTES) {
+          // Tells a ChannelPool that the connection is free, while the handler is still running.
+          stream.sendHeaders();
+        }
       }
 
       @Override
       public void onHalfClose() {
         StreamHandler<Q, R> respond =
-            (_, _) ->
-                stream.writeMessage(handler.handle(caller, requireNonNull(request, "request")));
+            (_, _) -> {
+              R response = handler.handle(caller, requireNonNull(request, "request"));
+              if (socket.isPresent() && response.getSerializedSize() > RpcChannel.MAX_SMALL_BYTES) {
+                socket.get().prepareTransfer(/* idle= */ false);
+              }
+              stream.writeMessage(response);
+            };
+        ScopedValue.Carrier served = ScopedValue.where(ServedCall.CONTEXT, Context.current());
         Thread.ofVirtual()
             .name(call.getMethodDescriptor().getFullMethodName())
-            .start(() -> runHandler(respond, caller, stream));
+            .start(() -> served.run(() -> runHandler(respond, caller, stream)));
       }
     };
   }

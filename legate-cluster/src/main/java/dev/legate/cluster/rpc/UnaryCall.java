@@ -10,6 +10,7 @@ import io.grpc.MethodDescriptor;
 import io.grpc.Status;
 import java.time.Duration;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,11 +22,20 @@ final class UnaryCall<Q, R> extends ClientCall.Listener<R> {
   private final String node;
   private final DeliveryTracer tracer = new DeliveryTracer();
   private final CountDownLatch closed = new CountDownLatch(1);
+  private final AtomicBoolean arrived = new AtomicBoolean();
+  private final Runnable arrivalListener;
   private @Nullable R response;
   private @Nullable Refusal refusal;
   private Status status = Status.UNKNOWN;
 
-  UnaryCall(Channel channel, MethodDescriptor<Q, R> method, Duration timeout, String node) {
+  /** Runs {@code arrivalListener} once, when the server has the request or the call has ended. */
+  UnaryCall(
+      Channel channel,
+      MethodDescriptor<Q, R> method,
+      Duration timeout,
+      String node,
+      Runnable arrivalListener) {
+    this.arrivalListener = arrivalListener;
     this.method = method;
     this.node = node;
     call =
@@ -33,13 +43,22 @@ final class UnaryCall<Q, R> extends ClientCall.Listener<R> {
             method, CallOptions.DEFAULT.withDeadlineAfter(timeout).withStreamTracerFactory(tracer));
   }
 
-  R exchangeMessages(Q request) {
+  void sendRequest(Q request) {
     call.start(this, new Metadata());
+    // The second message would be the end of the stream.
+    call.request(2);
+    call.sendMessage(request);
+    call.halfClose();
+  }
+
+  void cancelCall() {
+    if (closed.getCount() > 0) {
+      call.cancel("no longer needed", null);
+    }
+  }
+
+  R awaitResponse() {
     try {
-      // The second message would be the end of the stream.
-      call.request(2);
-      call.sendMessage(request);
-      call.halfClose();
       closed.await();
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
@@ -57,6 +76,11 @@ final class UnaryCall<Q, R> extends ClientCall.Listener<R> {
   }
 
   @Override
+  public void onHeaders(Metadata headers) {
+    reportArrival();
+  }
+
+  @Override
   public void onMessage(R message) {
     response = message;
   }
@@ -64,10 +88,17 @@ final class UnaryCall<Q, R> extends ClientCall.Listener<R> {
   @Override
   public void onClose(Status finalStatus, Metadata trailers) {
     status = finalStatus;
+    reportArrival();
     try {
       refusal = trailers.get(BlockingStream.REFUSAL_TRAILER);
     } finally {
       closed.countDown();
+    }
+  }
+
+  private void reportArrival() {
+    if (!arrived.getAndSet(true)) {
+      arrivalListener.run();
     }
   }
 

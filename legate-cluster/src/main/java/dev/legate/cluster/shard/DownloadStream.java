@@ -37,9 +37,9 @@ final class DownloadStream extends BlockInputStream {
   private ByteBuffer chunk = ByteBuffer.allocate(0);
 
   DownloadStream(NodeContext context, String source, DownloadRequest request) {
-    // A push waits for its file, so files do not share a connection with snapshots.
     this(
-        context.getChannel(source, request.hasFile() ? "files" : RpcClient.SNAPSHOT_CHANNEL),
+        context.getChannel(
+            source, request.hasFile() ? TransferService.FILE_CHANNEL : RpcClient.SNAPSHOT_CHANNEL),
         request);
   }
 

@@ -16,6 +16,7 @@ import dev.legate.cluster.topology.Placements;
 import dev.legate.core.RefusedException;
 import dev.legate.core.proto.Refusal;
 import dev.legate.core.proto.StoredFile;
+import dev.legate.storage.scheduler.BackgroundWork;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.Map;
@@ -23,7 +24,9 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.Semaphore;
 import java.util.function.Supplier;
 
 /** Makes a large file durable on a majority of a shard before a log entry names it. */
@@ -42,6 +45,8 @@ final class FileReplicator {
   private final NodeContext context;
   private final Supplier<Optional<MemberStatus>> localStatus;
 
+  private final Semaphore uploadPermits = new Semaphore(UploadCopier.MAX_STREAMS_PER_SHARD);
+
   private final Cache<DownloadRequest, Set<String>> recentlyReplicated =
       Caffeine.newBuilder().maximumSize(1024).expireAfterWrite(Duration.ofSeconds(10)).build();
 
@@ -51,8 +56,21 @@ final class FileReplicator {
     this.context = context;
   }
 
-  /** Asks every holder to fetch the file. Those that are not needed finish in the background. */
-  void replicate(long projectId, StoredFile file) {
+  int getShardId() {
+    return shardId;
+  }
+
+  Semaphore getUploadPermits() {
+    return uploadPermits;
+  }
+
+  /**
+   * Asks every holder to fetch the file. Those that are not needed finish in the background.
+   *
+   * @param copiesByNode transfers of the file in progress, before whose end a node is not asked
+   */
+  void replicate(
+      long projectId, StoredFile file, Map<String, CompletableFuture<Void>> copiesByNode) {
     DownloadRequest request = ShardDownloads.createFileRequest(shardId, projectId, file);
     if (Quorums.listAllMembers(describeGroup()).equals(recentlyReplicated.getIfPresent(request))) {
       return;
@@ -60,7 +78,13 @@ final class FileReplicator {
     while (true) {
       MemberStatus group = describeGroup();
       try {
-        replicateTo(group, request.toBuilder().setLineage(group.getLineage()).build());
+        replicateTo(
+            group,
+            request.toBuilder()
+                .setLineage(group.getLineage())
+                .setBackground(BackgroundWork.isThreadMarked())
+                .build(),
+            copiesByNode);
         // A majority of the previous members need not be one of the present members.
         if (Quorums.listAllMembers(describeGroup()).equals(Quorums.listAllMembers(group))) {
           recentlyReplicated.put(request, Quorums.listAllMembers(group));
@@ -91,12 +115,29 @@ final class FileReplicator {
                 .build());
   }
 
-  private void replicateTo(MemberStatus group, DownloadRequest request) {
+  Set<String> listHolders() {
+    return listHolders(describeGroup());
+  }
+
+  private Set<String> listHolders(MemberStatus group) {
     Set<String> holders = Placements.listHolders(context.topology().getPlacement(shardId));
     holders.addAll(Quorums.listAllMembers(group));
+    return holders;
+  }
+
+  private void replicateTo(
+      MemberStatus group,
+      DownloadRequest request,
+      Map<String, CompletableFuture<Void>> copiesByNode) {
+    Set<String> holders = listHolders(group);
     BlockingQueue<Answer> answers = new LinkedBlockingQueue<>();
     for (String node : holders) {
-      Thread.startVirtualThread(() -> answers.add(requestPullWithRetries(node, request)));
+      var _ =
+          copiesByNode
+              .getOrDefault(node, CompletableFuture.completedFuture(null))
+              .thenRunAsync(
+                  () -> answers.add(requestPullWithRetries(node, request)),
+                  Thread::startVirtualThread);
     }
     try {
       waitForMajority(

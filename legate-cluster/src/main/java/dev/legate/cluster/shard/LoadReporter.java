@@ -3,6 +3,7 @@ package dev.legate.cluster.shard;
 import com.google.common.base.Ticker;
 import com.google.protobuf.Empty;
 import dev.legate.cluster.SiteCluster;
+import dev.legate.cluster.proto.FetchCounts;
 import dev.legate.cluster.proto.LoadReport;
 import dev.legate.cluster.rpc.RpcException;
 import dev.legate.cluster.rpc.RpcMethod;
@@ -19,6 +20,12 @@ public final class LoadReporter {
   private static final RpcMethod<Empty, LoadReport> GET_LOAD =
       RpcMethod.unary(
           "legate.Cluster/GetLoad", Empty.getDefaultInstance(), LoadReport.getDefaultInstance());
+  private static final RpcMethod<Empty, FetchCounts> GET_FETCH_COUNTS =
+      RpcMethod.unary(
+          "legate.Cluster/GetFetchCounts",
+          Empty.getDefaultInstance(),
+          FetchCounts.getDefaultInstance());
+
   private static final Duration TIMEOUT = Duration.ofSeconds(30);
 
   private final NodeContext context;
@@ -35,6 +42,7 @@ public final class LoadReporter {
 
   public void register(RpcServer server) {
     server.register(GET_LOAD, (_, _) -> createReport());
+    server.register(GET_FETCH_COUNTS, (_, _) -> readFetchCounts());
   }
 
   public void countRequest(long projectId) {
@@ -51,6 +59,26 @@ public final class LoadReporter {
     } catch (RpcException | RefusedException _) {
       return Optional.empty();
     }
+  }
+
+  /** Returns empty if {@code node} does not answer. */
+  public Optional<FetchCounts> tryReadFetchCounts(String node) {
+    try {
+      return Optional.of(
+          context
+              .getChannel(node, NodeContext.CONTROL_CHANNEL)
+              .call(GET_FETCH_COUNTS, Empty.getDefaultInstance(), TransferService.SILENCE_TIMEOUT));
+    } catch (RpcException | RefusedException _) {
+      return Optional.empty();
+    }
+  }
+
+  private FetchCounts readFetchCounts() {
+    FetchCounts.Builder counts = FetchCounts.newBuilder();
+    shards.list().stream()
+        .filter(shard -> shard.getFetchCount() > 0)
+        .forEach(shard -> counts.putCounts(shard.id(), shard.getFetchCount()));
+    return counts.build();
   }
 
   private LoadReport createReport() {

@@ -60,7 +60,8 @@ public record NodeContext(
                 consensus.isReplaced()
                     ? "the site was restored without node %s, whose log has the details"
                         .formatted(nodeName())
-                    : "try again later"));
+                    : consensus.describeOutage(shardId).map(reason -> reason + "; ").orElse("")
+                        + "try again later"));
   }
 
   public RpcChannel getChannel(String node, String purpose) {

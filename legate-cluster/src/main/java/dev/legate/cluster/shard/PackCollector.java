@@ -57,14 +57,25 @@ public final class PackCollector {
       }
       if (store != null) {
         store.getOrphanFiles().runRound(() -> hasAppliedLog(shard));
+      } else if (shard.hasServingReadCopy()) {
+        collectReadCopy(shard);
       }
     }
+  }
+
+  /** No other node catches up from a read copy, and it can download a pack again. */
+  private void collectReadCopy(Shard shard) throws IOException {
+    ShardStore store = context.store().openShard(shard.id());
+    store
+        .obsoletePacks()
+        .deleteUnusedSince(Instant.now().minus(getInterval().multipliedBy(REQUIRED_ROUND_COUNT)));
+    store.getOrphanFiles().runRound(() -> hasAppliedLog(shard));
   }
 
   /** An entry that is not in the log of a confirmed leader can no longer commit. */
   private static boolean hasAppliedLog(Shard shard) {
     Deadline deadline = Deadline.after(LOG_CHECK_TIMEOUT);
-    ShardApplier applier = shard.findCopy().map(ShardCopy::applier).orElse(null);
+    ShardApplier applier = shard.findLocalCopy().map(LocalCopy::applier).orElse(null);
     MemberStatus leader = shard.client().confirmLeader(deadline).orElse(null);
     return applier != null
         && leader != null

@@ -41,7 +41,7 @@ public final class PeerRepairSource implements RepairSource {
             .setShardId(shardId)
             .setProjectId(projectId)
             .setMinimumIndex(minimumIndex)
-            .setLineage(shards.get(shardId).getCopy().applier().getLineage())
+            .setLineage(shards.get(shardId).getLocalCopy().applier().getLineage())
             .setAllObjects(true)
             .build());
   }
@@ -55,7 +55,7 @@ public final class PeerRepairSource implements RepairSource {
               .setShardId(shardId)
               .setProjectId(projectId)
               .setMinimumIndex(minimumIndex)
-              .setLineage(shards.get(shardId).getCopy().applier().getLineage())
+              .setLineage(shards.get(shardId).getLocalCopy().applier().getLineage())
               .addAllObjectIds(ids.stream().map(RawIds::encode).toList())
               .build();
       return listPeers(shardId).stream()

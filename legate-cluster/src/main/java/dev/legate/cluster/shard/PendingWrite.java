@@ -26,12 +26,14 @@ final class PendingWrite implements AutoCloseable {
   /** Static because all shards share the heap, of which one command can take a large part. */
   private static final ReentrantLock LARGE_WRITE_LOCK = new ReentrantLock(/* fair= */ true);
 
+  private final SmallTableCache cache;
   private final WriteBuffer buffer;
   private final List<Evaluation> evaluations = new ArrayList<>();
   private long byteCount;
 
   PendingWrite(KeyValueReader store) {
-    buffer = new WriteBuffer(new CountingReader(store));
+    cache = new SmallTableCache(store);
+    buffer = new WriteBuffer(new CountingReader(cache));
   }
 
   WriteBuffer getBuffer() {
@@ -56,6 +58,7 @@ final class PendingWrite implements AutoCloseable {
   }
 
   void clear() {
+    cache.clear();
     buffer.clear();
     evaluations.clear();
     byteCount = 0;

@@ -21,6 +21,7 @@ import java.util.Set;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.BiConsumer;
+import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -59,7 +60,9 @@ public final class PlacementReconciler {
   public void advance() {
     if (context.consensus().health().getOwnHealth().getWithdrawn()) {
       scheduledTransfers.clear();
-      forEachGroupInParallel(this::handOverGroup);
+      // Leadership would circle among three withdrawn members of a larger site.
+      forEachGroupInParallel((shardId, group) ->
+          handOverGroup(shardId, group, node -> !context.consensus().health().isWithdrawn(node)));
     }
     for (Shard shard : shards.list()) {
       Optional<ConsensusGroup> group = shard.findCopy().flatMap(ShardCopy::findGroup);
@@ -89,7 +92,7 @@ public final class PlacementReconciler {
   public void drain() {
     forEachGroupInParallel((shardId, group) -> {
       group.startDraining();
-      handOverGroup(shardId, group);
+      handOverGroup(shardId, group, _ -> true);
     });
   }
 
@@ -104,11 +107,12 @@ public final class PlacementReconciler {
     }
   }
 
-  private void handOverGroup(int shardId, ConsensusGroup group) {
+  private void handOverGroup(int shardId, ConsensusGroup group, Predicate<String> isCandidate) {
     try {
       MemberStatus status = group.getStatus();
       if (status.getLeading()) {
-        transferToAny(shardId, group, status, status.getMembersList());
+        transferToAny(
+            shardId, group, status, status.getMembersList().stream().filter(isCandidate).toList());
       }
     } catch (IOException e) {
       logger.warn("Shard {}: cannot hand over leadership: {}", shardId, e.toString());

@@ -119,7 +119,7 @@ public final class PurgedObjectEraser {
             .filter(shard -> shard.id() != SiteCluster.METADATA_SHARD_ID)
             .toList();
     // A copy that lags may have yet to receive the object.
-    dataShards.stream().filter(shard -> shard.findCopy().isPresent()).forEach(Shard::sync);
+    dataShards.stream().filter(shard -> shard.findLocalCopy().isPresent()).forEach(Shard::sync);
     if (!eraser.eraseCopies(request.getProjectId(), RawIds.decode(request.getObjectId()))) {
       return false;
     }

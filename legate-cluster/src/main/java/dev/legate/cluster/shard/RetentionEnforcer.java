@@ -7,7 +7,7 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.collect.Comparators;
 import com.google.common.collect.Lists;
 import dev.legate.cluster.ClusterConfig;
-import dev.legate.cluster.ProjectHandle;
+import dev.legate.cluster.Prunes;
 import dev.legate.cluster.ShardHandle;
 import dev.legate.cluster.ShardLocation;
 import dev.legate.cluster.SiteCluster;
@@ -16,18 +16,17 @@ import dev.legate.core.RefusedException;
 import dev.legate.core.proto.Command;
 import dev.legate.core.proto.CommandResult;
 import dev.legate.core.proto.LogState;
-import dev.legate.core.proto.PruneObjects;
 import dev.legate.core.proto.RequestExpiry;
 import dev.legate.core.proto.TrimLog;
+import dev.legate.core.proto.VersionVector;
 import dev.legate.core.request.PushCopies;
-import dev.legate.storage.ProjectObjects;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Optional;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 
@@ -125,16 +124,12 @@ public final class RetentionEnforcer {
   }
 
   private void pruneProject(long projectId) throws IOException {
-    ProjectObjects objects;
-    try (ProjectHandle project = cluster.read(projectId)) {
-      objects = project.objects();
-    }
-    Optional<PruneObjects> plan = objects.planPrune();
-    if (plan.isPresent()) {
-      // The plan may be partial, or lose the race with a push.
+    Prunes.Outcome outcome = Prunes.pruneObjects(cluster, projectId, Set.of());
+    if (outcome != Prunes.Outcome.NOTHING_FOUND) {
       pruneCandidates.add(projectId);
-      cluster.submit(
-          Command.newBuilder().setProjectId(projectId).setPruneObjects(plan.get()).build());
+    }
+    if (outcome == Prunes.Outcome.UNFINISHED) {
+      recentlyPruned.invalidate(projectId);
     }
   }
 
@@ -143,12 +138,21 @@ public final class RetentionEnforcer {
     for (List<Long> due = listDue(shardId, trim, stuck);
         !due.isEmpty();
         due = listDue(shardId, trim, stuck)) {
+      Map<Long, VersionVector> delivered = cluster.fetchDeliveredVectors(due);
       for (List<Long> projectIds : Lists.partition(due, TRIMS_PER_ENTRY)) {
         List<LogState> before = readLogStates(shardId, projectIds);
         List<CommandResult> results =
             cluster.submitAll(
                 projectIds.stream()
-                    .map(id -> Command.newBuilder().setProjectId(id).setTrimLog(trim).build())
+                    .map(id ->
+                        Command.newBuilder()
+                            .setProjectId(id)
+                            .setTrimLog(
+                                trim.toBuilder()
+                                    .setDelivered(
+                                        delivered.getOrDefault(
+                                            id, VersionVector.getDefaultInstance())))
+                            .build())
                     .toList());
         List<LogState> after = readLogStates(shardId, projectIds);
         for (int i = 0; i < projectIds.size(); i++) {

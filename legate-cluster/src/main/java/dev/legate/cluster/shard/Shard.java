@@ -11,11 +11,12 @@ import dev.legate.cluster.proto.ShardPlacement;
 import dev.legate.cluster.raft.ConsensusGroup;
 import dev.legate.cluster.raft.GroupClient;
 import dev.legate.cluster.topology.Placements;
-import dev.legate.core.FormatVersion;
+import dev.legate.core.Formats;
 import dev.legate.core.RefusedException;
 import dev.legate.core.placement.ProjectPlacements;
 import dev.legate.core.proto.Command;
 import dev.legate.core.proto.CommandResult;
+import dev.legate.core.proto.FormatLevels;
 import dev.legate.core.proto.ObjectPayload;
 import dev.legate.core.proto.Refusal;
 import dev.legate.core.proto.StoredFile;
@@ -25,8 +26,11 @@ import java.io.InputStream;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
 
 /** One shard as seen from this node, which may or may not hold a copy of it. */
@@ -34,13 +38,19 @@ public final class Shard {
   private static final String BACKUP_CHANNEL = "backups";
   private static final int ROUNDS_PER_EXPECTED_REFRESH = 10;
 
+  /** {@code leader} had committed every write that was acknowledged before {@code startNanos}. */
+  private record Barrier(long startNanos, MemberStatus leader) {}
+
   private final int id;
   private final NodeContext context;
   private final GroupClient client;
   private final CommandBatcher batcher;
   private final FileReplicator fileReplicator;
   private final Timer readTimer;
+  private final LongAdder fetchCount = new LongAdder();
+  private final AtomicReference<@Nullable Barrier> lastBarrier = new AtomicReference<>();
   private volatile @Nullable ShardCopy copy;
+  private volatile @Nullable ReadCopy readCopy;
   private int refreshCount;
 
   Shard(int id, NodeContext context) {
@@ -71,10 +81,9 @@ public final class Shard {
 
   /** Commits {@code commands} in order. */
   public List<CommandResult> submit(List<Command> commands) {
+    FormatLevels levels = context.topology().getFormatLevels();
     return batcher.submit(
-        commands.stream()
-            .map(command -> command.toBuilder().setFormatVersion(FormatVersion.CURRENT).build())
-            .toList());
+        commands.stream().map(command -> Formats.stampCommand(command, levels)).toList());
   }
 
   public void replicateFiles(long projectId, ObjectPayload payload) {
@@ -99,6 +108,10 @@ public final class Shard {
     return fileReplicator.listMembers();
   }
 
+  FileReplicator getFileReplicator() {
+    return fileReplicator;
+  }
+
   void replicateFile(long projectId, StoredFile file) {
     ShardCopy local = copy;
     if (local != null) {
@@ -108,12 +121,12 @@ public final class Shard {
         throw new RefusedException(Refusal.Code.UNAVAILABLE, "cannot store the upload: " + e);
       }
     }
-    fileReplicator.replicate(projectId, file);
+    fileReplicator.replicate(projectId, file, /* copiesByNode= */ Map.of());
   }
 
   /** Returns a snapshot with every write that was acknowledged before the call. */
   public ShardHandle read() {
-    ShardCopy local = getCopy();
+    LocalCopy local = getLocalCopy();
     MemberStatus leader = sync();
     ShardHandle handle = new ShardHandle(context.settings().site(), local.store());
     if (!local.applier().covers(handle.position(), leader)) {
@@ -123,16 +136,36 @@ public final class Shard {
     return handle;
   }
 
+  /**
+   * Like {@link #read}, for the writes before {@code sinceNanos}, which the last lag check may
+   * cover.
+   */
+  public ShardHandle readSince(long sinceNanos) {
+    Barrier barrier = lastBarrier.get();
+    ShardCopy local = copy;
+    if (barrier != null && local != null && barrier.startNanos() - sinceNanos > 0) {
+      ShardHandle handle = new ShardHandle(context.settings().site(), local.store());
+      if (local.applier().covers(handle.position(), barrier.leader())) {
+        return handle;
+      }
+      handle.close();
+    }
+    return read();
+  }
+
   /** Returns whatever this node has applied, once it has caught up after its start. */
   public ShardHandle readStale() {
-    ShardCopy local = getCopy();
-    return local.hasCaughtUp() ? new ShardHandle(context.settings().site(), local.store()) : read();
+    LocalCopy local = getLocalCopy();
+    // A leader's record listeners call this, and a linearizable read would wait for their thread.
+    return local.hasCaughtUp() || isLeader()
+        ? new ShardHandle(context.settings().site(), local.store())
+        : read();
   }
 
   /** Waits until the local copy has every acknowledged write, and returns the leader's status. */
   @CanIgnoreReturnValue
   public MemberStatus sync() {
-    ShardCopy local = getCopy();
+    LocalCopy local = getLocalCopy();
     Timer.Sample sample = Timer.start();
     Deadline deadline = Deadline.after(context.config().requestTimeout());
     MemberStatus leader = confirmLeader(deadline);
@@ -156,9 +189,36 @@ public final class Shard {
   /** Like {@link #isServing}, after measuring the lag of the local copy. */
   public boolean confirmServing() {
     if (isServing()) {
-      findCopy().ifPresent(ShardCopy::measureLag);
+      long startNanos = System.nanoTime();
+      findCopy()
+          .flatMap(ShardCopy::measureLag)
+          .ifPresent(leader -> recordBarrier(new Barrier(startNanos, leader)));
     }
     return isServing();
+  }
+
+  /** Concurrent requests finish in any order, and the barrier that started last covers them all. */
+  private void recordBarrier(Barrier barrier) {
+    lastBarrier.updateAndGet(
+        last -> last == null || barrier.startNanos() - last.startNanos() > 0 ? barrier : last);
+  }
+
+  public boolean hasServingReadCopy() {
+    ReadCopy local = readCopy;
+    return local != null
+        && local.isServing()
+        && Placements.listReaders(context.topology().getPlacement(id)).contains(context.nodeName());
+  }
+
+  /** Returns the nodes whose read copies serve fetches, as far as this node knows. */
+  public List<String> listServingReaders() {
+    return Placements.listReaders(context.topology().getPlacement(id)).stream()
+        .filter(node -> context.consensus().health().canServeShard(node, id))
+        .toList();
+  }
+
+  public void countFetch() {
+    fetchCount.increment();
   }
 
   public boolean isLeader() {
@@ -227,6 +287,27 @@ public final class Shard {
 
   ShardCopy getCopy() {
     return findCopy().orElseThrow(this::createNotHeldRefusal);
+  }
+
+  long getFetchCount() {
+    return fetchCount.sum();
+  }
+
+  Optional<ReadCopy> findReadCopy() {
+    return Optional.ofNullable(readCopy);
+  }
+
+  void setReadCopy(@Nullable ReadCopy readCopy) {
+    this.readCopy = readCopy;
+  }
+
+  Optional<LocalCopy> findLocalCopy() {
+    ShardCopy member = copy;
+    return Optional.ofNullable(member != null ? member : readCopy);
+  }
+
+  LocalCopy getLocalCopy() {
+    return findLocalCopy().orElseThrow(this::createNotHeldRefusal);
   }
 
   void setCopy(@Nullable ShardCopy copy) {

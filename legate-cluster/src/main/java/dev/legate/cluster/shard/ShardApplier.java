@@ -16,6 +16,7 @@ import dev.legate.cluster.proto.MemberStatus;
 import dev.legate.cluster.proto.PartialEntry;
 import dev.legate.cluster.raft.LogApplier;
 import dev.legate.core.FormatVersion;
+import dev.legate.core.Formats;
 import dev.legate.core.Messages;
 import dev.legate.core.Outcome;
 import dev.legate.core.ShardStateMachine;
@@ -141,7 +142,7 @@ public final class ShardApplier implements LogApplier {
   @Override
   public boolean hasEarlierFormat(ByteString content) {
     return Messages.parse(CommandBatch.parser(), content).getCommandsList().stream()
-        .anyMatch(command -> command.getFormatVersion() < FormatVersion.CURRENT);
+        .anyMatch(command -> command.getFormatVersion() < FormatVersion.OLDEST_ACTIVE);
   }
 
   @Override
@@ -273,10 +274,14 @@ public final class ShardApplier implements LogApplier {
     return result.build();
   }
 
-  private CommandResult evaluateCommand(Command command, PendingWrite write) {
+  private CommandResult evaluateCommand(Command command, PendingWrite write) throws IOException {
+    store.raiseFormatVersion("A command of the site", Formats.getAcceptedVersion(command));
     Outcome outcome = stateMachine.apply(write.getBuffer(), command);
     outcome.defect().ifPresent(defect -> reportDefect(command, defect));
     write.addEvaluation(command, outcome);
+    if (command.hasActor()) {
+      store.getBackgroundWork().recordUserWrite();
+    }
     return outcome.result();
   }
 

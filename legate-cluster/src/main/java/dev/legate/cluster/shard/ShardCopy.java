@@ -30,12 +30,12 @@ import org.slf4j.LoggerFactory;
  * <p>Every node has a copy of the metadata shard. One that is not a voter follows the leader's
  * committed entries instead.
  */
-final class ShardCopy implements AutoCloseable {
+final class ShardCopy implements LocalCopy, AutoCloseable {
   private static final Logger logger = LoggerFactory.getLogger(ShardCopy.class);
   private static final Duration SUPERVISION_INTERVAL = Duration.ofMillis(50);
   private static final Duration IDLE_SUPERVISION_INTERVAL = Duration.ofSeconds(1);
   private static final Duration LEADER_TIMEOUT = Duration.ofSeconds(1);
-  private static final Duration MAX_SERVING_LAG = Duration.ofSeconds(1);
+  static final Duration MAX_SERVING_LAG = Duration.ofSeconds(1);
   private static final Duration MAX_REOPEN_DELAY = Duration.ofSeconds(5);
   private static final Duration ADMISSION_TIMEOUT = Duration.ofSeconds(3);
 
@@ -85,11 +85,13 @@ final class ShardCopy implements AutoCloseable {
     supervisor.start();
   }
 
-  ShardStore store() {
+  @Override
+  public ShardStore store() {
     return store;
   }
 
-  ShardApplier applier() {
+  @Override
+  public ShardApplier applier() {
     return applier;
   }
 
@@ -109,7 +111,8 @@ final class ShardCopy implements AutoCloseable {
     return Optional.ofNullable(group);
   }
 
-  boolean hasCaughtUp() {
+  @Override
+  public boolean hasCaughtUp() {
     return caughtUp;
   }
 
@@ -136,17 +139,21 @@ final class ShardCopy implements AutoCloseable {
         .or(() -> caughtUp ? Optional.empty() : Optional.of(lastFailure.orElse("catching up")));
   }
 
-  /** Does nothing on the leader, or without one, when no other copy would serve sooner. */
-  void measureLag() {
-    if (!leading && !client.isInOutage()) {
-      client
-          .confirmLeader(Deadline.after(LEADER_TIMEOUT))
-          .ifPresent(leader -> waitUntilCaughtUp(leader, Deadline.after(MAX_SERVING_LAG)));
-    }
+  /**
+   * Returns the leader that this copy has caught up with. Does nothing on the leader, or without
+   * one, when no other copy would serve sooner.
+   */
+  Optional<MemberStatus> measureLag() {
+    return leading || client.isInOutage()
+        ? Optional.empty()
+        : client
+            .confirmLeader(Deadline.after(LEADER_TIMEOUT))
+            .filter(leader -> waitUntilCaughtUp(leader, Deadline.after(MAX_SERVING_LAG)));
   }
 
   @CanIgnoreReturnValue
-  boolean waitUntilCaughtUp(MemberStatus leader, Deadline deadline) {
+  @Override
+  public boolean waitUntilCaughtUp(MemberStatus leader, Deadline deadline) {
     Predicate<LogPosition> isCovered = position -> applier.covers(position, leader);
     // Later requests go to other copies until a read, such as the supervisor's, is fast again.
     lagging =

@@ -15,6 +15,7 @@ import dev.legate.core.proto.StoredFile;
 import dev.legate.storage.FileStore;
 import dev.legate.storage.LogPosition;
 import dev.legate.storage.ShardStore;
+import dev.legate.storage.scheduler.BackgroundWork;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.NoSuchFileException;
@@ -138,15 +139,16 @@ final class ShardDownloads implements AutoCloseable {
 
   /** Starts the download, or joins the one in progress. It outlives the request that began it. */
   Future<?> startFileDownload(DownloadRequest request, Optional<String> preferredSource) {
+    DownloadRequest key = request.toBuilder().clearBackground().build();
     return fileDownloads.computeIfAbsent(
-        request,
+        key,
         _ ->
             executor.submit(() -> {
-              try {
-                downloadFile(request, listSources(preferredSource));
+              try (var _ = request.getBackground() ? BackgroundWork.markThread() : null) {
+                downloadFile(key, listSources(preferredSource));
                 return null;
               } finally {
-                fileDownloads.remove(request);
+                fileDownloads.remove(key);
               }
             }));
   }

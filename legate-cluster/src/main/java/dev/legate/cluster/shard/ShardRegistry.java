@@ -28,6 +28,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -42,10 +43,12 @@ public final class ShardRegistry implements AutoCloseable {
 
   private final NodeContext context;
   private final Map<Integer, Shard> shards = new ConcurrentHashMap<>();
+  private final ReadCopies readCopies;
   private final Map<Integer, Deadline> scheduledDeletions = new HashMap<>();
 
   public ShardRegistry(NodeContext context) throws IOException {
     this.context = context;
+    readCopies = new ReadCopies(context);
     Set<Integer> storedIds =
         new TreeSet<>(GroupDirectory.listGroupIds(context.settings().dataDirectory()));
     storedIds.add(SiteCluster.METADATA_SHARD_ID);
@@ -64,6 +67,7 @@ public final class ShardRegistry implements AutoCloseable {
                     .isPresent()
                 ? 1
                 : 0);
+    registerGauge("legate.cluster.read.copies", shard -> shard.hasServingReadCopy() ? 1 : 0);
     registerGauge("legate.cluster.shards.led", shard -> shard.isLeader() ? 1 : 0);
     registerGauge("legate.cluster.queued.bytes", Shard::getQueuedBytes);
     Gauge.builder(
@@ -100,7 +104,7 @@ public final class ShardRegistry implements AutoCloseable {
    */
   public boolean reconcile(RunningRequests requests) throws IOException {
     context.topology().reload();
-    boolean hasUnconfirmedRemoval = false;
+    boolean hasPendingRemoval = false;
     for (Shard shard : Iterables.skip(list(), 1)) {
       // An unused copy is deleted at once, because its node may be short of space.
       scheduledDeletions.computeIfPresent(
@@ -112,18 +116,22 @@ public final class ShardRegistry implements AutoCloseable {
         context.topology().reload();
         ShardPlacement placement = context.topology().getPlacement(shard.id());
         if (!isHolder(placement) && shard.findCopy().isPresent() && !confirmRemoval(shard)) {
-          hasUnconfirmedRemoval = true;
+          hasPendingRemoval = true;
         } else if (needsChange(shard, placement)) {
           applyPlacement(shard, placement);
         }
       }
+      if (shard.findCopy().isEmpty() && !scheduledDeletions.containsKey(shard.id())) {
+        hasPendingRemoval |= readCopies.reconcile(shard, requests);
+      }
     }
-    return hasUnconfirmedRemoval || !scheduledDeletions.isEmpty();
+    return hasPendingRemoval || !scheduledDeletions.isEmpty();
   }
 
   /** Tells the other nodes what the local copies need, and purges what no node needs here. */
   public void compactLogs() throws IOException {
     listCopies().forEach(copy -> copy.downloads().updateHold(!copy.isServing(), copy.applier()));
+    listReadCopies().forEach(ReadCopy::updateHold);
     for (ShardCopy copy : listCopies()) {
       Optional<ConsensusGroup> group = copy.findGroup();
       if (group.isPresent()) {
@@ -140,6 +148,14 @@ public final class ShardRegistry implements AutoCloseable {
         .toList();
   }
 
+  /** Like {@link #listServingIds}, with the shards whose read copy could serve fetches. */
+  public List<Integer> listReadableIds() {
+    return Stream.concat(
+            listServingIds().stream(),
+            shards.values().stream().filter(Shard::hasServingReadCopy).map(Shard::id))
+        .toList();
+  }
+
   /** Returns why each local copy that does not serve requests is waiting, by shard ID. */
   public Map<Integer, String> describeProblems() {
     Map<Integer, String> problems = new TreeMap<>();
@@ -153,6 +169,7 @@ public final class ShardRegistry implements AutoCloseable {
 
   @Override
   public void close() {
+    Parallel.runAll(listReadCopies(), ReadCopy::close);
     Parallel.runAll(listCopies(), ShardCopy::close);
   }
 
@@ -192,6 +209,7 @@ public final class ShardRegistry implements AutoCloseable {
     stopped.ifPresent(ShardCopy::close);
     GroupDirectory directory = context.consensus().getDirectory(shard.id());
     if (isHolder(placement)) {
+      readCopies.releaseStore(shard);
       if (needsFounding(placement)) {
         context.store().openShard(shard.id()).destroy();
         directory.createFounder(placement.getFoundingLineage(), placement.getMembersList());
@@ -236,6 +254,10 @@ public final class ShardRegistry implements AutoCloseable {
 
   private List<ShardCopy> listCopies() {
     return shards.values().stream().flatMap(shard -> shard.findCopy().stream()).toList();
+  }
+
+  private List<ReadCopy> listReadCopies() {
+    return shards.values().stream().flatMap(shard -> shard.findReadCopy().stream()).toList();
   }
 
   private void registerGauge(String name, ToLongFunction<Shard> value) {

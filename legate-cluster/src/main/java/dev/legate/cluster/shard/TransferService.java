@@ -16,8 +16,11 @@ import dev.legate.cluster.proto.CommittedEntry;
 import dev.legate.cluster.proto.DownloadRequest;
 import dev.legate.cluster.proto.HoldRequest;
 import dev.legate.cluster.proto.ObjectLookup;
+import dev.legate.cluster.proto.PackOfferRequest;
+import dev.legate.cluster.proto.PackOfferResponse;
 import dev.legate.cluster.proto.ReadLogRequest;
 import dev.legate.cluster.proto.ReadLogResponse;
+import dev.legate.cluster.proto.UploadPart;
 import dev.legate.cluster.rpc.RpcMethod;
 import dev.legate.cluster.rpc.RpcServer;
 import dev.legate.cluster.rpc.RpcStream;
@@ -25,9 +28,11 @@ import dev.legate.cluster.tls.NodeIdentity;
 import dev.legate.core.RefusedException;
 import dev.legate.core.proto.Refusal;
 import dev.legate.core.proto.StoredFile;
+import dev.legate.storage.FileStore;
 import dev.legate.storage.LogPosition;
 import dev.legate.storage.ProjectObjects;
 import dev.legate.storage.ShardSnapshot;
+import dev.legate.storage.io.Spool;
 import dev.legate.storage.pack.RawIds;
 import dev.legate.storage.proto.SnapshotFrame;
 import java.io.BufferedOutputStream;
@@ -60,6 +65,11 @@ public final class TransferService {
           DownloadRequest.getDefaultInstance(),
           Empty.getDefaultInstance());
 
+  /** Takes the parts of one file from an {@link UploadCopier}, and completes once it is durable. */
+  static final RpcMethod<UploadPart, Empty> COPY_UPLOAD =
+      RpcMethod.streaming(
+          "legate.Cluster/CopyUpload", UploadPart.getDefaultInstance(), Empty.getDefaultInstance());
+
   static final RpcMethod<ReadLogRequest, ReadLogResponse> READ_LOG =
       RpcMethod.unary(
           "legate.Cluster/ReadLog",
@@ -76,6 +86,12 @@ public final class TransferService {
           ObjectLookup.getDefaultInstance(),
           BoolValue.getDefaultInstance());
 
+  static final RpcMethod<PackOfferRequest, PackOfferResponse> OFFER_PACKS =
+      RpcMethod.unary(
+          "legate.Cluster/OfferPacks",
+          PackOfferRequest.getDefaultInstance(),
+          PackOfferResponse.getDefaultInstance());
+
   /** A peer that sends nothing for this long is paused or cut off. */
   static final Duration SILENCE_TIMEOUT = Duration.ofSeconds(5);
 
@@ -84,7 +100,10 @@ public final class TransferService {
 
   static final Duration LONG_POLL_TIME = Duration.ofMillis(250);
 
-  private static final int CHUNK_BYTES = 256 << 10;
+  /** A push waits for its file, so files do not share a connection with snapshots. */
+  static final String FILE_CHANNEL = "files";
+
+  static final int CHUNK_BYTES = 256 << 10;
 
   private final ShardRegistry shards;
 
@@ -95,9 +114,22 @@ public final class TransferService {
   public void register(RpcServer server) {
     server.registerStream(DOWNLOAD, (_, stream) -> serveDownload(stream));
     server.registerStream(PULL_FILE, this::pullFile);
+    server.registerStream(COPY_UPLOAD, (_, stream) -> receiveUpload(stream));
     server.register(READ_LOG, (_, request) -> readLog(request));
     server.register(HOLD, this::putHold);
     server.register(LOOK_UP_OBJECTS, (_, request) -> lookUpObjects(request));
+    server.register(OFFER_PACKS, (_, request) -> offerPacks(request));
+  }
+
+  private PackOfferResponse offerPacks(PackOfferRequest request) {
+    ShardCopy copy = shards.get(request.getShardId()).getCopy();
+    requireLineage(copy, request.getLineage());
+    awaitApplied(copy, request.getMinimumIndex());
+    ProjectObjects objects = copy.store().objects(request.getProjectId());
+    return PackOfferResponse.newBuilder()
+        .setOffer(objects.offerPacks(request.getMinimumObjectCount()))
+        .setAppliedIndex(copy.store().getAppliedPosition().index())
+        .build();
   }
 
   private BoolValue lookUpObjects(ObjectLookup request) throws IOException {
@@ -117,16 +149,20 @@ public final class TransferService {
 
   private void serveDownload(RpcStream<BytesValue, DownloadRequest> stream) throws IOException {
     DownloadRequest request = requireNonNull(stream.receive(SILENCE_TIMEOUT), "request");
-    ShardCopy copy = shards.get(request.getShardId()).getCopy();
-    // A copy that has applied nothing can still tell that it lacks a file.
-    if (!request.hasFile()) {
-      requireLineage(copy, request.getLineage());
-      awaitApplied(copy, request.getMinimumIndex());
-    }
+    Shard shard = shards.get(request.getShardId());
     OutputStream output = new BufferedOutputStream(new ChunkOutputStream(stream), CHUNK_BYTES);
+    // A copy that has applied nothing can still tell that it lacks a file, and a read copy has the
+    // pack of a merge that it has computed.
+    if (request.hasFile()) {
+      writeFile(
+          shard.getLocalCopy().store().objects(request.getProjectId()), request.getFile(), output);
+      output.flush();
+      return;
+    }
+    ShardCopy copy = shard.getCopy();
+    requireLineage(copy, request.getLineage());
+    awaitApplied(copy, request.getMinimumIndex());
     switch (request.getContentCase()) {
-      case FILE ->
-          writeFile(copy.store().objects(request.getProjectId()), request.getFile(), output);
       case SNAPSHOT ->
           writeSnapshot(copy, receiveRemainder(request, stream).getReceivedFilesList(), output);
       case STATE -> {
@@ -136,7 +172,7 @@ public final class TransferService {
         }
       }
       case ALL_OBJECTS -> copy.store().objects(request.getProjectId()).writeAllObjects(output);
-      case CONTENT_NOT_SET ->
+      case FILE, CONTENT_NOT_SET ->
           throw new RefusedException(Refusal.Code.INVALID, "the request names no content");
     }
     output.flush();
@@ -214,6 +250,20 @@ public final class TransferService {
         throw new RefusedException(
             Refusal.Code.UNAVAILABLE, String.valueOf(Throwables.getRootCause(e).getMessage()));
       }
+    }
+  }
+
+  private void receiveUpload(RpcStream<Empty, UploadPart> stream) throws IOException {
+    UploadPart part = requireNonNull(stream.receive(SILENCE_TIMEOUT), "first part");
+    ShardCopy copy = shards.get(part.getShardId()).getCopy();
+    FileStore files = copy.store().objects(part.getProjectId()).files();
+    try (Spool content = files.newSpool()) {
+      while (!part.hasFile()) {
+        content.append(part.getData().newInput(), part.getData().size());
+        part = requireNonNull(stream.receive(DISK_WORK_TIMEOUT), "last part");
+      }
+      content.overwrite(0, part.getData().toByteArray());
+      files.publishSpool(part.getFile(), content);
     }
   }
 

@@ -27,6 +27,15 @@ public final class Placements {
     return holders;
   }
 
+  /** Returns the nodes that keep a read copy. */
+  public static List<String> listReaders(ShardPlacement shard) {
+    if (shard.getReadersCount() == 0) {
+      return List.of();
+    }
+    Set<String> holders = listHolders(shard);
+    return shard.getReadersList().stream().filter(node -> !holders.contains(node)).toList();
+  }
+
   public static List<String> listDesiredMembers(ShardPlacementOrBuilder shard) {
     return shard.getTargetMembersCount() > 0
         ? shard.getTargetMembersList()

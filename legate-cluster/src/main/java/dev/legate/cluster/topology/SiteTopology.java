@@ -9,11 +9,13 @@ import dev.legate.cluster.proto.ShardPlacement;
 import dev.legate.cluster.proto.Topology;
 import dev.legate.cluster.proto.TopologyNode;
 import dev.legate.cluster.raft.PeerDirectory;
+import dev.legate.core.Formats;
 import dev.legate.core.Messages;
 import dev.legate.core.ProjectView;
 import dev.legate.core.RefusedException;
 import dev.legate.core.proto.Command;
 import dev.legate.core.proto.CommandResult;
+import dev.legate.core.proto.FormatLevels;
 import dev.legate.core.proto.LocalMutation;
 import dev.legate.core.proto.LocalWrite;
 import dev.legate.core.proto.Refusal;
@@ -33,6 +35,7 @@ import java.util.function.UnaryOperator;
  */
 public final class SiteTopology implements PeerDirectory {
   private static final String KEY = "cluster/topology";
+  private static final String FORMAT_LEVELS_KEY = "cluster/format-levels";
   private static final int MAX_UPDATE_ATTEMPTS = 20;
 
   private final Map<String, NodeAddress> configuredNodes = new LinkedHashMap<>();
@@ -43,10 +46,12 @@ public final class SiteTopology implements PeerDirectory {
 
   private final Map<String, NodeAddress> reportedAddresses = new ConcurrentHashMap<>();
   private volatile Topology topology;
+  private volatile FormatLevels formatLevels;
 
   public SiteTopology(NodeSettings settings, ProjectView localCatalog) {
     this.localCatalog = localCatalog;
     topology = read(localCatalog);
+    formatLevels = Formats.applyMinimum(readFormatLevels(localCatalog));
     settings.seeds().forEach(seed -> configuredNodes.put(seed.name(), seed));
     configuredNodes.put(settings.self().name(), settings.self());
   }
@@ -59,6 +64,16 @@ public final class SiteTopology implements PeerDirectory {
   /** Returns a command that is refused with {@code CONFLICT} unless {@code expected} is current. */
   public static Command createUpdate(Topology expected, Topology updated) {
     return createCompareAndSet(KEY, expected.toByteString(), updated.toByteString());
+  }
+
+  /** Returns the stored levels, which are 0 until the first upgrade without a stop. */
+  public static FormatLevels readFormatLevels(ProjectView catalog) {
+    return Messages.readLocal(catalog, FORMAT_LEVELS_KEY, FormatLevels.parser());
+  }
+
+  /** Like {@link #createUpdate(Topology, Topology)}. */
+  public static Command createUpdate(FormatLevels expected, FormatLevels updated) {
+    return createCompareAndSet(FORMAT_LEVELS_KEY, expected.toByteString(), updated.toByteString());
   }
 
   /** Applies {@code change} to the current topology, atomically with {@code otherWrites}. */
@@ -111,8 +126,13 @@ public final class SiteTopology implements PeerDirectory {
     return topology;
   }
 
+  public FormatLevels getFormatLevels() {
+    return formatLevels;
+  }
+
   public synchronized void reload() {
     topology = read(localCatalog);
+    formatLevels = Formats.applyMinimum(readFormatLevels(localCatalog));
   }
 
   /** Like {@link #reload}, for a copy that is known to be current and so lists every member. */

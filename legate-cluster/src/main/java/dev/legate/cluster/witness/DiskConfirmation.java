@@ -44,6 +44,12 @@ final class DiskConfirmation {
   private volatile DiskStatus status = DiskStatus.CHECKING;
   private volatile boolean confirmedByOperator;
 
+  /**
+   * Set before this node first writes the witness. That write is ahead of every node's start
+   * positions, so a peer that reads it and finds no confirmed holder would conclude a rollback.
+   */
+  private volatile boolean confirmed;
+
   DiskConfirmation(
       SiteCluster cluster, NodeContext context, WitnessClient client, PositionRecorder recorder)
       throws IOException {
@@ -75,6 +81,9 @@ final class DiskConfirmation {
     if (result.state() == State.UNCONFIRMED && confirmedByOperator) {
       logger.warn("An operator has confirmed the disks, although {}", result.reason());
       result = DiskStatus.CURRENT;
+    }
+    if (result.isCurrent()) {
+      confirmed = true;
     }
     if (result.isCurrent() && startPositions != null) {
       startPositions.deleteFile();
@@ -154,7 +163,7 @@ final class DiskConfirmation {
     if (isConfirmation) {
       confirmedByOperator = true;
     }
-    DiskReport.Builder report = DiskReport.newBuilder().setConfirmed(status.isCurrent());
+    DiskReport.Builder report = DiskReport.newBuilder().setConfirmed(confirmed);
     if (startPositions != null) {
       report.setStartPositions(startPositions.get());
     }

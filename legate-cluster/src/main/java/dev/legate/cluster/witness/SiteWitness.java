@@ -10,6 +10,7 @@ import dev.legate.cluster.shard.NodeContext;
 import dev.legate.cluster.shard.ShardRegistry;
 import dev.legate.cluster.topology.SiteTopology;
 import dev.legate.cluster.witness.DiskStatus.State;
+import dev.legate.core.ProjectView;
 import dev.legate.core.RefusedException;
 import dev.legate.core.proto.Command;
 import dev.legate.core.proto.LocalMutation;
@@ -18,12 +19,14 @@ import dev.legate.storage.scheduler.PeriodicTask;
 import io.micrometer.core.instrument.Gauge;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.concurrent.CountDownLatch;
 import java.util.function.IntFunction;
+import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -87,6 +90,16 @@ public final class SiteWitness implements AutoCloseable {
     return client.isConfigured();
   }
 
+  /** Keeps {@code key} for the day that the site has lost its disks, or refuses. Idempotent. */
+  public void storeKey(long keyId, byte[] key) {
+    client.update(witness -> witness.writeKey(HexFormat.of().toHexDigits(keyId), key));
+  }
+
+  /** Returns a key of {@link #storeKey}, or refuses. */
+  public byte[] loadKey(long keyId) {
+    return client.query(witness -> witness.readKey(HexFormat.of().toHexDigits(keyId)));
+  }
+
   /** Returns why this node's last access to the witness failed, if it did. */
   public Optional<String> findFailure() {
     return Optional.of(failure).filter(message -> !message.isEmpty());
@@ -121,7 +134,8 @@ public final class SiteWitness implements AutoCloseable {
    * Gives these disks an unused ordinal above {@code above}, which ends {@link State#OUTDATED}. The
    * earlier incarnation keeps running until {@link #sealEarlierIncarnations}.
    *
-   * @param otherMutations returns, for the ordinal, what the same commit writes to the catalog
+   * @param otherMutations returns, for the ordinal, what the same commit writes to the catalog. It
+   *     runs again if the disks are marked as outdated before the commit.
    */
   public int beginIncarnation(int above, IntFunction<List<LocalMutation>> otherMutations) {
     DiskIdentity identity = DiskIdentities.read(cluster.syncCatalog());
@@ -132,16 +146,33 @@ public final class SiteWitness implements AutoCloseable {
     }
     int ordinal =
         client.query(witness -> witness.allocateOrdinal(Math.max(above, identity.getOrdinal())));
-    Command.Builder update =
-        DiskIdentities.createUpdate(
-            identity, DiskIdentity.newBuilder().setOrdinal(ordinal).setWitnessed(true))
-            .toBuilder();
-    update.getLocalWriteBuilder().addAllMutations(otherMutations.apply(ordinal));
-    requireAccepted(cluster.submit(update.build()));
+    storeOrdinal(identity, ordinal, otherMutations);
     cluster.syncCatalog();
     logger.info("Site {} has taken the ordinal {}", cluster.site(), ordinal);
     worker.signal();
     return ordinal;
+  }
+
+  /**
+   * A sealed site detaches itself when its link returns, which is also when a waiting rejoin
+   * arrives. A second ordinal would leave a gap, which means that other disks may have rejoined.
+   */
+  private void storeOrdinal(
+      DiskIdentity expected, int ordinal, IntFunction<List<LocalMutation>> otherMutations) {
+    Command.Builder update =
+        DiskIdentities.createUpdate(
+            expected, DiskIdentity.newBuilder().setOrdinal(ordinal).setWitnessed(true))
+            .toBuilder();
+    update.getLocalWriteBuilder().addAllMutations(otherMutations.apply(ordinal));
+    var result = cluster.submit(update.build());
+    if (result.getRefusal().getCode() == Refusal.Code.CONFLICT) {
+      DiskIdentity current = DiskIdentities.read(cluster.syncCatalog());
+      if (!current.equals(expected) && current.getOrdinal() == expected.getOrdinal()) {
+        storeOrdinal(current, ordinal, otherMutations);
+        return;
+      }
+    }
+    requireAccepted(result);
   }
 
   /** Stops the nodes of all earlier incarnations that reach the witness, now or later. */
@@ -152,7 +183,18 @@ public final class SiteWitness implements AutoCloseable {
 
   /** Stores that these disks must not continue their streams. The first reason stays. */
   public void markOutdated(String reason) {
-    markOutdated(DiskIdentities.read(cluster.syncCatalog()), reason);
+    markOutdatedIf(_ -> true, reason);
+  }
+
+  /**
+   * Like {@link #markOutdated(String)}, if {@code condition} holds for the catalog. An incarnation
+   * that begins after that test causes a refusal, and is not marked.
+   */
+  public void markOutdatedIf(Predicate<ProjectView> condition, String reason) {
+    DiskIdentity identity = DiskIdentities.read(cluster.syncCatalog());
+    if (condition.test(cluster.staleCatalog())) {
+      markOutdated(identity, reason);
+    }
   }
 
   /**

@@ -20,6 +20,7 @@ import java.util.regex.Pattern;
  * SITE/incarnation-N/                 ordinal N is taken
  * SITE/incarnation-N/admitted         all lower ordinals are sealed
  * SITE/incarnation-N/NODE.positions   the entries that NODE has seen committed
+ * SITE/key-ID                         a key with which the site has encrypted secrets
  * </pre>
  *
  * <p>No method creates the witness itself, because a missing one may be an unmounted file system.
@@ -105,6 +106,16 @@ public final class WitnessDirectory {
     return highest;
   }
 
+  void writeKey(String keyId, byte[] key) throws IOException {
+    if (!Files.exists(resolveKey(keyId))) {
+      DurableFiles.write(resolveKey(keyId), key);
+    }
+  }
+
+  byte[] readKey(String keyId) throws IOException {
+    return Files.readAllBytes(resolveKey(keyId));
+  }
+
   /** Returns a message that names the witness and the cause of {@code failure}. */
   String describeFailure(Throwable failure) {
     return failure instanceof NoSuchFileException missing
@@ -122,5 +133,9 @@ public final class WitnessDirectory {
 
   private Path resolveIncarnation(int ordinal) {
     return root.resolve(INCARNATION_PREFIX + ordinal);
+  }
+
+  private Path resolveKey(String keyId) {
+    return root.resolve("key-" + keyId);
   }
 }

@@ -2,6 +2,7 @@ package dev.legate.cluster.rpc;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import com.google.protobuf.StringValue;
 import dev.legate.cluster.tls.CertificateAuthority;
@@ -16,6 +17,7 @@ import java.net.InetSocketAddress;
 import java.net.ProxySelector;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -166,6 +168,60 @@ class RpcTest {
       assertThat(sentBytes).succeedsWithin(TIMEOUT);
       assertThat(sentBytes.join()).isLessThan(1 << 20);
     }
+  }
+
+  @Test
+  void cancellationReachesTheSecondHopAndKeepsTheConnection() {
+    var secondHop = RpcMethod.unary("Test/SecondHop", EMPTY, EMPTY).allowOtherSites();
+    CompletableFuture<String> started = new CompletableFuture<>();
+    CompletableFuture<StringValue> ended = new CompletableFuture<>();
+    server.register(
+        secondHop,
+        (_, _) -> {
+          ServedCall.addEndListener(() -> ended.complete(EMPTY));
+          started.complete("started");
+          return ended.join();
+        });
+    server.register(
+        ANY_SITE,
+        (_, _) ->
+            ServedCall.relayCalls(
+                () -> getChannel(client, "a").call(secondHop, EMPTY, Duration.ofDays(1))));
+    CallGroup group = new CallGroup();
+    var call =
+        CompletableFuture.supplyAsync(
+            () -> group.runCalls(() -> callServer(client, "a", ANY_SITE)));
+    assertThat(started).succeedsWithin(TIMEOUT);
+
+    group.cancelCalls();
+
+    assertThat(call).failsWithin(TIMEOUT).withThrowableThat().withMessageContaining("CANCELLED");
+    assertThat(ended).succeedsWithin(TIMEOUT);
+    assertThat(getChannel(client, "a").isConnected()).isTrue();
+  }
+
+  @Test
+  void largeRequestFreesItsConnectionWhileItsHandlerRuns() {
+    CompletableFuture<String> started = new CompletableFuture<>();
+    CompletableFuture<StringValue> response = new CompletableFuture<>();
+    server.register(
+        ANY_SITE,
+        (_, _) -> {
+          started.complete("started");
+          return response.join();
+        });
+    RpcChannel channel = getChannel(client, "a");
+    StringValue request = StringValue.of("x".repeat(100_000));
+    var call =
+        CompletableFuture.supplyAsync(
+            () -> new ChannelPool(List.of(channel)).call(ANY_SITE, request, TIMEOUT));
+    assertThat(started).succeedsWithin(TIMEOUT);
+
+    await().atMost(TIMEOUT.dividedBy(2)).until(() -> channel.getBytesInTransit() == 0);
+
+    response.complete(request);
+    assertThat(call).succeedsWithin(TIMEOUT).isEqualTo(request);
+    assertThat(channel.getBytesInTransit()).isZero();
   }
 
   private RpcChannel getChannel(RpcClient caller, String expectedNode) {

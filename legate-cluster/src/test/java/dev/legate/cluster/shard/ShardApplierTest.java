@@ -113,6 +113,18 @@ class ShardApplierTest {
     assertEntryCompletes(initialPosition);
   }
 
+  @Test
+  void stopsAtACommandOfALaterFormat() {
+    long initialPosition = getLogPosition();
+    Command.Builder push =
+        createPush("topic", 1, 2).setAcceptedFormatVersion(FormatVersion.CURRENT + 1);
+
+    assertThatThrownBy(
+            () -> createApplier((_, _, _) -> {}).applyEntries(createEntries(1, Stream.of(push))))
+        .hasMessageContaining("has format version " + (FormatVersion.CURRENT + 1));
+    assertThat(getLogPosition()).isEqualTo(initialPosition);
+  }
+
   private void assertEntryCompletes(long initialPosition) throws IOException {
     List<ByteString> results = createApplier((_, _, _) -> {}).applyEntries(createPushes());
 

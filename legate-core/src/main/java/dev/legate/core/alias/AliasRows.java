@@ -63,7 +63,10 @@ public final class AliasRows {
 
   /** Removes the actor's alias {@code name}, if there is one. Its branch keeps the stored name. */
   public static void dismissAlias(CommandContext context, String name) {
-    Optional<BranchAlias> found = openActorView(context).findAlias(name);
+    Optional<BranchAlias> found =
+        openActorView(context)
+            .findAnyOverlappingAlias(name)
+            .filter(alias -> alias.getName().equals(name));
     if (found.isEmpty()) {
       return;
     }

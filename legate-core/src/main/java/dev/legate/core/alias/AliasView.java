@@ -2,6 +2,7 @@ package dev.legate.core.alias;
 
 import static java.util.Comparator.comparing;
 
+import com.google.common.collect.Maps;
 import dev.legate.core.ProjectView;
 import dev.legate.core.kv.Key;
 import dev.legate.core.kv.ScanOrder;
@@ -48,7 +49,20 @@ public record AliasView(ProjectView view, long userId, String site) {
 
   /** Returns the aliases by name. No two of them conflict. */
   public NavigableMap<String, BranchAlias> listAliases() {
+    return Maps.filterValues(listAllAliases(), alias -> !isOverridden(alias));
+  }
+
+  /** Like {@link #listAliases}, with those that {@link #isOverridden are overridden}. */
+  public NavigableMap<String, BranchAlias> listAllAliases() {
     return selectEffective(view.tables().list(BY_USER, Key.of(userId)));
+  }
+
+  /**
+   * Returns whether a protected branch has the alias's name. That name must show only what passed
+   * the branch's rules, so the alias cannot stand for the user's own branch.
+   */
+  public boolean isOverridden(BranchAlias alias) {
+    return view.isProtected(alias.getName()) && view.refs().find(alias.getName()).isPresent();
   }
 
   public Optional<BranchAlias> findAlias(String name) {
@@ -57,6 +71,11 @@ public record AliasView(ProjectView view, long userId, String site) {
 
   /** Returns an alias whose name is {@code name}, a directory of it, or in that directory. */
   public Optional<BranchAlias> findOverlappingAlias(String name) {
+    return findAnyOverlappingAlias(name).filter(alias -> !isOverridden(alias));
+  }
+
+  /** Like {@link #findOverlappingAlias}, with those that are overridden. */
+  Optional<BranchAlias> findAnyOverlappingAlias(String name) {
     if (!RefNames.isBranch(name)) {
       return Optional.empty();
     }
@@ -96,6 +115,12 @@ public record AliasView(ProjectView view, long userId, String site) {
     return new AliasedRefView(view.tables(), this::findOverlappingAlias, this::listAliases);
   }
 
+  /** Returns whether the user has an alias or a stored redirect, in effect or not. */
+  boolean hasAnyRow() {
+    return view.tables().findFirst(BY_USER, Key.of(userId), ScanOrder.ASCENDING).isPresent()
+        || !StoredRedirects.listAliases(view, userId).isEmpty();
+  }
+
   List<BranchAlias> listRows(String name) {
     return view.tables().list(BY_USER, Key.of(userId).add(name));
   }
@@ -123,10 +148,6 @@ public record AliasView(ProjectView view, long userId, String site) {
    * showing the branch that was pushed to it.
    */
   private boolean isEffective(BranchAlias alias) {
-    // A protected branch must show only what passed its rules, to every user.
-    if (view.isProtected(alias.getName()) && view.refs().find(alias.getName()).isPresent()) {
-      return false;
-    }
     boolean deleted = alias.getState() == State.DELETED;
     if (!deleted && alias.getSite().equals(site)) {
       return true;

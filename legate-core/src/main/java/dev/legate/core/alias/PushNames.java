@@ -29,10 +29,17 @@ import java.util.stream.Collectors;
  * branches that become provisional.
  */
 public final class PushNames {
+  /**
+   * From this size on, one read of all the actor's aliases can replace a read for each component of
+   * each name. The record then depends on all of them, which a small push avoids.
+   */
+  private static final int MIN_BULK_UPDATE_COUNT = 100;
+
   private final CommandContext context;
   private final ProjectView view;
   private final Push push;
   private final AliasView aliases;
+  private final boolean mayHaveAliases;
   private final Set<String> deletedNames;
   private final NavigableSet<String> usedNames = new TreeSet<>();
   private final BiMap<String, String> storedRefsByName = HashBiMap.create();
@@ -43,6 +50,7 @@ public final class PushNames {
     this.view = context.view();
     this.push = push;
     this.aliases = AliasRows.openActorView(context);
+    this.mayHaveAliases = push.getUpdatesCount() < MIN_BULK_UPDATE_COUNT || aliases.hasAnyRow();
     this.deletedNames =
         push.getUpdatesList().stream()
             .filter(update -> update.getNewId().isEmpty())
@@ -54,7 +62,8 @@ public final class PushNames {
   /** Selects the stored ref of {@code update}, or refuses it. */
   public void resolveUpdate(RefUpdate update) {
     String name = update.getName();
-    Optional<BranchAlias> alias = aliases.findOverlappingAlias(name);
+    Optional<BranchAlias> alias =
+        mayHaveAliases ? aliases.findOverlappingAlias(name) : Optional.empty();
     if (alias
         .filter(found -> isRenamedToOwnName(found) && found.getName().equals(name))
         .isPresent()) {
@@ -81,7 +90,9 @@ public final class PushNames {
   /** Emits the new aliases, and returns the push with stored names. */
   public Push emitAliases() {
     // A provisional branch stays at this site, so it cannot join an atomic push at another.
-    if (push.getAtomic() && !push.getUpdatesList().stream().allMatch(this::isLocal)) {
+    if (push.getAtomic()
+        && !newStoredRefsByName.isEmpty()
+        && !push.getUpdatesList().stream().allMatch(this::isLocal)) {
       newStoredRefsByName.clear();
     }
     if (!newStoredRefsByName.keySet().containsAll(push.getDelegatedNamesList())) {
@@ -90,7 +101,7 @@ public final class PushNames {
     newStoredRefsByName.forEach(this::emitAlias);
     Push.Builder resolved = push.toBuilder();
     for (RefUpdate.Builder update : resolved.getUpdatesBuilderList()) {
-      if (isCreation(update.build())) {
+      if (mayHaveAliases && isCreation(update.build())) {
         removeDeletedAliases(update.getName());
       }
       update
@@ -125,8 +136,12 @@ public final class PushNames {
     if (alias.getState() == State.DELETED) {
       throw new RefusedException(
           Code.CONFLICT,
-          "your branch %s no longer exists, and another user's branch has that name; push to another name, or dismiss your alias to change theirs"
-              .formatted(shortenBranch(alias.getName())));
+          "your branch %s %s, and another user's branch has that name; push to another name, or dismiss your alias to change theirs"
+              .formatted(
+                  shortenBranch(alias.getName()),
+                  alias.getRescueRef().isEmpty()
+                      ? "no longer exists"
+                      : "is saved as " + alias.getRescueRef()));
     }
     if (!usedNames.add(alias.getStoredRef())) {
       throw new RefusedException(
@@ -151,9 +166,9 @@ public final class PushNames {
   private boolean needsOtherSite(String name) {
     return push.getAllowsProvisional()
         && !context.command().hasForwarding()
+        && !SiteScopes.isUnderSiteName(view, name)
         && (push.getDelegatedNamesList().contains(name)
             || !NameAvailability.listMissingScopes(view, name, context.site()).isEmpty())
-        && !SiteScopes.isUnderSiteName(view, name)
         && NameAvailability.isAvailable(view, name, context.site());
   }
 

@@ -8,17 +8,25 @@ import dev.legate.core.proto.Account;
 import dev.legate.core.proto.CatalogChange;
 import dev.legate.core.proto.CreateFirstAdmin;
 import dev.legate.core.proto.CreateOrganization;
+import dev.legate.core.proto.DirectoryEntry;
 import dev.legate.core.proto.Membership;
+import dev.legate.core.proto.Project;
 import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.proto.RescueNotice;
 import dev.legate.core.proto.UpdateAccount;
 import dev.legate.core.rescue.RescueContext;
 import java.util.List;
+import java.util.Optional;
 
 /** Evaluates the commands for users and organizations. */
 final class AccountHandler {
   /** Bounds what each push of one user reads. */
   private static final int MAX_RESCUE_NOTICE_COUNT = 1000;
+
+  private static final int MAX_FORMER_LOGIN_COUNT = 100;
+
+  /** A rename rewrites all projects of the user in one record. */
+  private static final int MAX_RENAMED_PROJECT_COUNT = 2000;
 
   private final CatalogTransaction transaction;
   private final CatalogView catalog;
@@ -78,6 +86,18 @@ final class AccountHandler {
     if (update.hasEmailDisabled()) {
       account.setEmailDisabled(update.getEmailDisabled());
     }
+    if (update.hasDisconnectedMergesUntilMillis()) {
+      account.setDisconnectedMergesUntilMillis(update.getDisconnectedMergesUntilMillis());
+    }
+    if (update.hasLogin() && !update.getLogin().equals(previous.getLogin())) {
+      replaceLogin(account, update.getLogin());
+    }
+    if (update.hasDirectoryEntry()) {
+      account.setDirectoryEntry(update.getDirectoryEntry());
+    }
+    if (update.getEndsCredentials()) {
+      account.setSessionEpoch(previous.getSessionEpoch() + 1);
+    }
     if (update.hasMemberRole()) {
       account.setMemberRole(update.getMemberRole());
     }
@@ -90,6 +110,54 @@ final class AccountHandler {
       account.setUpdatedAtMillis(transaction.timeMillis());
       putAccount(account);
     }
+    if (update.getEndsCredentials()) {
+      new CredentialHandler(transaction).deleteAllCredentials(account.getId());
+    }
+    if (!account.getLogin().equals(previous.getLogin())) {
+      moveProjects(previous.getLogin());
+      SubscriptionRules.renameOwner(transaction.context(), previous.getLogin(), account.getLogin());
+    }
+  }
+
+  private void replaceLogin(Account.Builder user, String login) {
+    if (user.getType() != Account.Type.USER) {
+      throw new RefusedException(Code.INVALID, "an organization cannot be renamed");
+    }
+    CatalogNames.checkLogin(transaction.context().view(), login);
+    requireUnusedLogin(login, user.getId());
+    List<String> formerLogins =
+        CatalogNames.listLogins(user).stream().filter(former -> !former.equals(login)).toList();
+    if (formerLogins.size() > MAX_FORMER_LOGIN_COUNT) {
+      throw new RefusedException(
+          Code.INVALID, "a user has at most %d former logins".formatted(MAX_FORMER_LOGIN_COUNT));
+    }
+    user.setLogin(login).clearFormerLogins().addAllFormerLogins(formerLogins);
+  }
+
+  /** The former names of the projects keep their clones working. */
+  private void moveProjects(String formerLogin) {
+    List<Project> projects =
+        catalog.streamProjects(formerLogin).limit(MAX_RENAMED_PROJECT_COUNT + 1).toList();
+    if (projects.size() > MAX_RENAMED_PROJECT_COUNT) {
+      throw new RefusedException(
+          Code.INVALID,
+          "%s has over %d projects; transfer some to an organization before the rename"
+              .formatted(formerLogin, MAX_RENAMED_PROJECT_COUNT));
+    }
+    projects.forEach(project ->
+        new ProjectHandler(transaction)
+            .putProject(project.toBuilder().setSpecVersion(catalog.getVersion() + 1)));
+  }
+
+  private void requireUnusedLogin(String login, long userId) {
+    Optional<Account> holder = catalog.findAccount(login).filter(other -> other.getId() != userId);
+    if (holder.filter(other -> !other.getLogin().equalsIgnoreCase(login)).isPresent()) {
+      throw new RefusedException(
+          Code.ALREADY_EXISTS,
+          "%s is a former login of %s, whose projects and branches still use it"
+              .formatted(login, holder.get().getLogin()));
+    }
+    requireAbsent(holder, "account " + login);
   }
 
   void putRescueNotice(RescueNotice notice) {
@@ -110,7 +178,7 @@ final class AccountHandler {
 
   private long createAccount(Account.Builder account) {
     CatalogNames.checkLogin(transaction.context().view(), account.getLogin());
-    requireAbsent(catalog.findAccount(account.getLogin()), "account " + account.getLogin());
+    requireUnusedLogin(account.getLogin(), /* userId= */ 0);
     putAccount(
         account.setId(transaction.allocateId()).setCreatedAtMillis(transaction.timeMillis()));
     return account.getId();
@@ -125,6 +193,14 @@ final class AccountHandler {
             .findUserByExternalId(account.getExternalId())
             .filter(other -> other.getId() != account.getId()),
         "a user with this external identity");
+    DirectoryEntry entry = account.getDirectoryEntry();
+    CatalogNames.checkText("userName", entry.getName());
+    CatalogNames.checkText("externalId", entry.getExternalId());
+    requireAbsent(
+        catalog
+            .findUserByDirectoryName(entry.getName())
+            .filter(other -> other.getId() != account.getId()),
+        "a user with the userName " + entry.getName());
     transaction.put(CatalogChange.newBuilder().setAccount(account));
   }
 }

@@ -26,6 +26,13 @@ public record Authorizations(CatalogView catalog) {
             && new Authorizations(new CatalogView(view)).isRevoked(actor))) {
       throw createRefusal(actor);
     }
+    String ruleset = actor.getAuthorization().getUncheckedRuleset();
+    if (!ruleset.isEmpty()) {
+      throw new RefusedException(
+          Code.CONFLICT,
+          "the ruleset \"%s\" had not reached your site when it checked this request; try again"
+              .formatted(ruleset));
+    }
   }
 
   public static RefusedException createRefusal(Actor actor) {

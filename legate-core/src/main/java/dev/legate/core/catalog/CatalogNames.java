@@ -2,14 +2,18 @@ package dev.legate.core.catalog;
 
 import com.google.common.base.Ascii;
 import com.google.common.base.CharMatcher;
+import com.google.common.base.Splitter;
 import com.google.common.collect.ImmutableSet;
 import dev.legate.core.ProjectView;
 import dev.legate.core.RefusedException;
+import dev.legate.core.proto.AccountOrBuilder;
 import dev.legate.core.proto.Project;
 import dev.legate.core.proto.Refusal.Code;
 import java.util.Comparator;
+import java.util.List;
 import java.util.Locale;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /** The rules for names. Names keep their letter case for display, and compare without it. */
 public final class CatalogNames {
@@ -69,8 +73,23 @@ public final class CatalogNames {
     return RESERVED_LOGINS.contains(normalize(login));
   }
 
+  /** Returns the account's login and its former ones, any of which a project's records can have. */
+  public static List<String> listLogins(AccountOrBuilder account) {
+    return Stream.concat(Stream.of(account.getLogin()), account.getFormerLoginsList().stream())
+        .toList();
+  }
+
   public static String formatFullName(Project project) {
     return project.getOwnerLogin() + "/" + project.getName();
+  }
+
+  /**
+   * Returns the {@code OWNER/NAME} that another host's nested path means: {@code a/b/c} is {@code
+   * a/b-c}. A path with fewer segments is unchanged.
+   */
+  public static String flattenPath(String path) {
+    int nameIndex = path.indexOf('/') + 1;
+    return path.substring(0, nameIndex) + path.substring(nameIndex).replace('/', '-');
   }
 
   static void checkLogin(ProjectView catalog, String login) {
@@ -81,6 +100,20 @@ public final class CatalogNames {
         login);
     checkValid(!isReservedLogin(login), "login is reserved", login);
     checkValid(catalog.findSite(normalize(login)).isEmpty(), "login is the name of a site", login);
+  }
+
+  /** Returns the stored form of a subscription's pattern, or refuses an invalid one. */
+  static String normalizePattern(String pattern) {
+    List<String> parts = Splitter.on('/').limit(2).splitToList(pattern);
+    boolean wholeOwner = parts.size() == 1 || parts.getLast().equals("*");
+    checkValid(
+        pattern.equals("*")
+            || (pattern.length() <= MAX_TEXT_LENGTH
+                && LOGIN.matcher(parts.getFirst()).matches()
+                && (wholeOwner || PROJECT_NAME.matcher(parts.getLast()).matches())),
+        "a pattern must be OWNER/NAME, OWNER or *",
+        pattern);
+    return normalize(wholeOwner ? parts.getFirst() : pattern);
   }
 
   static void checkProjectName(String name) {
@@ -106,7 +139,7 @@ public final class CatalogNames {
         text);
   }
 
-  static String createSlug(String teamName) {
+  public static String createSlug(String teamName) {
     String slug =
         CharMatcher.is('-')
             .trimFrom(SLUG_SEPARATORS.matcher(teamName.toLowerCase(Locale.ROOT)).replaceAll("-"));

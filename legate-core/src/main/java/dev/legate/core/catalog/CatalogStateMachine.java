@@ -59,6 +59,7 @@ public final class CatalogStateMachine {
           accounts.dismissRescueNotices(command.getDismissRescueNotices());
       case CREATE_TEAM -> teams.createTeam(command.getCreateTeam());
       case UPDATE_TEAM -> teams.updateTeam(command.getUpdateTeam());
+      case SYNC_TEAM -> teams.syncTeam(command.getSyncTeam());
       case DELETE_TEAM -> teams.deleteTeam(command.getDeleteTeam());
       case PUT_MEMBERSHIP -> teams.putMembership(command.getPutMembership());
       case DELETE_MEMBERSHIP -> teams.deleteMembership(command);
@@ -67,6 +68,9 @@ public final class CatalogStateMachine {
       case PUT_GRANT -> projects.putGrant(command.getPutGrant());
       case RELEASE_FORMER_NAME ->
           FormerNames.releaseName(transaction, command.getReleaseFormerName());
+      case PUT_RULESET -> new RulesetHandler(transaction).putRuleset(command.getPutRuleset());
+      case DELETE_RULESET ->
+          new RulesetHandler(transaction).deleteRuleset(command.getDeleteRuleset());
       case KIND_NOT_SET -> throw new RefusedException(Code.INVALID, "unknown catalog command");
     }
     ConcurrentEdits.requireExpectedValues(
@@ -78,7 +82,10 @@ public final class CatalogStateMachine {
   /** Adds a project that keeps its ID and its creation time. */
   public static void recreateProject(CommandContext context, Project.Builder project) {
     new ProjectHandler(new CatalogTransaction(context))
-        .putProject(project.setSpecVersion(context.sequence()));
+        .putProject(
+            project
+                .setSpecVersion(context.catalogVersion())
+                .setCreationVersion(context.catalogVersion()));
   }
 
   public static void apply(ChangeContext context, CatalogChange change) {

@@ -6,11 +6,13 @@ import dev.legate.core.proto.AccessToken;
 import dev.legate.core.proto.Account;
 import dev.legate.core.proto.Grant;
 import dev.legate.core.proto.Membership;
+import dev.legate.core.proto.OrganizationRulesets;
 import dev.legate.core.proto.Project;
 import dev.legate.core.proto.RescueNotice;
 import dev.legate.core.proto.Revocation;
 import dev.legate.core.proto.SshKey;
 import dev.legate.core.proto.Team;
+import java.util.Locale;
 
 /**
  * The catalog's stored format. An index that the push path reads holds the whole entity, which
@@ -72,10 +74,25 @@ final class CatalogTables {
   /** Keyed by (user ID, the catalog version that changed the user's home site). */
   static final Table<String> HOME_SITES = Table.ofStrings(0x5c);
 
+  /** Keyed by the organization's ID. */
+  static final Table<OrganizationRulesets> RULESETS =
+      Table.ofMessages(0x59, OrganizationRulesets.parser());
+
+  /** Keyed by ("name" or "id", the directory's user name or external ID in lower case, user ID). */
+  static final Table<Long> USER_IDS_BY_DIRECTORY_KEY = Table.ofLongs(0x5b);
+
   private CatalogTables() {}
 
   static Key createNameKey(String name) {
     return Key.of(CatalogNames.normalize(name));
+  }
+
+  static Key createDirectoryNameKey(String userName) {
+    return Key.of("name").add(userName.toLowerCase(Locale.ROOT));
+  }
+
+  static Key createDirectoryIdKey(String externalId) {
+    return Key.of("id").add(externalId.toLowerCase(Locale.ROOT));
   }
 
   static Key createProjectKey(String ownerLogin, String name) {

@@ -15,18 +15,23 @@ import dev.legate.core.proto.Account;
 import dev.legate.core.proto.FormerName;
 import dev.legate.core.proto.Grant;
 import dev.legate.core.proto.Membership;
+import dev.legate.core.proto.OrganizationRulesets;
 import dev.legate.core.proto.Project;
 import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.proto.RescueNotice;
 import dev.legate.core.proto.Revocation;
+import dev.legate.core.proto.Ruleset;
 import dev.legate.core.proto.SshKey;
 import dev.legate.core.proto.Team;
 import dev.legate.core.proto.Term;
 import dev.legate.core.stream.Streams;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.BiConsumer;
 import java.util.stream.Stream;
 
@@ -43,11 +48,16 @@ public final class CatalogView {
     this.tables = view.tables();
   }
 
-  /** Returns the sequence number of the primary's last applied record. A promotion raises it. */
+  /** Returns a number that grows with each record of the primary, whichever site that is. */
   public long getVersion() {
     Term term = view.getTerm();
     return view.log()
-        .getAppliedSequence(Streams.getNameOfIncarnation(term.getSite(), term.getIncarnation()));
+            .getAppliedSequence(Streams.getNameOfIncarnation(term.getSite(), term.getIncarnation()))
+        + view.state().getHandover().getVersionOffset();
+  }
+
+  public SubscriptionView subscriptions() {
+    return new SubscriptionView(view);
   }
 
   public boolean isEmpty() {
@@ -58,6 +68,7 @@ public final class CatalogView {
     return tables.find(CatalogTables.ACCOUNTS, Key.of(id));
   }
 
+  /** Also finds a user by a former login. */
   public Optional<Account> findAccount(String login) {
     return tables
         .find(CatalogTables.ACCOUNT_IDS_BY_LOGIN, createNameKey(login))
@@ -84,6 +95,37 @@ public final class CatalogView {
     return tables
         .find(CatalogTables.USER_IDS_BY_EXTERNAL_ID, Key.of(externalId))
         .flatMap(this::findAccount);
+  }
+
+  /** Returns whether the well-formed {@code login} is free, or already leads to {@code userId}. */
+  public boolean isLoginAvailable(String login, long userId) {
+    return !CatalogNames.isReservedLogin(login)
+        && view.findSite(CatalogNames.normalize(login)).isEmpty()
+        && findAccount(login).stream().allMatch(account -> account.getId() == userId);
+  }
+
+  /** Returns the present and former logins of the accounts that have had any of {@code logins}. */
+  public Set<String> expandLogins(Collection<String> logins) {
+    Set<String> expanded = new TreeSet<>(logins);
+    logins.forEach(
+        login -> findAccount(login).map(CatalogNames::listLogins).ifPresent(expanded::addAll));
+    return expanded;
+  }
+
+  public Optional<Account> findUserByDirectoryName(String userName) {
+    return tables
+        .findFirst(
+            CatalogTables.USER_IDS_BY_DIRECTORY_KEY,
+            CatalogTables.createDirectoryNameKey(userName),
+            ScanOrder.ASCENDING)
+        .flatMap(this::findAccount);
+  }
+
+  public List<Account> listUsersByDirectoryId(String externalId) {
+    return tables.stream(
+            CatalogTables.USER_IDS_BY_DIRECTORY_KEY, CatalogTables.createDirectoryIdKey(externalId))
+        .map(this::requireAccount)
+        .toList();
   }
 
   public Account requireAccount(long id) {
@@ -189,6 +231,29 @@ public final class CatalogView {
     return tables.stream(CatalogTables.TEAMS, Key.EMPTY);
   }
 
+  public OrganizationRulesets getRulesets(long organizationId) {
+    return tables
+        .find(CatalogTables.RULESETS, Key.of(organizationId))
+        .orElse(OrganizationRulesets.getDefaultInstance());
+  }
+
+  public Ruleset requireRuleset(long organizationId, long id) {
+    return requireFound(
+        getRulesets(organizationId).getRulesetsList().stream()
+            .filter(ruleset -> ruleset.getId() == id)
+            .findFirst(),
+        "ruleset",
+        id);
+  }
+
+  /** Returns the version of the last change of any organization's merge conditions, or 0. */
+  public long getLatestProtectionVersion() {
+    return tables.stream(CatalogTables.RULESETS, Key.EMPTY)
+        .mapToLong(OrganizationRulesets::getProtectionVersion)
+        .max()
+        .orElse(0);
+  }
+
   /** Finds a membership of a team, or of the organization itself if {@code teamId} is 0. */
   public Optional<Membership> findMembership(long userId, long organizationId, long teamId) {
     return tables.find(
@@ -206,6 +271,13 @@ public final class CatalogView {
   /** Returns a user's membership of an organization, followed by those of its teams. */
   public List<Membership> listMemberships(long userId, long organizationId) {
     return tables.list(CatalogTables.MEMBERSHIPS_BY_USER, Key.of(userId).add(organizationId));
+  }
+
+  /** Returns whether the user of {@code member} is no owner, and has no other team there. */
+  public boolean isLastReasonForMembership(Membership member) {
+    return listMemberships(member.getUserId(), member.getOrganizationId()).stream()
+        .noneMatch(held ->
+            held.getAdmin() || (held.getTeamId() != 0 && held.getTeamId() != member.getTeamId()));
   }
 
   Stream<Membership> streamTeamMemberships(long userId, long organizationId) {
@@ -377,16 +449,22 @@ public final class CatalogView {
   }
 
   /**
-   * Returns the user's home site in a catalog version, or the primary if it is unset or retired.
+   * Returns the user's home site in a catalog version, or that version's primary if it is unset or
+   * retired.
    */
   public String getHomeSite(long userId, long version) {
+    return findHomeSite(userId, version)
+        .or(() -> findHomeSite(DefaultHomeSites.USER_ID, version))
+        .orElse(view.state().getPrimary());
+  }
+
+  private Optional<String> findHomeSite(long userId, long version) {
     Key prefix = Key.of(userId);
     return tables
         .listRange(CatalogTables.HOME_SITES, prefix, prefix.add(version), ScanOrder.DESCENDING, 1)
         .stream()
         .filter(site -> !view.findSite(site).orElseThrow().getRetired())
-        .findFirst()
-        .orElse(view.state().getPrimary());
+        .findFirst();
   }
 
   public List<Long> listActiveSiteAdminIds() {

@@ -11,6 +11,7 @@ import dev.legate.core.kv.Table;
 import dev.legate.core.proto.AccessToken;
 import dev.legate.core.proto.Account;
 import dev.legate.core.proto.CatalogChange;
+import dev.legate.core.proto.DirectoryEntry;
 import dev.legate.core.proto.Grant;
 import dev.legate.core.proto.Membership;
 import dev.legate.core.proto.Project;
@@ -18,6 +19,7 @@ import dev.legate.core.proto.Project.Lifecycle;
 import dev.legate.core.proto.RescueNotice;
 import dev.legate.core.proto.SshKey;
 import dev.legate.core.proto.Team;
+import dev.legate.core.stream.Records;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -45,6 +47,8 @@ final class CatalogWriter {
       FormerNames.applyProjectChange(context, change.getProject());
     } else if (change.hasFormerName()) {
       FormerNames.applyRelease(context, change.getFormerName());
+    } else if (change.hasRuleset()) {
+      RulesetHandler.applyChange(context, change.getRuleset(), change.getRemoved());
     }
     listOutdatedRows(change).ifPresent(this::deleteRows);
     if (change.getRemoved()) {
@@ -75,7 +79,7 @@ final class CatalogWriter {
           .tables()
           .put(
               CatalogTables.HOME_SITES,
-              Key.of(user.getId()).add(context.record().getSequence()),
+              Key.of(user.getId()).add(Records.getVersion(context.record())),
               user.getHomeSite());
     }
   }
@@ -98,7 +102,7 @@ final class CatalogWriter {
                 notice));
       }
       case GRANT -> listGrantRows(change.getGrant());
-      case FORMER_NAME -> List.of();
+      case FORMER_NAME, RULESET -> List.of();
       case ENTITY_NOT_SET ->
           throw new InvariantViolationException(
               "unknown kind of catalog entity; upgrade this site");
@@ -109,7 +113,18 @@ final class CatalogWriter {
     long id = account.getId();
     List<Row<?>> rows = new ArrayList<>();
     rows.add(new Row<>(CatalogTables.ACCOUNTS, Key.of(id), account));
-    rows.add(new Row<>(CatalogTables.ACCOUNT_IDS_BY_LOGIN, createNameKey(account.getLogin()), id));
+    for (String login : CatalogNames.listLogins(account)) {
+      rows.add(new Row<>(CatalogTables.ACCOUNT_IDS_BY_LOGIN, createNameKey(login), id));
+    }
+    DirectoryEntry entry = account.getDirectoryEntry();
+    if (!entry.getName().isEmpty()) {
+      for (Key key :
+          List.of(
+              CatalogTables.createDirectoryNameKey(entry.getName()),
+              CatalogTables.createDirectoryIdKey(entry.getExternalId()))) {
+        rows.add(new Row<>(CatalogTables.USER_IDS_BY_DIRECTORY_KEY, key.add(id), id));
+      }
+    }
     if (!account.getEmail().isEmpty()) {
       Key key = createNameKey(account.getEmail()).add(id);
       rows.add(new Row<>(CatalogTables.USER_IDS_BY_EMAIL, key, id));

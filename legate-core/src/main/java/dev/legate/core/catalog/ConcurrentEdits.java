@@ -23,16 +23,30 @@ public final class ConcurrentEdits {
   /** Handlers derive these fields, or check their transitions themselves. */
   private static final ImmutableSet<String> IGNORED_FIELDS =
       ImmutableSet.of(
-          "updated_at_millis", "spec_version", "transfer_version", "catalog_version", "lifecycle");
+          "updated_at_millis",
+          "former_logins",
+          "session_epoch",
+          "spec_version",
+          "transfer_version",
+          "transfer_sequences",
+          "catalog_version",
+          "lifecycle");
 
   /** A revocation replaces any value, because refusing it would leave access in place. */
   private static final ImmutableMap<String, Object> REVOKING_VALUES =
       ImmutableMap.of(
-          "suspended", true,
-          "site_admin", false,
-          "visibility", Project.Visibility.PRIVATE.getValueDescriptor(),
-          "role", Grant.Role.NONE.getValueDescriptor(),
-          "member_role", Grant.Role.NONE.getValueDescriptor());
+          "suspended",
+          true,
+          "site_admin",
+          false,
+          "disconnected_merges_until_millis",
+          DisconnectedMerges.REFUSED,
+          "visibility",
+          Project.Visibility.PRIVATE.getValueDescriptor(),
+          "role",
+          Grant.Role.NONE.getValueDescriptor(),
+          "member_role",
+          Grant.Role.NONE.getValueDescriptor());
 
   private ConcurrentEdits() {}
 

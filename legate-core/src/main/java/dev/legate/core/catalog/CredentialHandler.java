@@ -61,6 +61,11 @@ final class CredentialHandler {
     removeCredentials(userId, Lists.transform(catalog.listTokens(userId), AccessToken::getId));
   }
 
+  void deleteAllCredentials(long userId) {
+    deleteAllTokens(userId);
+    removeCredentials(userId, Lists.transform(catalog.listSshKeys(userId), SshKey::getId));
+  }
+
   void addSshKey(SshKey key) {
     String holder =
         key.getDeployKey()

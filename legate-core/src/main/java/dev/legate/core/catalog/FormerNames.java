@@ -20,22 +20,26 @@ import java.util.Optional;
  * The names that projects had before a rename, a transfer or a deletion. Existing clones still use
  * them, so another project that took one would receive their pushes.
  */
-final class FormerNames {
+public final class FormerNames {
   /** Replaces the project ID of a released name. No project has the catalog's ID. */
   private static final long RELEASED = ProjectView.CATALOG_ID;
 
   private FormerNames() {}
 
-  /** Refuses if {@code project} would take a name that is reserved for another project. */
+  /** Returns the project that has the name, or else the one for which it is reserved. */
+  public static Optional<Project> findNameHolder(
+      CatalogView catalog, String ownerLogin, String name) {
+    return catalog
+        .findProject(ownerLogin, name)
+        .or(() -> catalog.findFormerNameHolder(ownerLogin, name))
+        .filter(holder -> !holder.getPurged());
+  }
+
+  /** Refuses if a user would give {@code project} a name that is reserved for another project. */
   static void requireUnreserved(CatalogView catalog, Actor actor, Project project) {
-    // The replay of a lost transfer has no user, and must not be refused.
-    if (actor.getUserId() == 0
-        || catalog.findProject(project.getOwnerLogin(), project.getName()).isPresent()) {
-      return;
-    }
     Project holder =
-        catalog.findFormerNameHolder(project.getOwnerLogin(), project.getName()).orElse(project);
-    if (holder.getId() == project.getId() || holder.getPurged()) {
+        findNameHolder(catalog, project.getOwnerLogin(), project.getName()).orElse(project);
+    if (actor.getUserId() == 0 || holder.getId() == project.getId()) {
       return;
     }
     // The caller may be unable to read the holder, so neither message names it.

@@ -6,15 +6,22 @@ import dev.legate.core.RefusedException;
 import dev.legate.core.proto.Account;
 import dev.legate.core.proto.CatalogChange;
 import dev.legate.core.proto.Grant;
+import dev.legate.core.proto.Label;
 import dev.legate.core.proto.Project;
 import dev.legate.core.proto.Project.Lifecycle;
 import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.proto.Team;
 import dev.legate.core.proto.UpdateProject;
+import dev.legate.core.review.ReviewLimits;
+import java.util.List;
 import java.util.Optional;
 
 /** Evaluates the commands for projects and grants. */
 final class ProjectHandler {
+  /** Every node stores the labels, and every request reads them with its project. */
+  private static final int MAX_LABEL_COUNT = 200;
+
+  private static final int MAX_LABEL_TEXT_LENGTH = 100;
   private static final int MAX_TOPIC_COUNT = 20;
 
   /** Bounds the index rows that each change of the project rewrites. */
@@ -37,6 +44,7 @@ final class ProjectHandler {
                 project.getDefaultBranch().isEmpty() ? "main" : project.getDefaultBranch())
             .setLifecycle(Lifecycle.ACTIVE)
             .setSpecVersion(catalog.getVersion() + 1)
+            .setCreationVersion(catalog.getVersion() + 1)
             .setCreatedAtMillis(transaction.timeMillis())
             .setUpdatedAtMillis(transaction.timeMillis()));
     grantAdminToActor(id, project.getOwnerId());
@@ -48,6 +56,7 @@ final class ProjectHandler {
     if (update.hasOwnerId() && update.getOwnerId() != previous.getOwnerId()) {
       project.setOwnerId(update.getOwnerId());
       project.setTransferVersion(catalog.getVersion() + 1);
+      project.clearTransferSequences().putAllTransferSequences(update.getTransferSequencesMap());
       removeTeamGrants(previous);
       grantAdminToActor(previous.getId(), update.getOwnerId());
     }
@@ -66,8 +75,14 @@ final class ProjectHandler {
     if (update.hasTopics()) {
       project.clearTopics().addAllTopics(update.getTopics().getNamesList());
     }
+    if (update.hasLabel()) {
+      putLabel(project, update.getLabel(), update.getCreatesLabel());
+    }
     if (update.hasMaxBlobBytes()) {
       project.setMaxBlobBytes(update.getMaxBlobBytes());
+    }
+    if (update.hasDisconnectedMergesUntilMillis()) {
+      project.setDisconnectedMergesUntilMillis(update.getDisconnectedMergesUntilMillis());
     }
     updateMergeMethods(project, update);
     if (update.hasLifecycle()) {
@@ -80,7 +95,7 @@ final class ProjectHandler {
           Code.CONFLICT,
           "project %d cannot be both erased and restored".formatted(project.getId()));
     }
-    if (ProjectSpecs.changesSpec(previous, project)) {
+    if (ProjectSpecs.changesSpec(previous, project, catalog)) {
       project.setSpecVersion(catalog.getVersion() + 1);
     }
     if (!project.build().equals(previous)) {
@@ -160,6 +175,25 @@ final class ProjectHandler {
         transaction.remove(CatalogChange.newBuilder().setGrant(grant.toBuilder().clearRole()));
       }
     }
+  }
+
+  private static void putLabel(Project.Builder project, Label label, boolean isNew) {
+    ReviewLimits.checkNotBlank("name", label.getName());
+    ReviewLimits.checkLine("name", label.getName(), MAX_LABEL_TEXT_LENGTH);
+    ReviewLimits.checkLine("description", label.getDescription(), MAX_LABEL_TEXT_LENGTH);
+    if (!label.getColor().matches("[0-9a-fA-F]{6}")) {
+      throw new RefusedException(Code.INVALID, "color must have six hexadecimal digits");
+    }
+    List<Label> others =
+        project.getLabelsList().stream()
+            .filter(other -> !other.getName().equalsIgnoreCase(label.getName()))
+            .toList();
+    if (isNew && others.size() < project.getLabelsCount()) {
+      throw new RefusedException(
+          Code.INVALID, "the label %s already exists".formatted(label.getName()));
+    }
+    ReviewLimits.checkCount("created labels", others.size() + 1, MAX_LABEL_COUNT);
+    project.clearLabels().addAllLabels(others).addLabels(label);
   }
 
   void putProject(Project.Builder builder) {

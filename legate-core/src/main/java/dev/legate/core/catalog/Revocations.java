@@ -2,6 +2,7 @@ package dev.legate.core.catalog;
 
 import dev.legate.core.ChangeContext;
 import dev.legate.core.kv.Key;
+import dev.legate.core.proto.AccessToken;
 import dev.legate.core.proto.Account;
 import dev.legate.core.proto.CatalogChange;
 import dev.legate.core.proto.CatalogCommandOrBuilder;
@@ -12,6 +13,8 @@ import dev.legate.core.proto.ProjectRecordOrBuilder;
 import dev.legate.core.proto.Revocation;
 import dev.legate.core.proto.SshKey;
 import dev.legate.core.proto.UpdateAccount;
+import dev.legate.core.ruleset.Rulesets;
+import dev.legate.core.stream.Records;
 import dev.legate.core.stream.Streams;
 import java.util.Optional;
 
@@ -32,6 +35,8 @@ public final class Revocations {
     UpdateAccount update = command.getUpdateAccount();
     return switch (command.getKindCase()) {
       case DELETE_ALL_TOKENS, DELETE_MEMBERSHIP -> true;
+      case PUT_RULESET -> Rulesets.isActive(command.getPutRuleset());
+      case SYNC_TEAM -> command.getSyncTeam().getRemovedUserIdsCount() > 0;
       case PUT_GRANT -> command.getPutGrant().getRole() == Grant.Role.NONE;
       case UPDATE_ACCOUNT ->
           update.getSuspended() || (update.hasSiteAdmin() && !update.getSiteAdmin());
@@ -53,7 +58,7 @@ public final class Revocations {
     if (loss == null) {
       return;
     }
-    long version = record.getSequence();
+    long version = Records.getVersion(record);
     Revocation.Builder revocation =
         (record.getFormatVersion() >= 5 ? loss.details().toBuilder() : Revocation.newBuilder())
             .setCatalogVersion(version)
@@ -64,14 +69,16 @@ public final class Revocations {
       revocation
           .putAllAppliedSequences(record.getDependenciesMap())
           .putAppliedSequences(Streams.getName(record), record.getSequence());
+    } else {
+      revocation.clearCredentialId().clearCredentialCreatedAtMillis();
     }
     Key key = Key.of(loss.subjectId()).add(version).add(loss.resourceId());
-    context
-        .tables()
-        .put(
-            CatalogTables.REVOCATIONS,
-            revocation.hasTeamId() ? key.add(revocation.getTeamId()) : key,
-            revocation.build());
+    if (revocation.hasTeamId()) {
+      key = key.add(revocation.getTeamId());
+    } else if (revocation.getCredentialId() != 0) {
+      key = key.add(revocation.getCredentialId());
+    }
+    context.tables().put(CatalogTables.REVOCATIONS, key, revocation.build());
   }
 
   private static Optional<Loss> findLoss(
@@ -89,12 +96,16 @@ public final class Revocations {
       return findMembershipLoss(catalog, change.getMembership(), change.getRemoved());
     }
     if (change.hasToken() && change.getRemoved()) {
-      return createLoss(change.getToken().getUserId(), ALL_RESOURCES, "token_revoked");
+      AccessToken token = change.getToken();
+      return createCredentialLoss(
+          token.getUserId(), "token_revoked", token.getId(), token.getCreatedAtMillis());
     }
     if (change.hasSshKey() && change.getRemoved()) {
       SshKey key = change.getSshKey();
-      return createLoss(
-          key.getDeployKey() ? key.getId() : key.getUserId(), ALL_RESOURCES, "key_removed");
+      return key.getDeployKey()
+          ? createLoss(key.getId(), ALL_RESOURCES, "key_removed")
+          : createCredentialLoss(
+              key.getUserId(), "key_removed", key.getId(), key.getCreatedAtMillis());
     }
     return change.hasProject() && includesProjects
         ? findProjectLoss(catalog, change.getProject())
@@ -137,6 +148,16 @@ public final class Revocations {
     }
     return createLoss(id, id, "visibility_reduced")
         .filter(_ -> project.getVisibilityValue() < previous.getVisibilityValue());
+  }
+
+  private static Optional<Loss> createCredentialLoss(
+      long userId, String reason, long credentialId, long createdAtMillis) {
+    Revocation details =
+        Revocation.newBuilder()
+            .setCredentialId(credentialId)
+            .setCredentialCreatedAtMillis(createdAtMillis)
+            .build();
+    return Optional.of(new Loss(userId, ALL_RESOURCES, reason, details));
   }
 
   private static Optional<Loss> createLoss(long subjectId, long resourceId, String reason) {

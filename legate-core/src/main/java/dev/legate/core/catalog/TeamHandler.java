@@ -9,6 +9,7 @@ import dev.legate.core.proto.CatalogCommand;
 import dev.legate.core.proto.Grant;
 import dev.legate.core.proto.Membership;
 import dev.legate.core.proto.Refusal.Code;
+import dev.legate.core.proto.SyncTeam;
 import dev.legate.core.proto.Team;
 import dev.legate.core.proto.UpdateTeam;
 import java.util.Optional;
@@ -25,11 +26,7 @@ final class TeamHandler {
   }
 
   void createTeam(Team team) {
-    catalog.requireAccount(team.getOrganizationId(), Account.Type.ORGANIZATION);
-    putTeam(
-        team.toBuilder()
-            .setId(transaction.allocateId())
-            .setCreatedAtMillis(transaction.timeMillis()));
+    putTeam(startTeam(team.toBuilder()));
   }
 
   void updateTeam(UpdateTeam update) {
@@ -45,6 +42,50 @@ final class TeamHandler {
     }
     team.setUpdatedAtMillis(transaction.timeMillis());
     putTeam(team);
+  }
+
+  void syncTeam(SyncTeam change) {
+    Team.Builder team =
+        change.getTeamId() == 0
+            ? startTeam(Team.newBuilder().setOrganizationId(change.getOrganizationId()))
+            : catalog.requireTeam(change.getTeamId()).toBuilder()
+                .setUpdatedAtMillis(transaction.timeMillis());
+    if (change.hasEntry()) {
+      CatalogNames.checkText("externalId", change.getEntry().getExternalId());
+      putTeam(team.setName(change.getName()).setDirectoryEntry(change.getEntry()));
+    }
+    Membership.Builder member =
+        Membership.newBuilder().setOrganizationId(team.getOrganizationId()).setTeamId(team.getId());
+    change.getAddedUserIdsList().forEach(userId -> putMembership(member.setUserId(userId).build()));
+    change.getRemovedUserIdsList().forEach(userId -> leaveTeam(member.setUserId(userId).build()));
+  }
+
+  private Team.Builder startTeam(Team.Builder team) {
+    catalog.requireAccount(team.getOrganizationId(), Account.Type.ORGANIZATION);
+    return team.setId(transaction.allocateId()).setCreatedAtMillis(transaction.timeMillis());
+  }
+
+  private void leaveTeam(Membership member) {
+    long userId = member.getUserId();
+    if (catalog.findMembership(userId, member.getOrganizationId(), member.getTeamId()).isEmpty()) {
+      return;
+    }
+    boolean leavesOrganization = catalog.isLastReasonForMembership(member);
+    transaction.remove(CatalogChange.newBuilder().setMembership(member));
+    if (leavesOrganization) {
+      catalog
+          .streamGrantsTo(userId, 0)
+          .toList()
+          .forEach(grant -> removeIfInOrganization(grant, member.getOrganizationId()));
+      transaction.remove(
+          CatalogChange.newBuilder().setMembership(member.toBuilder().clearTeamId()));
+    }
+  }
+
+  private void removeIfInOrganization(Grant grant, long organizationId) {
+    if (catalog.requireProject(grant.getProjectId()).getOwnerId() == organizationId) {
+      transaction.remove(createRevocation(grant));
+    }
   }
 
   /** The team goes last, so that repeating an interrupted deletion completes it. */
@@ -110,12 +151,7 @@ final class TeamHandler {
     Optional<Grant> next =
         CatalogTransaction.runStep(
             catalog.streamGrantsTo(membership.getUserId(), firstProjectId),
-            grant -> {
-              if (catalog.requireProject(grant.getProjectId()).getOwnerId()
-                  == membership.getOrganizationId()) {
-                transaction.remove(createRevocation(grant));
-              }
-            });
+            grant -> removeIfInOrganization(grant, membership.getOrganizationId()));
     next.map(Grant::getProjectId).ifPresent(transaction::requestNextStep);
     return next.isEmpty();
   }

@@ -3,6 +3,7 @@ package dev.legate.core.kv;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Splitter;
+import com.google.common.hash.Hashing;
 import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Ints;
 import com.google.common.primitives.Longs;
@@ -10,6 +11,7 @@ import dev.legate.core.RefusedException;
 import dev.legate.core.proto.Refusal.Code;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** An immutable tuple of strings and non-negative numbers whose encoding sorts like the tuple. */
@@ -22,6 +24,9 @@ public final class Key {
 
   /** The length of the encoding after each complete element, starting with none. */
   private final int[] elementEnds;
+
+  /** Caches {@link #hashPrefix} of the whole key. Zero means not yet computed. */
+  private int wholeKeyHash;
 
   private Key(byte[] encoded, int[] elementEnds) {
     this.encoded = encoded;
@@ -81,6 +86,35 @@ public final class Key {
   /** Returns whether the first {@code length} bytes end with a complete element or a slash. */
   boolean hasBoundaryAt(int length) {
     return Ints.contains(elementEnds, length) || encoded[length - 1] == '/';
+  }
+
+  /** Calls {@code action} with each length for which {@link #hasBoundaryAt} holds. */
+  void forEachBoundary(IntConsumer action) {
+    for (int length : elementEnds) {
+      action.accept(length);
+    }
+    for (int index = 0; index < encoded.length; index++) {
+      if (encoded[index] == '/') {
+        action.accept(index + 1);
+      }
+    }
+  }
+
+  /** Hashes the first {@code length} bytes. Records store these hashes. */
+  int hashPrefix(int length) {
+    if (length < encoded.length) {
+      return computeHash(length);
+    }
+    int hash = wholeKeyHash;
+    if (hash == 0) {
+      hash = computeHash(length);
+      wholeKeyHash = hash;
+    }
+    return hash;
+  }
+
+  private int computeHash(int length) {
+    return Hashing.murmur3_32_fixed().hashBytes(encoded, 0, length).asInt();
   }
 
   private Key endElement(byte[] extended) {

@@ -1,7 +1,7 @@
 package dev.legate.core.kv;
 
 import com.google.common.collect.Sets;
-import com.google.common.hash.Hashing;
+import com.google.common.primitives.Ints;
 import dev.legate.core.proto.Footprint;
 import java.util.Arrays;
 import java.util.HashSet;
@@ -49,7 +49,7 @@ public final class KeyTracker {
     while (!lastPrefix.hasBoundaryAt(length)) {
       length--;
     }
-    int hash = hashPrefix(table, bytes, length);
+    int hash = hashPrefix(table, lastPrefix, length);
     if (!applying) {
       read.add(hash);
     }
@@ -62,14 +62,9 @@ public final class KeyTracker {
     if (!isTracked(table)) {
       return;
     }
-    byte[] bytes = key.getEncoded();
-    for (int length = 0; length <= bytes.length; length++) {
-      if (key.hasBoundaryAt(length)) {
-        written.add(hashPrefix(table, bytes, length));
-      }
-    }
+    key.forEachBoundary(length -> written.add(hashPrefix(table, key, length)));
     // Keeps two writes of one key in order.
-    verified.add(hashPrefix(table, bytes, bytes.length));
+    verified.add(hashPrefix(table, key, key.getEncoded().length));
   }
 
   /** Returns the reads that decided the command's result, unless there were too many. */
@@ -82,9 +77,15 @@ public final class KeyTracker {
     if (isOverflowed()) {
       return Optional.empty();
     }
-    int excludedHash = hashPrefix(excluded, Key.EMPTY.getEncoded(), 0);
+    int excludedHash = hashPrefix(excluded, Key.EMPTY, 0);
     Function<Set<Integer>, List<Integer>> toList =
-        hashes -> hashes.stream().filter(hash -> hash != excludedHash).sorted().toList();
+        hashes ->
+            Ints.asList(
+                hashes.stream()
+                    .mapToInt(Integer::intValue)
+                    .filter(hash -> hash != excludedHash)
+                    .sorted()
+                    .toArray());
     return Optional.of(
         Footprint.newBuilder()
             .addAllWritten(toList.apply(written))
@@ -100,7 +101,7 @@ public final class KeyTracker {
     return read.size() + verified.size() + written.size() > MAX_HASH_COUNT;
   }
 
-  private static int hashPrefix(Table<?> table, byte[] key, int length) {
-    return Hashing.murmur3_32_fixed().hashBytes(key, 0, length).asInt() + table.id();
+  private static int hashPrefix(Table<?> table, Key key, int length) {
+    return key.hashPrefix(length) + table.id();
   }
 }

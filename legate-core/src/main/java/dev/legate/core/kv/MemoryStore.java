@@ -7,7 +7,7 @@ import java.util.TreeMap;
 import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 
-/** An in-memory shard store for the simulator and tests. Not thread-safe. */
+/** Rows on the heap, such as a shard of the simulator. Not thread-safe. */
 public final class MemoryStore implements KeyValueReader, KeyValueWriter {
   private final NavigableMap<byte[], byte[]> entries = new TreeMap<>(Arrays::compareUnsigned);
 

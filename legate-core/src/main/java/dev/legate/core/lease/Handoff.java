@@ -73,6 +73,10 @@ public final class Handoff {
     return reachable
         && !writer.equals(view.site())
         && view.refs().find(name).isPresent()
+        // A site that returns expects to find its pinned branches at the primary.
+        && (!view.isPrimary()
+            || view.leases().findPin(name).isPresent()
+            || !view.leases().hasStoredPin(name))
         && Protection.findPatternBlockingGrant(view, name).isEmpty();
   }
 

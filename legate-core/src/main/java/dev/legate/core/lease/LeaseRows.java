@@ -38,6 +38,14 @@ public final class LeaseRows {
                     .setHolder(selectHolder(context.view(), row.getSite()))));
   }
 
+  /** Makes a row of the primary name its site or its role, and changes no owner. */
+  public static void replaceHolder(CommandContext context, Lease row, Lease.Holder holder) {
+    context.emit(
+        Change.newBuilder()
+            .setLease(
+                row.toBuilder().setEpoch(row.getEpoch() + 1).setHolder(holder).clearClaimed()));
+  }
+
   /** The origin decides this, because a release can cross a promotion. */
   static Lease.Holder selectHolder(ProjectView view, String site) {
     return site.equals(view.state().getPrimary()) ? Lease.Holder.ROLE : Lease.Holder.SITE;

@@ -58,10 +58,10 @@ public final class LeaseView {
         .orElseGet(() -> Lease.newBuilder().setSite(state.getPrimary()).build());
   }
 
-  private <V> Optional<V> findLongestMatch(Function<String, Optional<V>> findExact, String name) {
+  private <V> Optional<V> findLongestMatch(Function<Key, Optional<V>> findExact, String name) {
     if (Scopes.isTreeScope(name) || Scopes.isReview(name)) {
-      for (String scope : Scopes.listSelfAndAncestors(name)) {
-        Optional<V> row = findExact.apply(scope);
+      for (Key key : ScopeKeys.listSelfAndAncestors(name)) {
+        Optional<V> row = findExact.apply(key);
         if (row.isPresent()) {
           return row;
         }
@@ -77,11 +77,15 @@ public final class LeaseView {
 
   /** Returns the row of exactly this scope. */
   public Optional<Lease> findRow(String scope) {
-    Optional<Lease> row = tables.find(ROWS, Key.of(scope)).map(this::resolveOwner);
+    return findRow(Key.of(scope));
+  }
+
+  private Optional<Lease> findRow(Key key) {
+    Optional<Lease> row = tables.find(ROWS, key).map(this::resolveOwner);
     // A call that reads a temporary row must not overtake the records that lead to its deletion.
     if (row.isPresent() && row.get().getTemporary()) {
-      var _ = getEnclosingOwner(scope);
-      var _ = findExactPin(scope);
+      var _ = getEnclosingOwner(row.get().getScope());
+      var _ = findExactPin(key);
     }
     return row;
   }
@@ -109,12 +113,41 @@ public final class LeaseView {
   }
 
   Optional<LeasePin> findExactPin(String scope) {
-    return tables.find(PINS, Key.of(scope)).filter(pin -> !isRetired(pin.getSite()));
+    return findExactPin(Key.of(scope));
+  }
+
+  private Optional<LeasePin> findExactPin(Key key) {
+    return tables.find(PINS, key).filter(pin -> !isRetired(pin.getSite()));
+  }
+
+  /** Returns the pin of exactly this scope, even one that awaits the return of its site. */
+  Optional<LeasePin> findStoredPin(String scope) {
+    return tables.find(PINS, Key.of(scope));
   }
 
   /** Returns the narrowest pin that covers {@code name}. */
   public Optional<LeasePin> findPin(String name) {
     return findLongestMatch(this::findExactPin, name);
+  }
+
+  /** Returns whether any pin covers {@code name}, even one that awaits the return of its site. */
+  public boolean hasStoredPin(String name) {
+    return findLongestMatch(key -> tables.find(PINS, key), name).isPresent();
+  }
+
+  /**
+   * Returns the retired site that gets {@code name} from the primary at its next admission: the one
+   * that its row names, or under whose name it lies.
+   */
+  public Optional<String> findAwaitedSite(String name) {
+    return findLongestMatch(key -> tables.find(ROWS, key), name)
+        .flatMap(row ->
+            namesRole(row)
+                ? findLongestMatch(key -> tables.find(PINS, key), name)
+                    .map(LeasePin::getSite)
+                    .filter(site -> name.startsWith(Scopes.ofSite(site) + "/"))
+                : Optional.of(row.getSite()))
+        .filter(this::isRetired);
   }
 
   public List<LeasePin> listPins() {
@@ -137,6 +170,14 @@ public final class LeaseView {
     return scopes;
   }
 
+  /** Returns whether the row of exactly this scope belongs to whichever site is the primary. */
+  public boolean followsRole(String scope) {
+    return tables
+        .find(ROWS, Key.of(scope))
+        .filter(row -> namesRole(row) || isRetired(row.getSite()))
+        .isPresent();
+  }
+
   boolean namesRole(Lease row) {
     return row.getHolder() == Lease.Holder.UNSPECIFIED
         ? state.getSitesList().stream()
@@ -150,7 +191,7 @@ public final class LeaseView {
         : row;
   }
 
-  private boolean isRetired(String site) {
+  boolean isRetired(String site) {
     return state.getSitesList().stream()
         .anyMatch(member -> member.getRetired() && member.getName().equals(site));
   }

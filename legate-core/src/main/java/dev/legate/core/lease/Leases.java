@@ -10,7 +10,7 @@ import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.ref.BranchPattern;
 import dev.legate.core.ref.Protection;
 import dev.legate.core.ref.RefNames;
-import dev.legate.core.review.ReviewLoans;
+import dev.legate.core.review.merge.ReviewLoans;
 import java.util.List;
 import java.util.Optional;
 
@@ -35,6 +35,7 @@ public final class Leases {
         current.getSite().equals(site)
             && current.getHomeSite().isEmpty()
             && !current.getTemporary()
+            && view.leases().findAwaitedSite(scope).isEmpty()
             && (current.getScope().equals(scope) || !site.equals(context.site()));
     if (!granted) {
       requireTransferable(view, scope, site);
@@ -42,7 +43,7 @@ public final class Leases {
     }
     if (context.actor().getAdmin()) {
       view.leases()
-          .findExactPin(scope)
+          .findStoredPin(scope)
           .ifPresent(pin -> pin(context, pin.toBuilder().setSite(site).build()));
     }
   }
@@ -113,28 +114,32 @@ public final class Leases {
         context
             .view()
             .leases()
-            .findExactPin(pin.getScope())
+            .findStoredPin(pin.getScope())
             .orElse(pin.toBuilder().clearSite().build());
     // An automatic pin that raced with an administrator's must not replace it.
-    boolean overridden = pin.getAutomatic() && !current.getAutomatic();
+    boolean overridden =
+        pin.getAutomatic()
+            && !current.getAutomatic()
+            && !context.view().leases().isRetired(current.getSite());
     if (!current.equals(pin) && !overridden) {
       context.emit(Change.newBuilder().setPin(pin));
     }
   }
 
-  private static void transferLoan(CommandContext context, String scope, String site) {
+  /** Sets a row that moves {@code scope} to {@code site} until {@link Placement} returns it. */
+  public static void transferLoan(CommandContext context, String scope, String site) {
     ScopeQueries.findBranchReview(context.view(), scope)
         .filter(review -> !review.hasLoan())
         .ifPresent(review -> ReviewLoans.startLoan(context, review));
+    LeaseView leases = context.view().leases();
     String homeSite =
-        context.view().leases().findLoan(scope).map(Lease::getHomeSite).orElse(context.site());
+        leases
+            .findLoan(scope)
+            .map(Lease::getHomeSite)
+            .or(() -> leases.findAwaitedSite(scope))
+            .orElse(context.site());
     boolean temporary =
-        context
-            .view()
-            .leases()
-            .findRow(scope)
-            .map(Lease::getTemporary)
-            .orElse(!Scopes.isReview(scope));
+        leases.findRow(scope).map(Lease::getTemporary).orElse(!Scopes.isReview(scope));
     LeaseRows.setRow(
         context,
         Lease.newBuilder()

@@ -6,10 +6,10 @@ import dev.legate.core.proto.Lease;
 import dev.legate.core.proto.LeasePin;
 import dev.legate.core.proto.ProtectionRule;
 import dev.legate.core.proto.SiteState;
-import dev.legate.core.ref.BranchPattern;
 import dev.legate.core.ref.Protection;
-import dev.legate.core.review.LentReviews;
 import dev.legate.core.review.Reviews;
+import dev.legate.core.review.merge.LentReviews;
+import dev.legate.core.ruleset.RulesetProtection;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -20,7 +20,7 @@ import java.util.TreeSet;
  * crash interrupted needs no memory of the request that started it.
  */
 public final class Placement {
-  /** {@code owner} equals {@code target} if the move only ends a loan. */
+  /** {@code owner} equals {@code target} if the move only ends a loan or sets a first row. */
   public record Move(String scope, String owner, String target) {
     /** Returns the other party to the next step of {@code primary}. */
     public String getPeer(String primary) {
@@ -39,8 +39,10 @@ public final class Placement {
     view.leases().listPins().forEach(pin -> scopes.add(pin.getScope()));
     LentReviews.listReviews(view).forEach(review -> scopes.add(Reviews.getScope(review)));
     for (ProtectionRule rule : view.state().getProtectionRulesList()) {
-      scopes.addAll(Protection.listForeignScopes(view, new BranchPattern(rule.getPattern())));
+      Protection.listReservedPatterns(rule)
+          .forEach(pattern -> scopes.addAll(Protection.listForeignScopes(view, pattern)));
     }
+    scopes.addAll(RulesetProtection.listScopesWithoutRow(view));
     return scopes.stream().flatMap(scope -> planMove(view, scope).stream()).toList();
   }
 
@@ -56,7 +58,11 @@ public final class Placement {
           .map(target -> new Move(scope, owner, target));
     }
     String primary = view.state().getPrimary();
-    // A replica can own such a scope if an earlier release read the rule's pattern literally.
+    if (owner.equals(primary) && RulesetProtection.listScopesWithoutRow(view).contains(scope)) {
+      return Optional.of(new Move(scope, owner, primary));
+    }
+    // A replica can own such a scope after a new ruleset, or if an earlier release read the rule's
+    // pattern literally.
     if (Protection.findPatternBlockingGrant(view, scope).isPresent()) {
       return Optional.of(new Move(scope, owner, primary))
           .filter(_ -> !owner.equals(primary) && !ScopeQueries.isSiteScope(view, scope));
@@ -88,11 +94,25 @@ public final class Placement {
           context,
           Lease.newBuilder()
               .setScope(scope)
-              .setSite(move.get().target())
+              .setSite(findRetiredLender(context.view(), scope).orElse(move.get().target()))
               .setTemporary(followsEnclosingScope(context.view(), scope)));
     } else {
       Leases.recall(context, scope);
     }
+  }
+
+  /**
+   * Returns the retired site to which a loan is due. A row that names it reads as the primary's
+   * until the site's admission.
+   */
+  private static Optional<String> findRetiredLender(ProjectView view, String scope) {
+    LeaseView leases = view.leases();
+    return leases
+        .findLoan(scope)
+        .filter(loan -> !loan.getTemporary() && leases.findExactPin(scope).isEmpty())
+        .filter(_ -> ScopeQueries.findBranchReview(view, scope).isEmpty())
+        .map(Lease::getHomeSite)
+        .filter(leases::isRetired);
   }
 
   private static boolean followsEnclosingScope(ProjectView view, String scope) {

@@ -1,6 +1,5 @@
 package dev.legate.core.lease;
 
-import com.google.common.base.CharMatcher;
 import com.google.common.primitives.Ints;
 import dev.legate.core.ref.RefNames;
 import java.util.ArrayList;
@@ -23,7 +22,6 @@ public final class Scopes {
   private static final String REVIEW_PREFIX = "reviews/";
 
   private static final String PREFIX_MARKER = "*";
-  private static final CharMatcher WORD_SEPARATOR = CharMatcher.anyOf("-_");
 
   /** Bounds the rows that are read to find the owner of a new name. */
   private static final int MAX_PREFIX_WORD_COUNT = 4;
@@ -34,11 +32,12 @@ public final class Scopes {
   public static List<String> listSelfAndAncestors(String name) {
     List<String> scopes = new ArrayList<>();
     int wordCount = 0;
-    for (int index = name.indexOf('/') + 1; index < name.length(); index++) {
-      if (name.charAt(index) == '/') {
+    char[] characters = name.toCharArray();
+    for (int index = name.indexOf('/') + 1; index < characters.length; index++) {
+      char character = characters[index];
+      if (character == '/') {
         scopes.add(name.substring(0, index));
-      } else if (WORD_SEPARATOR.matches(name.charAt(index))
-          && ++wordCount <= MAX_PREFIX_WORD_COUNT) {
+      } else if ((character == '-' || character == '_') && ++wordCount <= MAX_PREFIX_WORD_COUNT) {
         scopes.add(name.substring(0, index + 1) + PREFIX_MARKER);
       }
     }

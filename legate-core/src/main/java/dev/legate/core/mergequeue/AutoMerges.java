@@ -79,6 +79,19 @@ public final class AutoMerges {
     writer.commit();
   }
 
+  /** Cancels the requests that this site would have carried out, and tells their users. */
+  public static void cancelLocalRequests(CommandContext context, String reason) {
+    ReviewView reviews = new ReviewView(context.view());
+    for (int number : reviews.listLocalAutoMergeNumbers()) {
+      Review review = reviews.getReview(number);
+      reviews
+          .findAutoMerge(review, context.site())
+          .map(request ->
+              CancelAutoMerge.newBuilder().setStamp(request.getStamp()).setReason(reason))
+          .ifPresent(command -> cancel(context, review, command.build()));
+    }
+  }
+
   public static void cancel(CommandContext context, Review review, CancelAutoMerge command) {
     String site = command.getStamp().getSite();
     Optional<AutoMerge> request =

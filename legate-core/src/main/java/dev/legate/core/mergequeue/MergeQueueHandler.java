@@ -12,9 +12,9 @@ import dev.legate.core.proto.ReviewUpload;
 import dev.legate.core.proto.WriteStamp;
 import dev.legate.core.ref.RefNames;
 import dev.legate.core.ref.Refs;
-import dev.legate.core.review.BranchReviews;
 import dev.legate.core.review.ReviewEmitter;
 import dev.legate.core.review.ReviewView;
+import dev.legate.core.review.branch.BranchReviews;
 import java.util.Optional;
 
 /** Changes an entry of a merge queue and its branch in one record. */

@@ -11,12 +11,15 @@ import dev.legate.core.site.Incarnations;
  * reached those only after granting 45 overflow blocks in one project.
  */
 public record NumberSpan(int index, int start, int overflowStart, int end) {
-  /** Only sites with a lower index have spans. */
-  public static final int PROMOTABLE_SITE_COUNT = 9;
+  // The sites that joined first have spans for more incarnations than the others.
+  private static final int EARLY_SITE_COUNT = 9;
+  private static final int EARLY_INCARNATION_COUNT = 118;
+  private static final int LATE_SITE_COUNT = UniqueIds.MAX_SITE_COUNT - EARLY_SITE_COUNT;
+  private static final int LATE_INCARNATION_COUNT = 36;
 
   private static final int GROUP_SIZE = 100_000_000;
   private static final int GROUP_COUNT = Integer.MAX_VALUE / GROUP_SIZE;
-  static final int LIMIT = GROUP_COUNT * GROUP_SIZE;
+  public static final int LIMIT = GROUP_COUNT * GROUP_SIZE;
 
   private static final int FOUNDING_OVERFLOW_OFFSET = 10_000_000;
   private static final int FOUNDING_SIZE = 55_000_000;
@@ -33,7 +36,20 @@ public record NumberSpan(int index, int start, int overflowStart, int end) {
   }
 
   public static NumberSpan ofPromotion(int siteIndex, int incarnation) {
-    return ofSlot((incarnation - Incarnations.FIRST) * PROMOTABLE_SITE_COUNT + siteIndex);
+    int row = incarnation - Incarnations.FIRST;
+    return ofSlot(
+        siteIndex < EARLY_SITE_COUNT
+            ? row * EARLY_SITE_COUNT + siteIndex
+            : EARLY_INCARNATION_COUNT * EARLY_SITE_COUNT
+                + row * LATE_SITE_COUNT
+                + siteIndex
+                - EARLY_SITE_COUNT);
+  }
+
+  /** Returns the highest incarnation for which {@link #ofPromotion} has a span. */
+  public static int getLastIncarnation(int siteIndex) {
+    return Incarnations.fromOrdinal(
+        siteIndex < EARLY_SITE_COUNT ? EARLY_INCARNATION_COUNT : LATE_INCARNATION_COUNT);
   }
 
   static NumberSpan containing(int number) {
@@ -42,6 +58,10 @@ public record NumberSpan(int index, int start, int overflowStart, int end) {
     return offset < FOUNDING_SIZE
         ? ofFounder(group)
         : ofSlot(group * PROMOTED_SPANS_PER_GROUP + (offset - FOUNDING_SIZE) / PROMOTED_SIZE);
+  }
+
+  boolean isOfPromotion() {
+    return index > GROUP_COUNT;
   }
 
   int getOverflowBlockSize() {

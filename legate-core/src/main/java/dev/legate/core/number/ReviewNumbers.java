@@ -67,9 +67,38 @@ public final class ReviewNumbers {
   public static void reserve(CommandContext context, String siteName, int count) {
     context.requirePrimary(SUBJECT);
     SiteState site = context.requireSite(siteName);
-    if (siteName.equals(context.site())) {
+    if (!siteName.equals(context.site())) {
+      grantBlocks(context, site, count);
+    }
+  }
+
+  /** Gives the primary the reserve of a replica, which it is about to become. */
+  public static void reserveForFormerPrimary(CommandContext context, int count) {
+    grantBlocks(context, context.requireSite(context.site()), count);
+  }
+
+  /** Returns whether {@code cursor} is in the span of a promoted site. */
+  public static boolean isLong(NumberCursor cursor) {
+    return NumberSpan.containing(cursor.getNextNumber()).isOfPromotion();
+  }
+
+  /**
+   * Returns to the short numbers at {@code cursor}, with which their last primary has stopped for
+   * good. Only that site knows how many it had issued.
+   */
+  public static void resumeShortNumbers(CommandContext context, NumberCursor cursor) {
+    context.requirePrimary(SUBJECT);
+    NumberCursor current = context.view().state().getNumberCursor();
+    if (!isLong(current) || isLong(cursor)) {
       return;
     }
+    SiteState self = context.requireSite(context.site());
+    emit(context, self, NumberChange.newBuilder().setResumed(cursor));
+    // This takes the long numbers from the replicas' reserves, and tops those up.
+    skipThrough(context, NumberSpan.containing(current.getNextNumber()).overflowStart() - 1);
+  }
+
+  private static void grantBlocks(CommandContext context, SiteState site, int count) {
     int start = context.view().state().getNumberCursor().getNextNumber();
     int missingCount =
         Math.min(count - countReserved(site), NumberSpan.containing(start).overflowStart() - start);
@@ -174,8 +203,21 @@ public final class ReviewNumbers {
       }
       case SKIPPED_THROUGH ->
           context.updateCounters(state -> applySkip(state, change.getSkippedThrough()));
+      case RESUMED ->
+          context.updateCounters(
+              state -> applyResumption(state.getNumberCursorBuilder(), change.getResumed()));
       case KIND_NOT_SET -> throw new InvariantViolationException("unknown kind of number change");
     }
+  }
+
+  private static void applyResumption(NumberCursor.Builder cursor, NumberCursor resumed) {
+    cursor
+        .setNextNumber(resumed.getNextNumber())
+        .setNextOverflowNumber(resumed.getNextOverflowNumber());
+    // An import can have followed the promotion.
+    advanceCursor(cursor, cursor.getSkippedThrough());
+    List.copyOf(cursor.getLaterSkippedThroughList())
+        .forEach(number -> advanceCursor(cursor, number));
   }
 
   private static void applySkip(ProjectState.Builder state, int number) {

@@ -59,7 +59,7 @@ public final class UniqueIds {
     return Incarnations.toOrdinal(site.getIncarnation()) == 0 ? FIRST_STREAM_EXTRA_BITS : 0;
   }
 
-  /** Returns whether {@code site}, which has rejoined or was promoted, has issued {@code id}. */
+  /** Returns whether {@code site} has issued the project ID {@code id} in this incarnation. */
   public static boolean isIssuedBy(long id, SiteState site) {
     return id >> (SHARD_BITS + COUNTER_BITS) == computePrefix(site);
   }

@@ -127,16 +127,24 @@ public final class ActivityAnalysis {
   }
 
   private static boolean isDue(ProjectView view, String scope, String site) {
-    // A prefix gets its own row even at its current owner, so that it stays when refs/heads moves.
     boolean due =
         view.leases()
             .findRow(scope)
             .map(row -> !row.getSite().equals(site) && row.getHomeSite().isEmpty())
-            .orElse(!scope.equals(Scopes.ALL_BRANCHES) || !site.equals(view.site()));
+            .orElseGet(() -> needsOwnRow(view, scope, site));
     return due
         && !view.isClosed()
         && view.refs().find(scope).isEmpty()
         && CreationScopes.isMovable(view, scope, site);
+  }
+
+  /**
+   * A prefix gets its own row even at its current owner, so that it stays when refs/heads moves.
+   * Below a pin it must move with that pin instead, and not with the primary role.
+   */
+  private static boolean needsOwnRow(ProjectView view, String scope, String site) {
+    return !view.leases().getOwner(scope).equals(site)
+        || !(scope.equals(Scopes.ALL_BRANCHES) || view.leases().hasStoredPin(scope));
   }
 
   private ReviewRate getRate(String site) {

@@ -1,2 +1,2 @@
-/** Pure policies between sites: number reservations, creation scopes and backlog credits. */
+/** Pure policies between sites: number reservations and creation scopes. */
 package dev.legate.core.policy;

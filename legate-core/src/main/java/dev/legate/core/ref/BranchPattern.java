@@ -13,6 +13,11 @@ import java.util.BitSet;
 public record BranchPattern(String pattern) {
   private static final CharMatcher WILDCARD = CharMatcher.anyOf("*?[");
 
+  /** Applies the same syntax to a file's path or a project's name. */
+  public static boolean matchesPath(String pattern, String path) {
+    return new BranchPattern("root/" + pattern).matches(RefNames.BRANCH_PREFIX + "root/" + path);
+  }
+
   public boolean isForTags() {
     return pattern.startsWith(RefNames.TAG_PREFIX);
   }

@@ -44,7 +44,7 @@ public final class Protection {
     }
     requireExpectedRule(context, text, rule);
     List<ProtectionRule> otherRules = listOtherRules(context.view(), text);
-    if (otherRules.size() >= MAX_RULE_COUNT) {
+    if (otherRules.stream().filter(Protection::isOwnRule).count() >= MAX_RULE_COUNT) {
       throw new RefusedException(
           Code.INVALID, "a project has at most %d protection rules".formatted(MAX_RULE_COUNT));
     }
@@ -69,9 +69,18 @@ public final class Protection {
     };
   }
 
-  private static List<BranchPattern> listReservedPatterns(ProtectionRule rule) {
+  public static List<BranchPattern> listReservedPatterns(ProtectionRule rule) {
     BranchPattern pattern = new BranchPattern(rule.getPattern());
     return rule.getMergeQueue() ? List.of(pattern, QUEUE_PATTERN) : List.of(pattern);
+  }
+
+  /** Returns the rules that the project's administrators manage, as opposed to a ruleset. */
+  public static List<ProtectionRule> listOwnRules(ProjectView view) {
+    return view.state().getProtectionRulesList().stream().filter(Protection::isOwnRule).toList();
+  }
+
+  public static boolean isOwnRule(ProtectionRule rule) {
+    return rule.getRulesetId() == 0;
   }
 
   private static ProtectionRule createDefaultRule(String branch) {
@@ -94,7 +103,7 @@ public final class Protection {
   private static void requireExpectedRule(
       CommandContext context, String pattern, ProtectionRule newRule) {
     ProtectionRule stored =
-        context.view().state().getProtectionRulesList().stream()
+        listOwnRules(context.view()).stream()
             .filter(candidate -> candidate.getPattern().equals(pattern))
             .findFirst()
             .orElse(ProtectionRule.getDefaultInstance());
@@ -119,7 +128,7 @@ public final class Protection {
         && !refs.listNames(RefNames.BRANCH_PREFIX, _ -> true, 1).isEmpty()) {
       throw new RefusedException(Code.INVALID, "default_branch does not exist: " + branch);
     }
-    if (!context.view().isProtected(refName)) {
+    if (context.view().listProtectionRules(refName).stream().noneMatch(Protection::isOwnRule)) {
       protect(context, createDefaultRule(branch));
     }
   }
@@ -161,7 +170,12 @@ public final class Protection {
     if (isQueueRef(context.view(), update.getName())) {
       throw new RefusedException(Code.FORBIDDEN, "only the merge queue writes " + update.getName());
     }
-    if (!context.view().isProtected(update.getName())) {
+    List<Long> bypassedIds = context.command().getPush().getBypassedRulesetIdsList();
+    List<ProtectionRule> rules =
+        context.view().listProtectionRules(update.getName()).stream()
+            .filter(rule -> !bypassedIds.contains(rule.getRulesetId()))
+            .toList();
+    if (rules.isEmpty()) {
       return;
     }
     String branch = RefNames.shortenBranch(update.getName());
@@ -175,9 +189,7 @@ public final class Protection {
       throw new RefusedException(
           Code.FORBIDDEN, "%s is protected and cannot be force-pushed".formatted(branch));
     }
-    if (!update.getOldId().isEmpty()
-        && context.view().listProtectionRules(update.getName()).stream()
-            .anyMatch(ProtectionRule::getEnforceAdmins)) {
+    if (!update.getOldId().isEmpty() && rules.stream().anyMatch(ProtectionRule::getEnforceAdmins)) {
       throw new RefusedException(
           Code.FORBIDDEN, "%s is protected and changes only by merging a review".formatted(branch));
     }
@@ -188,14 +200,15 @@ public final class Protection {
     }
   }
 
-  /** Returns the scopes of other sites in which {@code pattern} can match a name. */
+  /** Returns the scopes of replicas in which {@code pattern} can match a name. */
   public static List<String> listForeignScopes(ProjectView view, BranchPattern pattern) {
     String enclosingScope = pattern.getEnclosingScope();
     LeaseView leases = view.leases();
+    String primary = view.state().getPrimary();
     return Stream.concat(
-            Stream.of(enclosingScope).filter(scope -> !leases.getOwner(scope).equals(view.site())),
+            Stream.of(enclosingScope).filter(scope -> !leases.getOwner(scope).equals(primary)),
             leases.listRowsBelow(enclosingScope).stream()
-                .filter(row -> !row.getSite().equals(view.site()))
+                .filter(row -> !row.getSite().equals(primary))
                 .map(Lease::getScope)
                 .filter(scope -> matchesWithin(view, pattern, scope)))
         .toList();
@@ -235,7 +248,7 @@ public final class Protection {
 
   private static List<ProtectionRule> listOtherRules(ProjectView view, String pattern) {
     return view.state().getProtectionRulesList().stream()
-        .filter(rule -> !rule.getPattern().equals(pattern))
+        .filter(rule -> !isOwnRule(rule) || !rule.getPattern().equals(pattern))
         .toList();
   }
 }

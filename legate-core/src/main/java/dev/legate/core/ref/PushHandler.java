@@ -5,6 +5,8 @@ import dev.legate.core.CommandContext;
 import dev.legate.core.ProjectView;
 import dev.legate.core.RefusedException;
 import dev.legate.core.alias.PushNames;
+import dev.legate.core.imports.ImportView;
+import dev.legate.core.imports.Mirrors;
 import dev.legate.core.lease.Handoff;
 import dev.legate.core.lease.Placement;
 import dev.legate.core.lease.ScopeQueries;
@@ -16,6 +18,7 @@ import dev.legate.core.proto.RefUpdate;
 import dev.legate.core.proto.Refusal;
 import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.review.ReviewStateMachine;
+import dev.legate.core.review.ReviewView;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -104,13 +107,16 @@ public final class PushHandler {
     if (RefNames.isUpload(name)) {
       return;
     }
-    Protection.requirePushAllowed(context, update);
+    if (!Mirrors.ignoresProtection(context, update)) {
+      Protection.requirePushAllowed(context, update);
+    }
     RefChange.Builder change =
         RefChange.newBuilder()
             .setName(name)
             .setOldId(update.getOldId())
             .setNewId(update.getNewId());
     change.setRenamedFrom(renamedFrom).setRenamedTo(update.getRenamedTo());
+    change.setImported(context.command().getPush().getImported());
     change.setClaim(context.command().hasClaimBranch());
     if (change.getClaim() && !renamedFrom.isEmpty()) {
       change.setProvisionalVersion(
@@ -122,9 +128,17 @@ public final class PushHandler {
   private static void updateReviews(CommandContext context, RefUpdate update) {
     if (RefNames.isUpload(update.getName())) {
       ReviewStateMachine.handleUpload(context, update);
-    } else if (RefNames.isBranch(update.getName())) {
+    } else if (RefNames.isBranch(update.getName()) && !leavesReviewsToImport(context, update)) {
       ReviewStateMachine.handleBranchUpdate(context, update);
     }
+  }
+
+  /** The import brings such reviews up to date itself, with the old host's users and times. */
+  private static boolean leavesReviewsToImport(CommandContext context, RefUpdate update) {
+    return context.command().getPush().getImported()
+        && new ReviewView(context.view())
+            .listOpenBySource(RefNames.shortenBranch(update.getName())).stream()
+                .allMatch(new ImportView(context.view())::followsSource);
   }
 
   private static void requireWritableName(ProjectView view, String name, boolean allowsRescueRef) {

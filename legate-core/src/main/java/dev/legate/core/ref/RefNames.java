@@ -15,6 +15,12 @@ public final class RefNames {
   public static final String QUEUE_PREFIX = BRANCH_PREFIX + "gh-readonly-queue/";
   public static final String RESCUE_PREFIX = "refs/rescue/";
 
+  /** Holds another host's own refs, of which there can be as many as review refs. */
+  public static final String IMPORTED_PREFIX = "refs/imported/";
+
+  /** Gerrit's settings of a project, which can hold its plugins' passwords. */
+  public static final String GERRIT_CONFIG = "refs/meta/config";
+
   /** The longest ref name or scope, in characters. */
   public static final int MAX_LENGTH = 1024;
 

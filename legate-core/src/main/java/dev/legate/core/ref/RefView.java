@@ -72,6 +72,15 @@ public class RefView {
     return tables.stream(REFS, Key.ofPrefix(prefix));
   }
 
+  /** Streams all refs but the review refs and those below {@code refs/imported}, in Git's order. */
+  public Stream<RefState> streamWithoutImported() {
+    // In that order "0" follows "/".
+    Key firstLaterKey = Key.ofPrefix(RefNames.IMPORTED_PREFIX.replaceFirst("/$", "0"));
+    return Stream.concat(
+        stream("").takeWhile(ref -> ref.getName().compareTo(RefNames.IMPORTED_PREFIX) < 0),
+        tables.streamRange(REFS, firstLaterKey, Key.EMPTY));
+  }
+
   /** Returns the first {@code limit} names that {@link #scan} visits and {@code filter} accepts. */
   public List<String> listNames(String prefix, Predicate<String> filter, int limit) {
     List<String> names = new ArrayList<>();
@@ -116,11 +125,12 @@ public class RefView {
         });
   }
 
-  /** Returns the updates of {@code name} since {@code timeMillis}, newest first. */
-  public List<RefHistoryEntry> listHistorySince(String name, long timeMillis) {
-    List<RefHistoryEntry> entries = new ArrayList<>();
-    scanHistoryBackward(name, entry -> entry.getTimeMillis() >= timeMillis && entries.add(entry));
-    return entries;
+  /**
+   * Returns a time that exceeds that of every record that the writer of {@code update} had. For an
+   * update of a format before 6 it is only a lower bound.
+   */
+  public static long getLogicalTime(RefHistoryEntry update) {
+    return Math.max(update.getLogicalTime(), update.getTimeMillis() * 1000);
   }
 
   /** Visits the updates of {@code name}, newest first, until the visitor returns false. */

@@ -24,6 +24,7 @@ import dev.legate.core.proto.RefState;
 import dev.legate.core.proto.Refusal.Code;
 import java.util.List;
 import java.util.Optional;
+import java.util.TreeMap;
 
 /** The compare-and-set of one ref at its owner, and its replay at every site. */
 public final class Refs {
@@ -103,9 +104,10 @@ public final class Refs {
         previous.getVersion());
 
     List<String> writers = previous.getRecentWriterSitesList();
-    // A site that applied a record of an earlier format before its upgrade stored no identity.
+    // A site that applied a record of an earlier format before its upgrade stored fewer fields.
+    boolean isCurrentFormat = context.record().getFormatVersion() >= 6;
     Optional<BranchIdentity> identity =
-        RefNames.isBranch(name) && context.record().getFormatVersion() >= 6
+        RefNames.isBranch(name) && isCurrentFormat
             ? new Branches(context.tables()).findNextIdentity(previous, change)
             : Optional.empty();
     RefState.Builder state =
@@ -136,15 +138,23 @@ public final class Refs {
             .setNewId(change.getNewId())
             .setRenamedFrom(change.getRenamedFrom())
             .setMerge(change.getMerge())
+            .setImported(change.getImported())
             .setRenamedTo(change.getRenamedTo())
             .setProvisionalName(change.getProvisionalName())
             .setClaim(change.getClaim())
             .setProvisionalVersion(change.getProvisionalVersion())
+            .setOriginalTimeMillis(change.getOriginalTimeMillis())
             .setSite(origin)
             .setSequence(context.record().getSequence())
             .setUser(context.record().getActor().getLogin())
             .setUserId(context.record().getActor().getUserId())
             .setTimeMillis(context.record().getTimeMillis());
+    if (isCurrentFormat) {
+      entry.setLogicalTime(context.record().getLogicalTime());
+      if (change.getOldId().isEmpty()) {
+        entry.putAllDependencies(new TreeMap<>(context.record().getDependenciesMap()));
+      }
+    }
     if (identity.isPresent() && change.getNewId().isEmpty()) {
       Branches.putLocation(tables, name, entry.setIdentity(identity.get()).build());
     }

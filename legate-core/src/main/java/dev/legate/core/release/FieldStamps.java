@@ -6,6 +6,8 @@ import com.google.protobuf.Message;
 import com.google.protobuf.MessageOrBuilder;
 import dev.legate.core.proto.WriteStamp;
 import dev.legate.core.review.StampOrder;
+import java.util.Collections;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -44,14 +46,20 @@ public final class FieldStamps {
 
   /**
    * Copies each of the {@code editedNames} from {@code edit} to {@code stored}, unless that has a
-   * later edit. Returns the new stamps of {@code stored}, in an order that all sites share.
+   * later edit, and keeps the later of their {@code updated} stamps. Returns the new field stamps
+   * of {@code stored}, in an order that all sites share.
    */
   static Map<String, WriteStamp> mergeEdit(
       Message.Builder stored,
       Map<String, WriteStamp> storedStamps,
       Message edit,
-      Iterable<String> editedNames,
-      WriteStamp editStamp) {
+      Iterable<String> editedNames) {
+    FieldDescriptor updated = edit.getDescriptorForType().findFieldByName("updated");
+    WriteStamp editStamp = (WriteStamp) edit.getField(updated);
+    stored.setField(
+        updated,
+        Collections.max(
+            List.of((WriteStamp) stored.getField(updated), editStamp), StampOrder.ASCENDING));
     Map<String, WriteStamp> stamps = new TreeMap<>(storedStamps);
     for (String name : editedNames) {
       if (StampOrder.ASCENDING.compare(stamps.getOrDefault(name, editStamp), editStamp) <= 0) {

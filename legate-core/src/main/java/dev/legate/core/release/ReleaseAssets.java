@@ -16,9 +16,7 @@ import dev.legate.core.proto.WriteStamp;
 import dev.legate.core.review.ReviewEmitter;
 import dev.legate.core.review.ReviewLimits;
 import dev.legate.core.review.Reviews;
-import dev.legate.core.review.StampOrder;
 import dev.legate.core.review.WriteStamps;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -143,18 +141,10 @@ public final class ReleaseAssets {
   }
 
   private static ReleaseAsset mergeEdit(ReleaseAsset stored, ReleaseAsset edit) {
-    ReleaseAsset.Builder merged =
-        stored.toBuilder()
-            .setUpdated(
-                Collections.max(
-                    List.of(stored.getUpdated(), edit.getUpdated()), StampOrder.ASCENDING));
+    ReleaseAsset.Builder merged = stored.toBuilder();
     Map<String, WriteStamp> stamps =
         FieldStamps.mergeEdit(
-            merged,
-            stored.getFieldStampsMap(),
-            edit,
-            edit.getFieldStampsMap().keySet(),
-            edit.getUpdated());
+            merged, stored.getFieldStampsMap(), edit, edit.getFieldStampsMap().keySet());
     return merged.clearFieldStamps().putAllFieldStamps(stamps).build();
   }
 }

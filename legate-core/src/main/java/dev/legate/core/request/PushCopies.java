@@ -20,12 +20,17 @@ import dev.legate.core.proto.ReviewEvent;
 import dev.legate.core.proto.Watchers;
 import dev.legate.core.ref.RefNames;
 import dev.legate.core.ref.RefView;
+import dev.legate.core.stream.LogView;
+import dev.legate.core.stream.LoggedRecord;
+import dev.legate.core.stream.Records;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -37,6 +42,11 @@ import java.util.stream.Stream;
 public final class PushCopies {
   /** For how long after a push's outcome its copies are recognized. */
   public static final Duration RETENTION = Duration.ofHours(24);
+
+  /** Bounds the work of one commit. A copy normally follows its push within seconds. */
+  private static final int MAX_INHERITED_RECORD_COUNT = 1000;
+
+  private static final int MAX_INHERITED_BYTES = 4 << 20;
 
   private final MutableTables tables;
   private final String site;
@@ -122,15 +132,41 @@ public final class PushCopies {
         expiryMillis);
   }
 
-  /** Stores the part of a push to this site that {@code record} applies. */
+  /** Stores the parts that the end of the log has of pushes to {@code writerSite}. */
+  void inheritPushes(String writerSite) {
+    LogView log = new LogView(tables);
+    List<LoggedRecord> tail = new ArrayList<>();
+    AtomicLong byteCount = new AtomicLong();
+    log.scanBackward(
+        log.state().getPosition(),
+        logged ->
+            tail.add(logged)
+                && tail.size() < MAX_INHERITED_RECORD_COUNT
+                && byteCount.addAndGet(logged.encoded().size()) < MAX_INHERITED_BYTES);
+    tail.reversed().stream()
+        .flatMap(logged -> Records.flatten(logged.record()))
+        .filter(record -> record.hasPushPart() && record.getWriterSite().equals(writerSite))
+        .filter(record -> !hasAppliedPart(record))
+        .forEach(this::addAppliedPart);
+  }
+
+  private boolean hasAppliedPart(ProjectRecord record) {
+    List<Integer> indexes = record.getPushPart().getUpdateIndexesList();
+    return getOutcome(record).getAppliedPartsList().stream()
+        .anyMatch(applied -> applied.getUpdateIndexesList().equals(indexes));
+  }
+
+  private PushOutcome getOutcome(ProjectRecord record) {
+    return view.getPushOutcome(
+        Command.newBuilder().setActor(record.getActor()).setPushPart(record.getPushPart()));
+  }
+
+  /** Stores the part of a push that {@code record} applies. */
   void addAppliedPart(ProjectRecord record) {
     PushPart part = record.getPushPart();
     long generation = view.expandGeneration(record.getActor(), part);
     long expiryMillis = record.getTimeMillis() + RETENTION.toMillis();
-    PushOutcome.Builder outcome =
-        view
-            .getPushOutcome(Command.newBuilder().setActor(record.getActor()).setPushPart(part))
-            .toBuilder();
+    PushOutcome.Builder outcome = getOutcome(record).toBuilder();
     outcome
         .addAppliedPartsBuilder()
         .addAllUpdateIndexes(part.getUpdateIndexesList())

@@ -1,9 +1,14 @@
 package dev.legate.core.request;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.primitives.Bytes;
+import com.google.protobuf.ByteString;
 import dev.legate.core.ProjectView;
 import dev.legate.core.RefusedException;
 import dev.legate.core.kv.Key;
 import dev.legate.core.kv.MutableTables;
+import dev.legate.core.kv.Table;
 import dev.legate.core.proto.Attempt;
 import dev.legate.core.proto.AttemptOffer;
 import dev.legate.core.proto.Command;
@@ -11,8 +16,12 @@ import dev.legate.core.proto.CommandResult;
 import dev.legate.core.proto.ProjectRecord;
 import dev.legate.core.proto.Refusal;
 import dev.legate.core.proto.Refusal.Code;
+import dev.legate.core.proto.Refusal.Detail;
 import dev.legate.core.proto.RequestRow;
 import dev.legate.core.proto.RequestStep;
+import dev.legate.core.proto.ReviewCommand;
+import dev.legate.core.proto.RowRange;
+import dev.legate.core.proto.SiteState;
 import dev.legate.core.stream.LogView;
 import java.time.Duration;
 import java.util.Optional;
@@ -23,6 +32,10 @@ import java.util.function.Predicate;
  * at most one attempt outstanding at other sites: a repeat must cancel that attempt to proceed.
  */
 public final class RequestTable {
+  /** Explains the unknown outcome of a repeat that did not run. */
+  public static final String AWAITING_RESCUE_MESSAGE =
+      "an earlier attempt of this request may have reached a site that was sealed since, and takes effect when that site rejoins; repeat the request then, or send it with a new Idempotency-Key to risk a second effect";
+
   private static final Duration RETENTION = Duration.ofDays(30);
 
   private final MutableTables tables;
@@ -65,12 +78,17 @@ public final class RequestTable {
               .filter(attempt ->
                   attempt.getPushGeneration().equals(command.getPushPart().getGeneration())));
     }
+    // A rescue keeps both of two acknowledged creations once clients have used their IDs.
+    if (isCreation(command)) {
+      refuseIfPresent(
+          view.findAbandoned(command).filter(attempt -> awaitsRescue(getProject(), attempt)));
+    }
     return earlier;
   }
 
   /**
    * Returns the result of the request's record, or else {@code ATTEMPT_UNANSWERED} if an attempt is
-   * outstanding, or else the default instance.
+   * outstanding or abandoned, or else the default instance.
    */
   public static CommandResult getProgress(ProjectView project, Command command) {
     return project
@@ -84,9 +102,39 @@ public final class RequestTable {
                     Format3Attempts.streamAttempts(project.tables(), command.getRequestId())
                         .filter(attempt -> attempt.getRequestId().equals(command.getRequestId()))
                         .findFirst())
-                .map(RequestView::toRefusal)
+                .or(() -> project.requests().findAbandoned(command))
+                .map(attempt -> toRefusal(project, attempt))
                 .map(refusal -> CommandResult.newBuilder().setRefusal(refusal).build()))
         .orElse(CommandResult.getDefaultInstance());
+  }
+
+  /** Returns whether the callee of {@code attempt} can still cancel it. */
+  public static boolean isCancelable(ProjectView project, Attempt attempt) {
+    return !attempt.getAbandoned()
+        && project.findSite(attempt.getCallee()).stream()
+            .noneMatch(callee ->
+                callee.getRetired()
+                    || callee.getFirstIncarnation() > attempt.getCalleeIncarnation());
+  }
+
+  /** Returns whether {@code attempt} went to a sealed site, whose rescue has yet to end. */
+  public static boolean awaitsRescue(ProjectView project, Attempt attempt) {
+    return !isCancelable(project, attempt)
+        && project.findSite(attempt.getCallee()).stream()
+            .noneMatch(callee ->
+                !callee.getRetired()
+                    && callee.getFirstIncarnation() > attempt.getCalleeIncarnation());
+  }
+
+  /** Returns whether a second run of {@code command} would issue a second number or ID. */
+  private static boolean isCreation(Command command) {
+    ReviewCommand review = command.getReview();
+    return command.getCatalog().hasCreateProject()
+        || review.hasCreate()
+        || review.hasPublish()
+        || review.hasAddStatus()
+        || review.hasPutRelease()
+        || review.hasPutAsset();
   }
 
   /** Returns false if the site-local write of {@code command} is applied already. */
@@ -112,12 +160,8 @@ public final class RequestTable {
       case BEGIN_ATTEMPT -> {
         return beginAttempt(command, step.getBeginAttempt());
       }
-      case END_ATTEMPT_ID -> {
-        endAttempt(
-            RowKeys.ofUnanswered(command),
-            attempt -> attempt.getId().equals(step.getEndAttemptId()));
-        Format3Attempts.endAttempt(tables, command.getRequestId(), step.getEndAttemptId());
-      }
+      case END_ATTEMPT_ID -> settleAttempt(command, step.getEndAttemptId());
+      case ABANDON_ATTEMPT_ID -> settleAttempt(command, step.getAbandonAttemptId());
       case CLOSE_WITH_REASON -> closeRequest(command, step.getCloseWithReason());
       case CLOSE_AS_UNCHANGED, CLOSE_AS_COMPLETE -> {
         if (step.hasCloseAsComplete() || !view.hasEffect(command.getRequestId())) {
@@ -134,12 +178,15 @@ public final class RequestTable {
 
   /** Stores the attempt that an admitted command offers, and returns its completed refusal. */
   public Refusal acceptOffer(Command command, Refusal notOwner) {
-    ProjectView project = new ProjectView(tables, site);
+    ProjectView project = getProject();
     AttemptOffer offer = command.getAttemptOffer();
     String peer = project.isPrimary() ? notOwner.getOwner() : project.state().getPrimary();
     Refusal.Builder refusal =
-        notOwner.toBuilder().setLogPosition(project.log().state().getPosition());
+        notOwner.toBuilder()
+            .setLogPosition(project.log().state().getPosition())
+            .setPrimary(project.state().getPrimary());
     if (!offer.getId().isEmpty()
+        && (project.isPrimary() || !command.hasForwarding())
         && !offer.getExcludedPeersList().contains(peer)
         && view.findUnanswered(command).isEmpty()) {
       putAttempt(
@@ -158,10 +205,11 @@ public final class RequestTable {
   public void addRecord(ProjectRecord record, long position) {
     String requestId = record.getRequestId();
     boolean isPushToThisSite = record.hasPushPart() && record.getWriterSite().equals(site);
+    boolean mayGetCopies = isPushToThisSite || mayInheritCopies(record);
     // A record that overtook its stream is logged a second time when the stream reaches it.
-    if (!isPushToThisSite || view.findPosition(requestId).isEmpty()) {
+    if (!mayGetCopies || view.findPosition(requestId).isEmpty()) {
       pushCopies.detectReverts(record);
-      if (isPushToThisSite) {
+      if (mayGetCopies) {
         pushCopies.addAppliedPart(record);
       }
     }
@@ -179,6 +227,24 @@ public final class RequestTable {
     }
   }
 
+  /** Lets the primary recognize copies of the last pushes to a site that relays from now on. */
+  public void inheritPushes(String formerWriter) {
+    pushCopies.inheritPushes(formerWriter);
+  }
+
+  /**
+   * Returns whether a copy of another site's push can arrive here. The site that relayed a push can
+   * become a writer, and one that forwarded it can have stopped writing since.
+   */
+  private boolean mayInheritCopies(ProjectRecord record) {
+    if (!record.hasPushPart() || record.getPushPart().getRelayed()) {
+      return record.hasPushPart();
+    }
+    return !record.getWriterSite().equals(record.getOrigin())
+        && getProject().isPrimary()
+        && !getProject().isCurrent(record.getWriterSite());
+  }
+
   /** Forgets the request of a record whose payload is being trimmed. */
   public static void removeRecord(MutableTables tables, ProjectRecord record) {
     tables.delete(RequestView.ROWS, Key.of(record.getRequestId()));
@@ -190,6 +256,19 @@ public final class RequestTable {
     tables
         .list(RequestView.ROWS, Key.ofPrefix(RowKeys.EXPIRING))
         .forEach(row -> rows.setIndexed(row, indexed));
+  }
+
+  /** Returns the shard keys of a project's rows that expire, and do not depend on its log. */
+  public static RowRange getExpiringRange(long projectId) {
+    byte[] startKey =
+        Bytes.concat(
+            Table.encodeBound(projectId, RequestView.ROWS.id()), RowKeys.EXPIRING.getBytes(UTF_8));
+    byte[] endKey = startKey.clone();
+    endKey[endKey.length - 1]++;
+    return RowRange.newBuilder()
+        .setStartKey(ByteString.copyFrom(startKey))
+        .setEndKey(ByteString.copyFrom(endKey))
+        .build();
   }
 
   /** Deletes a bounded number of the shard's rows that expire by {@code nowMillis}. */
@@ -211,8 +290,30 @@ public final class RequestTable {
         RowKeys.ofUnanswered(command),
         RequestRow.newBuilder()
             .setUnanswered(
-                attempt.toBuilder().setPushGeneration(command.getPushPart().getGeneration())),
+                attempt.toBuilder()
+                    .setPushGeneration(command.getPushPart().getGeneration())
+                    .setCalleeIncarnation(
+                        getProject()
+                            .findSite(attempt.getCallee())
+                            .map(SiteState::getIncarnation)
+                            .orElse(0))),
         command);
+  }
+
+  /** A later incarnation of the callee answers a cancellation without knowing the attempt. */
+  private void settleAttempt(Command command, String attemptId) {
+    Predicate<Attempt> hasId = attempt -> attempt.getId().equals(attemptId);
+    view.findUnanswered(command)
+        .filter(hasId)
+        .filter(attempt ->
+            command.getRequestStep().hasAbandonAttemptId() || !isCancelable(getProject(), attempt))
+        .ifPresent(attempt ->
+            putRow(
+                RowKeys.ofAbandoned(RowKeys.getAttemptOwnerId(command)),
+                RequestRow.newBuilder().setUnanswered(attempt.toBuilder().setAbandoned(true)),
+                command));
+    endAttempt(RowKeys.ofUnanswered(command), hasId);
+    Format3Attempts.endAttempt(tables, command.getRequestId(), attemptId);
   }
 
   private void endAttempt(String key, Predicate<Attempt> isAnswered) {
@@ -238,9 +339,28 @@ public final class RequestTable {
     rows.putRow(key, row, command.getTimeMillis() + RETENTION.toMillis());
   }
 
-  private static void refuseIfPresent(Optional<Attempt> unanswered) {
+  private ProjectView getProject() {
+    return new ProjectView(tables, site);
+  }
+
+  private void refuseIfPresent(Optional<Attempt> unanswered) {
     if (unanswered.isPresent()) {
-      throw new RefusedException(RequestView.toRefusal(unanswered.get()));
+      throw new RefusedException(toRefusal(getProject(), unanswered.get()));
     }
+  }
+
+  private static Refusal toRefusal(ProjectView project, Attempt unanswered) {
+    Refusal.Builder refusal =
+        Refusal.newBuilder()
+            .setCode(Code.ATTEMPT_UNANSWERED)
+            .setMessage("an earlier attempt of this request may still take effect")
+            .setOwner(unanswered.getCallee())
+            .setAttemptId(unanswered.getId());
+    if (unanswered.getAbandoned()) {
+      refusal.setDetail(Detail.ATTEMPT_ABANDONED);
+    } else if (!isCancelable(project, unanswered)) {
+      refusal.setDetail(Detail.CALLEE_SEALED);
+    }
+    return refusal.build();
   }
 }

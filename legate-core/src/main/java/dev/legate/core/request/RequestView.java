@@ -11,7 +11,6 @@ import dev.legate.core.proto.CommandOrBuilder;
 import dev.legate.core.proto.PushOutcome;
 import dev.legate.core.proto.PushPart;
 import dev.legate.core.proto.RefUpdate;
-import dev.legate.core.proto.Refusal;
 import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.proto.RequestRow;
 import dev.legate.core.proto.TruncatedGeneration;
@@ -57,6 +56,15 @@ public final class RequestView {
   /** Returns the attempt of the request of {@code command} that may take effect at another site. */
   public Optional<Attempt> findUnanswered(CommandOrBuilder command) {
     return findRow(RowKeys.ofUnanswered(command)).map(RequestRow::getUnanswered);
+  }
+
+  /** Returns the abandoned attempt of the request. A later run of a push is another request. */
+  Optional<Attempt> findAbandoned(CommandOrBuilder command) {
+    return findRow(RowKeys.ofAbandoned(RowKeys.getAttemptOwnerId(command)))
+        .map(RequestRow::getUnanswered)
+        .filter(attempt ->
+            !command.getAttemptId().isEmpty()
+                || attempt.getPushGeneration().equals(command.getPushPart().getGeneration()));
   }
 
   /**
@@ -116,9 +124,9 @@ public final class RequestView {
 
   /** Returns the attempts of the request and its steps that may take effect at another site. */
   public List<Attempt> listUnanswered(String requestId) {
-    String key = RowKeys.ofUnanswered(requestId);
     return Stream.concat(
-            Stream.concat(findRow(key).stream(), listStepRows(key).stream())
+            Stream.of(RowKeys.ofUnanswered(requestId), RowKeys.ofAbandoned(requestId))
+                .flatMap(key -> Stream.concat(findRow(key).stream(), listStepRows(key).stream()))
                 .map(RequestRow::getUnanswered),
             Format3Attempts.streamAttempts(tables, requestId))
         .toList();
@@ -147,6 +155,11 @@ public final class RequestView {
             .anyMatch(id -> getRow(RowKeys.ofUnchanged(id)).getUnchanged());
   }
 
+  /** Returns whether {@code requestId} has a stored refusal or a stored success. */
+  public boolean isClosed(String requestId) {
+    return getRow(RowKeys.ofCanceled(requestId)).hasCanceled() || isUnchanged(requestId);
+  }
+
   private List<RequestRow> listStepRows(String key) {
     return tables.list(ROWS, Key.ofPrefix(key + RepeatableIds.STEP_SEPARATOR));
   }
@@ -169,15 +182,6 @@ public final class RequestView {
     if (row.hasCanceled()) {
       throw new RefusedException(Code.ATTEMPT_CANCELED, row.getCanceled());
     }
-  }
-
-  static Refusal toRefusal(Attempt unanswered) {
-    return Refusal.newBuilder()
-        .setCode(Code.ATTEMPT_UNANSWERED)
-        .setMessage("an earlier attempt of this request may still take effect")
-        .setOwner(unanswered.getCallee())
-        .setAttemptId(unanswered.getId())
-        .build();
   }
 
   RequestRow getRow(String key) {

@@ -14,16 +14,23 @@ final class RowKeys {
   }
 
   /** Omits a push's generation, so that running a push again first settles its earlier attempt. */
-  static String ofUnanswered(CommandOrBuilder command) {
+  static String getAttemptOwnerId(CommandOrBuilder command) {
     if (!command.getAttemptId().isEmpty()) {
-      return ofUnanswered(command.getAttemptId());
+      return command.getAttemptId();
     }
-    return ofUnanswered(
-        command.hasPushPart() ? command.getPushPart().getContentId() : command.getRequestId());
+    return command.hasPushPart() ? command.getPushPart().getContentId() : command.getRequestId();
+  }
+
+  static String ofUnanswered(CommandOrBuilder command) {
+    return ofUnanswered(getAttemptOwnerId(command));
   }
 
   static String ofUnanswered(String id) {
     return EXPIRING + "unanswered:" + id;
+  }
+
+  static String ofAbandoned(String id) {
+    return EXPIRING + "abandoned:" + id;
   }
 
   static String ofCanceled(String attemptId) {

@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.joining;
 
 import com.google.common.base.Ascii;
 import com.google.protobuf.Message;
+import com.google.protobuf.TextFormat;
 import dev.legate.core.catalog.CatalogNames;
 import dev.legate.core.catalog.CatalogView;
 import dev.legate.core.proto.Account;
@@ -53,6 +54,14 @@ final class CatalogEdits {
               "release of the former name %s/%s"
                   .formatted(
                       change.getFormerName().getOwnerLogin(), change.getFormerName().getName()));
+      case RULESET ->
+          Optional.of(
+              "ruleset of %s: %s"
+                  .formatted(
+                      getName(catalog, change.getRuleset().getOrganizationId()),
+                      TextFormat.printer()
+                          .emittingSingleLine(true)
+                          .printToString(change.getRuleset().getDefinition())));
       case RESCUE_NOTICE -> describeNotice(change);
       case ENTITY_NOT_SET -> Optional.of("a catalog change of an unknown kind");
     };

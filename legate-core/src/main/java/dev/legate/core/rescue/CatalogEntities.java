@@ -4,6 +4,7 @@ import com.google.common.base.Ascii;
 import dev.legate.core.CommandContext;
 import dev.legate.core.catalog.CatalogStateMachine;
 import dev.legate.core.catalog.CatalogView;
+import dev.legate.core.catalog.FormerNames;
 import dev.legate.core.proto.Account;
 import dev.legate.core.proto.CatalogCommand;
 import dev.legate.core.proto.Project;
@@ -40,13 +41,13 @@ final class CatalogEntities {
         .orElse(Revocation.getDefaultInstance());
   }
 
-  /** Returns the name of {@code project}, with a suffix if {@code ownerId} uses it already. */
+  /** Returns the name of {@code project}, with a suffix if it is in use or reserved. */
   static String selectProjectName(CatalogView catalog, Project project, long ownerId) {
     String ownerLogin = catalog.requireAccount(ownerId).getLogin();
     String prefix = Ascii.truncate(project.getName(), MAX_NAME_PREFIX_LENGTH, "") + "-rescued";
     return Stream.concat(Stream.of(project.getName()), streamNumberedNames(prefix))
         .filter(name ->
-            catalog.findProjectByAnyName(ownerLogin, name).stream()
+            FormerNames.findNameHolder(catalog, ownerLogin, name).stream()
                 .allMatch(other -> other.getId() == project.getId()))
         .findFirst()
         .orElseThrow();

@@ -11,6 +11,7 @@ import dev.legate.core.proto.Membership;
 import dev.legate.core.proto.Project;
 import dev.legate.core.proto.Project.Lifecycle;
 import dev.legate.core.proto.Revocation;
+import dev.legate.core.proto.Ruleset;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
@@ -67,6 +68,7 @@ final class LostRevocations {
                 describeRows(changed.getId(), version, row -> row.getResourceId() != 0),
                 closes ? describeClosing(changed.getId()) : Stream.empty());
           }
+          case RULESET -> describeNewRuleset(change);
           case RESCUE_NOTICE, FORMER_NAME, ENTITY_NOT_SET -> Stream.empty();
         };
     return revocations.map(LostRevocation.Builder::build).toList();
@@ -112,7 +114,7 @@ final class LostRevocations {
                   .setTeamId(row.getTeamId())
                   .build(),
               row.getCatalogVersion());
-      case "token_revoked", "key_removed" -> Stream.of(describeCredentials(subjectId));
+      case "token_revoked", "key_removed" -> Stream.of(describeCredentials(subjectId, row));
       case "visibility_reduced" -> Stream.of(createForProject(Kind.VISIBILITY, subjectId));
       case "project_transferred" ->
           Stream.of(
@@ -147,10 +149,13 @@ final class LostRevocations {
         Kind.GRANT, CatalogChange.newBuilder().setGrant(last).build(), projectId, granteeId);
   }
 
-  private LostRevocation.Builder describeCredentials(long holderId) {
+  private LostRevocation.Builder describeCredentials(long holderId, Revocation row) {
     LostRevocation.Builder lost =
         create(Kind.UNKNOWN_CREDENTIAL, CatalogChange.getDefaultInstance(), holderId)
             .setHolderId(holderId);
+    if (row.getCredentialId() != 0) {
+      return lost.setCredentialRow(row);
+    }
     catalog.listTokens(holderId).forEach(token -> lost.addRemainingCredentialIds(token.getId()));
     catalog.listSshKeys(holderId).forEach(key -> lost.addRemainingCredentialIds(key.getId()));
     return lost;
@@ -184,6 +189,21 @@ final class LostRevocations {
         .anyMatch(project ->
             project.getOwnerId() == member.getOrganizationId()
                 && project.getTransferVersion() < version);
+  }
+
+  /**
+   * An edit of an older ruleset can also loosen it, so it is only listed for the administrators.
+   */
+  private Stream<LostRevocation.Builder> describeNewRuleset(CatalogChange change) {
+    Ruleset changed = change.getRuleset();
+    long organizationId = changed.getOrganizationId();
+    return catalog.getRulesets(organizationId).getRulesetsList().stream()
+        .filter(last ->
+            last.getId() == changed.getId()
+                && changed.getCreatedAtMillis() == changed.getUpdatedAtMillis())
+        .map(last ->
+            create(
+                Kind.RULESET, CatalogChange.newBuilder().setRuleset(last).build(), organizationId));
   }
 
   private Stream<LostRevocation.Builder> describeClosing(long projectId) {

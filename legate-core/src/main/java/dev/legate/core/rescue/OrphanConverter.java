@@ -7,10 +7,12 @@ import dev.legate.core.RefusedException;
 import dev.legate.core.SiteSettings;
 import dev.legate.core.alias.AliasView;
 import dev.legate.core.catalog.CatalogView;
+import dev.legate.core.imports.ImportView;
 import dev.legate.core.proto.BranchAlias;
 import dev.legate.core.proto.CatalogChange;
 import dev.legate.core.proto.Change;
 import dev.legate.core.proto.DraftChange;
+import dev.legate.core.proto.ImportedReview;
 import dev.legate.core.proto.LostRevocation;
 import dev.legate.core.proto.NewProject;
 import dev.legate.core.proto.Orphan;
@@ -26,10 +28,11 @@ import dev.legate.core.proto.ReviewChange;
 import dev.legate.core.proto.Revision;
 import dev.legate.core.proto.SiteChange;
 import dev.legate.core.proto.SiteSetting;
-import dev.legate.core.review.Drafts;
-import dev.legate.core.review.OrphanReviews;
+import dev.legate.core.ref.Protection;
 import dev.legate.core.review.ReviewView;
 import dev.legate.core.review.Reviews;
+import dev.legate.core.review.comment.Drafts;
+import dev.legate.core.review.rescue.OrphanReviews;
 import dev.legate.core.stream.Records;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -51,6 +54,8 @@ final class OrphanConverter {
   /** The last record that changes each draft. Only that one carries the draft. */
   private final Map<List<?>, Long> lastLogicalTimesByDraft = new HashMap<>();
 
+  private final OrphanRequests requests = new OrphanRequests();
+
   /** The two parts of one record. */
   private record Parts(Orphan.Builder restrictions, Orphan.Builder work) {}
 
@@ -62,6 +67,7 @@ final class OrphanConverter {
 
   /** Returns the revocations, settings and added protection. It must see every record first. */
   Optional<Orphan> convertRestrictions(String id, ProjectRecord record) {
+    requests.addRecord(record);
     record.getChangesList().stream()
         .filter(Change::hasDraft)
         .forEach(change ->
@@ -71,7 +77,9 @@ final class OrphanConverter {
   }
 
   Optional<Orphan> convertWork(String id, ProjectRecord record) {
-    return addHeader(id, record, convertRecord(record).work());
+    Orphan.Builder work = convertRecord(record).work();
+    requests.describeRequest(record, work);
+    return addHeader(id, record, work);
   }
 
   private static Optional<Orphan> addHeader(String id, ProjectRecord record, Orphan.Builder part) {
@@ -99,6 +107,9 @@ final class OrphanConverter {
     switch (change.getKindCase()) {
       case REF -> convertRef(change.getRef(), work);
       case REVIEW -> convertReview(change.getReview(), work);
+      case REVIEW_IMPORT -> convertImport(change.getReviewImport().getState().getNumber(), work);
+      case MIRROR ->
+          work.addUnappliedEdits("change of the mirror's state to " + change.getMirror());
       case LFS_OBJECT -> work.addLfsObjects(change.getLfsObject());
       case DRAFT -> convertDraft(record, change.getDraft(), work);
       case SETTING -> convertSetting(record, change.getSetting(), parts.restrictions());
@@ -160,6 +171,15 @@ final class OrphanConverter {
     work.addReviewChanges(OrphanReviews.describeChange(copy, change));
   }
 
+  private void convertImport(int number, Orphan.Builder work) {
+    ImportedReview review = new ImportView(copy).exportReview(number);
+    if (review.getRevisionsList().stream().map(Revision::getHeadId).allMatch(hasObject)) {
+      work.addImportedReviews(review);
+    } else {
+      work.addUnappliedEdits("import of review #%d with a missing commit".formatted(number));
+    }
+  }
+
   private void convertDraft(ProjectRecord record, DraftChange change, Orphan.Builder work) {
     if (lastLogicalTimesByDraft.getOrDefault(identifyDraft(record, change), 0L)
         == record.getLogicalTime()) {
@@ -194,18 +214,23 @@ final class OrphanConverter {
 
   /** A change lists all rules, and the one that it adds or replaces is the last. */
   private void convertProtection(ProjectRecord record, ProtectionChange change, Parts parts) {
-    List<ProtectionRule> lastRules = copy.state().getProtectionRulesList();
+    List<ProtectionRule> lastRules = Protection.listOwnRules(copy);
     Optional<List<ProtectionRule>> previous = findPreviousRules(record);
     change.getRulesList().reversed().stream()
         .limit(1)
+        .filter(Protection::isOwnRule)
         .filter(rule -> previous.stream().noneMatch(rules -> rules.contains(rule)))
         .flatMap(
             rule -> lastRules.stream().filter(last -> last.getPattern().equals(rule.getPattern())))
         .forEach(parts.restrictions()::addAddedRules);
     Set<String> patterns =
-        change.getRulesList().stream().map(ProtectionRule::getPattern).collect(toSet());
+        change.getRulesList().stream()
+            .filter(Protection::isOwnRule)
+            .map(ProtectionRule::getPattern)
+            .collect(toSet());
     previous.stream()
         .flatMap(List::stream)
+        .filter(Protection::isOwnRule)
         .map(ProtectionRule::getPattern)
         .filter(pattern -> !patterns.contains(pattern))
         .forEach(pattern -> parts.work().addUnappliedEdits("removal of the rule for " + pattern));
@@ -233,7 +258,7 @@ final class OrphanConverter {
 
   private void convertCatalog(ProjectRecord record, CatalogChange change, Parts parts) {
     List<LostRevocation> revocations =
-        new LostRevocations(catalog).listForChange(change, record.getSequence());
+        new LostRevocations(catalog).listForChange(change, Records.getVersion(record));
     parts.restrictions().addAllRevocations(revocations);
     Project project = change.getProject();
     if (change.hasProject() && project.getCreatedAtMillis() == record.getTimeMillis()) {
@@ -274,6 +299,11 @@ final class OrphanConverter {
   }
 
   private void convertSite(SiteChange change, Orphan.Builder work) {
+    if (change.hasSubscriptionRule() && !change.getSubscriptionRule().getRemoved()) {
+      work.addUnappliedEdits(
+          "subscription of the site %s to %s"
+              .formatted(change.getSite(), change.getSubscriptionRule().getPattern()));
+    }
     // Projects follow the catalog's list of sites.
     boolean retired =
         change.getRetired()

@@ -8,14 +8,18 @@ import dev.legate.core.ProjectView;
 import dev.legate.core.SiteSettings;
 import dev.legate.core.catalog.CatalogView;
 import dev.legate.core.catalog.ProvisionalCredentials;
+import dev.legate.core.imports.ImportView;
 import dev.legate.core.proto.Actor;
 import dev.legate.core.proto.Change;
+import dev.legate.core.proto.ImportState;
 import dev.legate.core.proto.Orphan;
 import dev.legate.core.proto.ProjectRecord;
 import dev.legate.core.proto.RefHistoryEntry;
+import dev.legate.core.proto.Revocation;
 import dev.legate.core.proto.SiteState;
 import dev.legate.core.proto.WriteStamp;
-import dev.legate.core.review.OrphanReviews;
+import dev.legate.core.ref.Protection;
+import dev.legate.core.review.rescue.OrphanReviews;
 import dev.legate.core.stream.VersionVectors;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -42,6 +46,7 @@ final class OrphanRows {
     this.fork = fork;
     this.converter = converter;
     copy.refs().forEachWrittenName(this::addRefUpdates);
+    new ImportView(copy).forEachState(this::addImport);
     OrphanReviews.forEachRow(copy, this::addReviewChange);
   }
 
@@ -60,8 +65,8 @@ final class OrphanRows {
    */
   void forEachUnorderedOrphan(Consumer<Orphan> visitor) {
     Consumer<Orphan.Builder> sender = orphan -> visitor.accept(addHeader(orphan));
-    if (copy.state().getProtectionRulesCount() > 0) {
-      sender.accept(Orphan.newBuilder().addAllAddedRules(copy.state().getProtectionRulesList()));
+    if (!Protection.listOwnRules(copy).isEmpty()) {
+      sender.accept(Orphan.newBuilder().addAllAddedRules(Protection.listOwnRules(copy)));
     }
     new SiteSettings(copy)
         .listRowsOfAllSites()
@@ -89,7 +94,7 @@ final class OrphanRows {
     CatalogView catalog = new CatalogView(copy);
     LostRevocations revocations = new LostRevocations(catalog);
     catalog.forEachRevocation((subjectId, row) -> {
-      if (mayBeOrphan(row.getCatalogVersion())) {
+      if (mayBeOrphan(row)) {
         sender.accept(
             Orphan.newBuilder()
                 .addAllRevocations(revocations.listForRow(subjectId, row))
@@ -106,7 +111,9 @@ final class OrphanRows {
             sender.accept(
                 Orphan.newBuilder()
                     .addAllNewProjects(Lists.transform(projects, converter::describeProject))));
-    if (mayBeOrphan(catalog.getVersion())) {
+    // The primary that began a switchover may have sent its last records to no other site.
+    if (mayBeOrphan(catalog.getVersion() - copy.state().getHandover().getVersionOffset())
+        || mayBeOrphan(copy.state().getHandover().getSequence())) {
       sender.accept(
           Orphan.newBuilder()
               .addUnappliedEdits(
@@ -115,13 +122,20 @@ final class OrphanRows {
     }
   }
 
-  /** A catalog version is a sequence number of the site that was the primary then. */
-  private boolean mayBeOrphan(long version) {
+  /** Before format 6, a row names only its version, which was the primary's sequence number. */
+  private boolean mayBeOrphan(Revocation row) {
+    return row.getAppliedSequencesCount() == 0
+        ? mayBeOrphan(row.getCatalogVersion())
+        : !VersionVectors.covers(
+            fork.shared(), VersionVectors.ofSequences(row.getAppliedSequencesMap()));
+  }
+
+  private boolean mayBeOrphan(long sequence) {
     return copy.state().getSitesList().stream()
         .map(SiteState::getName)
         .anyMatch(site ->
-            VersionVectors.covers(copy.log().getApplied(), site, version)
-                && fork.isOrphan(site, version));
+            VersionVectors.covers(copy.log().getApplied(), site, sequence)
+                && fork.isOrphan(site, sequence));
   }
 
   private Orphan addHeader(Orphan.Builder orphan) {
@@ -153,13 +167,27 @@ final class OrphanRows {
           .setVersion(entry.getVersion())
           .setRenamedFrom(entry.getRenamedFrom())
           .setRenamedTo(entry.getRenamedTo())
-          .setMerge(entry.getMerge());
+          .setImported(entry.getImported())
+          .setMerge(entry.getMerge())
+          .setOriginalTimeMillis(entry.getOriginalTimeMillis());
+    }
+  }
+
+  /** The review has to precede its later writes, but its row names only its last import. */
+  private void addImport(ImportState state) {
+    WriteStamp stamp = state.getStamp();
+    if (fork.isOrphan(stamp.getSite(), stamp.getSequence())) {
+      getRecord(stamp.getSite(), stamp.getSequence())
+          .setTimeMillis(stamp.getTimeMillis())
+          .addChangesBuilder()
+          .getReviewImportBuilder()
+          .setState(state);
     }
   }
 
   private void addReviewChange(OrphanReviews.Row row) {
     WriteStamp stamp = row.stamp();
-    if (fork.isOrphan(stamp.getSite(), stamp.getSequence())) {
+    if (!ImportView.isImported(stamp) && fork.isOrphan(stamp.getSite(), stamp.getSequence())) {
       ProjectRecord.Builder record = getRecord(stamp.getSite(), stamp.getSequence());
       if (!record.hasActor()) {
         record.getActorBuilder().setUserId(row.user().getId()).setLogin(row.user().getLogin());

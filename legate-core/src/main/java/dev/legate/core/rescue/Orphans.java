@@ -34,9 +34,13 @@ public final class Orphans {
 
   /** Visits the restrictions of all orphans, and then their other changes. */
   public void forEachOrphan(Consumer<Orphan> visitor) {
-    if (!copy.exists() || fork.countOrphans(copy.log()) == 0) {
-      return;
+    if (copy.exists() && fork.countOrphans(copy.log()) > 0) {
+      convertOrphans(
+          orphan -> visitor.accept(orphan.toBuilder().setWholeHistory(fork.isAtStart()).build()));
     }
+  }
+
+  private void convertOrphans(Consumer<Orphan> visitor) {
     OrphanConverter converter = new OrphanConverter(copy, hasObject);
     if (countLoggedRecords() >= fork.countOrphans(copy.log())) {
       convertRecords(this::forEachLoggedRecord, converter, visitor);
@@ -63,8 +67,12 @@ public final class Orphans {
   public List<String> listTipIds(Orphan orphan) {
     return Stream.concat(
             orphan.getRefChangesList().stream().map(RefChange::getNewId),
-            orphan.getReviewChangesList().stream()
-                .map(change -> change.getChange().getUpdate().getReview().getCurrentRevision())
+            Stream.concat(
+                    orphan.getImportedReviewsList().stream()
+                        .flatMap(review -> review.getRevisionsList().stream()),
+                    orphan.getReviewChangesList().stream()
+                        .map(change ->
+                            change.getChange().getUpdate().getReview().getCurrentRevision()))
                 .flatMap(revision -> Stream.of(revision.getHeadId(), revision.getTargetTipId())))
         .filter(id -> !id.isEmpty() && hasObject.test(id))
         .distinct()

@@ -10,6 +10,7 @@ import dev.legate.core.proto.Project;
 import dev.legate.core.proto.Project.Lifecycle;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
 
 /** Recreates the catalog entry of a project that only an orphan's history has. */
 public final class ProjectRescue {
@@ -26,6 +27,32 @@ public final class ProjectRescue {
   /** Returns the IDs for which {@link #findCopyId} has a result. */
   public static List<Long> listRenumberedIds(ProjectView catalog, String site) {
     return RescueMarkers.listCopyIds(catalog, "renumbered/%s/".formatted(site));
+  }
+
+  /** Returns whether a rescue has created the project, and so has dropped its grants. */
+  static boolean isRecreated(ProjectView catalog, long projectId) {
+    return RescueMarkers.contains(catalog, "recreated/" + projectId);
+  }
+
+  /** Returns the project whose name a recreated project had in the orphan's history, or 0. */
+  public static long getNameHolderId(ProjectView catalog, long projectId) {
+    return RescueMarkers.findCopyId(catalog, "recreated/" + projectId).orElse(0L);
+  }
+
+  /** Returns the last recreated project that had the name of {@code projectId} in its history. */
+  public static Optional<Long> findNamesakeId(ProjectView catalog, long projectId) {
+    return RescueMarkers.findCopyId(catalog, "namesake/" + projectId);
+  }
+
+  /** Returns whether {@code copy} never had a ref or an LFS object, which all content needs. */
+  public static boolean isEmpty(ProjectView copy) {
+    AtomicBoolean hasContent = new AtomicBoolean();
+    copy.refs().forEachWrittenName(_ -> hasContent.set(true));
+    copy.scanLfsObjects(_ -> {
+      hasContent.set(true);
+      return false;
+    });
+    return !hasContent.get();
   }
 
   static void recreateProject(RescueContext rescue, NewProject late) {
@@ -46,6 +73,16 @@ public final class ProjectRescue {
       RescueMarkers.emit(
           context, "renumbered/%s/%d".formatted(rescue.orphan().getSite(), id), lost.getId());
     }
+    long nameHolderId =
+        catalog
+            .findProjectByAnyName(lost.getOwnerLogin(), lost.getName())
+            .map(Project::getId)
+            .orElse(0L);
+    RescueMarkers.emit(context, "recreated/" + id, nameHolderId);
+    boolean replaced = OrphanRequests.isReplaced(context.view(), rescue.orphan());
+    if (nameHolderId != 0 && !replaced) {
+      RescueMarkers.emit(context, "namesake/" + nameHolderId, id);
+    }
     long ownerId =
         CatalogEntities.getCreationMillis(catalog, lost.getOwnerId())
                 == late.getOwnerCreatedAtMillis()
@@ -57,7 +94,15 @@ public final class ProjectRescue {
         .setVisibility(Project.Visibility.PRIVATE)
         .setLifecycle(
             lost.getLifecycle() == Lifecycle.ACTIVE ? Lifecycle.ACTIVE : Lifecycle.ARCHIVING)
-        .clearTransferVersion();
+        .clearTransferVersion()
+        .clearTransferSequences();
+    if (replaced) {
+      // Deleted, and not dropped, because another sealed site can have pushes to it.
+      CatalogStateMachine.recreateProject(
+          context,
+          project.setLifecycle(Lifecycle.DELETING).setUpdatedAtMillis(context.timeMillis()));
+      return;
+    }
     CatalogStateMachine.recreateProject(context, project);
     rescue.listUnappliedEdit(
         "access to the new project %s, which is recreated as the private project %s"

@@ -18,7 +18,7 @@ final class ProtectionRescue {
 
   static void replayRule(RescueContext rescue, ProtectionRule late) {
     Optional<ProtectionRule> current =
-        rescue.context().view().state().getProtectionRulesList().stream()
+        Protection.listOwnRules(rescue.context().view()).stream()
             .filter(rule -> rule.getPattern().equals(late.getPattern()))
             .findFirst();
     ProtectionRule combined = current.map(rule -> combineRules(rule, late)).orElse(late);

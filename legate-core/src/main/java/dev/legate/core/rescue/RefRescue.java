@@ -3,6 +3,7 @@ package dev.legate.core.rescue;
 import dev.legate.core.CommandContext;
 import dev.legate.core.ProjectView;
 import dev.legate.core.alias.AliasView;
+import dev.legate.core.alias.RescueAliases;
 import dev.legate.core.lease.ScopeQueries;
 import dev.legate.core.proto.Change;
 import dev.legate.core.proto.RefChange;
@@ -11,9 +12,9 @@ import dev.legate.core.proto.RefUpdate;
 import dev.legate.core.ref.Protection;
 import dev.legate.core.ref.RefNames;
 import dev.legate.core.ref.Refs;
-import dev.legate.core.review.ReviewRescue;
 import dev.legate.core.review.ReviewStateMachine;
 import dev.legate.core.review.ReviewView;
+import dev.legate.core.review.rescue.ReviewRescue;
 import java.util.List;
 
 /**
@@ -31,7 +32,10 @@ final class RefRescue {
     this.context = rescue.context();
     this.view = context.view();
     this.changes =
-        rescue.orphan().getRefChangesList().stream().filter(change -> !isPresent(change)).toList();
+        rescue.orphan().getRefChangesList().stream()
+            // The merge queue builds its commits again.
+            .filter(change -> !Protection.isQueueRef(view, change.getName()) && !isPresent(change))
+            .toList();
   }
 
   /** Returns whether the orphan has ref updates, and all of them are now in this history. */
@@ -40,7 +44,7 @@ final class RefRescue {
       return rescue.orphan().getRefChangesCount() > 0;
     }
     if (rescue.isWritePermitted() && changes.stream().allMatch(this::isReplayable)) {
-      changes.forEach(change -> Refs.update(context, change.toBuilder().clearRecreation()));
+      changes.forEach(this::replayChange);
       // The primary owns these branches now, and so continues their claims.
       rescue.orphan().getAliasesList().stream()
           .filter(alias ->
@@ -68,6 +72,15 @@ final class RefRescue {
     }
   }
 
+  private void replayChange(RefChange change) {
+    RefChange.Builder replay = change.toBuilder().clearRecreation();
+    if (change.getOriginalTimeMillis() == 0) {
+      // 0 would mean that the update is no replay.
+      replay.setOriginalTimeMillis(Math.max(1, rescue.orphan().getTimeMillis()));
+    }
+    Refs.update(context, replay);
+  }
+
   /** The author may have pushed the same commit again at a surviving site. */
   private boolean isPresent(RefChange change) {
     return view.refs().getObjectId(change.getName()).equals(change.getNewId())
@@ -82,12 +95,23 @@ final class RefRescue {
     RefState current = view.refs().getState(name);
     return current.getVersion() + 1 == change.getVersion()
         && current.getObjectId().equals(change.getOldId())
-        && !view.isProtected(name)
-        && !Protection.isQueueRef(view, name)
+        && (!view.isProtected(name) || belongsToOrphansHistory(current))
         && !ScopeQueries.isSiteScope(view, name)
         && view.leases().getOwner(name).equals(context.site())
-        && (!change.getOldId().isEmpty() || isCreatable(name))
+        && (!change.getOldId().isEmpty() || (isCreatable(name) && !isRecreatedByAuthor(name)))
         && (!change.getNewId().isEmpty() || isDeletable(name));
+  }
+
+  /**
+   * Returns whether the histories share no record, and the ref is absent or has a replay as its
+   * tip.
+   */
+  private boolean belongsToOrphansHistory(RefState ref) {
+    return rescue.orphan().getWholeHistory()
+        && view.refs()
+            .streamHistoryBackward(ref.getName())
+            .limit(1)
+            .allMatch(last -> last.getOriginalTimeMillis() != 0);
   }
 
   private boolean isCreatable(String name) {
@@ -96,6 +120,21 @@ final class RefRescue {
         && view.refs().stream(name + "/").allMatch(below -> isDeletedByOrphan(below.getName()))
         && view.leases().listRowsBelow(name).stream()
             .allMatch(row -> row.getSite().equals(context.site()));
+  }
+
+  /**
+   * Returns whether {@code storedRef} is a provisional branch whose creator has pushed its name
+   * again in this history. The alias of a replay would hide that later push.
+   */
+  private boolean isRecreatedByAuthor(String storedRef) {
+    return rescue.orphan().getAliasesList().stream()
+        .filter(alias -> alias.getStoredRef().equals(storedRef))
+        .anyMatch(alias ->
+            view.refs()
+                .find(alias.getName())
+                .flatMap(ref -> view.refs().findCreation(ref.getName()))
+                .filter(creation -> creation.getUserId() == alias.getUserId())
+                .isPresent());
   }
 
   private boolean isDeletedByOrphan(String name) {
@@ -112,10 +151,6 @@ final class RefRescue {
   }
 
   private void saveChange(RefChange change) {
-    if (Protection.isQueueRef(view, change.getName())) {
-      // The merge queue builds its commits again.
-      return;
-    }
     if (change.getNewId().isEmpty()) {
       rescue.listUnappliedEdit("deletion of " + change.getName());
       return;
@@ -123,6 +158,7 @@ final class RefRescue {
     String rescueRef = rescue.saveCommit(change.getName(), change.getOldId(), change.getNewId());
     if (rescue.orphan().getActor().getUserId() != RescueContext.ADMINISTRATORS_ID) {
       rescue.notifyAuthor(change, rescueRef);
+      RescueAliases.hideOtherBranch(context, rescue.orphan(), change, rescueRef);
     }
   }
 }

@@ -4,7 +4,9 @@ import dev.legate.core.CommandContext;
 import dev.legate.core.ProjectView;
 import dev.legate.core.SiteSettings;
 import dev.legate.core.catalog.Authorizations;
+import dev.legate.core.catalog.CatalogNames;
 import dev.legate.core.catalog.CatalogView;
+import dev.legate.core.imports.ReviewImports;
 import dev.legate.core.kv.MutableTables;
 import dev.legate.core.proto.Account;
 import dev.legate.core.proto.Change;
@@ -18,7 +20,7 @@ import dev.legate.core.proto.RefChange;
 import dev.legate.core.proto.Revocation;
 import dev.legate.core.proto.SiteSetting;
 import dev.legate.core.ref.RefNames;
-import dev.legate.core.review.ReviewRescue;
+import dev.legate.core.review.rescue.ReviewRescue;
 import dev.legate.core.stream.EarlyRecords;
 import java.util.List;
 import java.util.Set;
@@ -32,6 +34,15 @@ public final class Rescue {
   public static boolean isMissing(ProjectView primary, String orphanId) {
     return !RescueMarkers.contains(primary, orphanId)
         && !EarlyRecords.wasAppliedEarly(primary, Orphans.getRecordHash(orphanId));
+  }
+
+  /**
+   * An orphan that a repeat has replaced gets no marker, because another site's copy can have a
+   * reply to it. A project needs its catalog entry in any case, so that its copies are erased.
+   */
+  public static boolean needsRecord(ProjectView primary, Orphan orphan) {
+    return isMissing(primary, orphan.getId())
+        && (orphan.getNewProjectsCount() > 0 || !OrphanRequests.isReplaced(primary, orphan));
   }
 
   /** Returns the command under which the primary writes the record for {@code orphan}. */
@@ -59,14 +70,19 @@ public final class Rescue {
         context.emit(Change.newBuilder().setLfsObject(object));
       }
     }
+    if (orphan.getNameHolderId() != 0 && orphan.getRefChangesCount() > 0) {
+      rescue.notifyAuthorOfLostName();
+    }
     RefRescue refs = new RefRescue(rescue);
     boolean refsReplayed = refs.rescueRefs();
+    orphan.getImportedReviewsList().forEach(review -> ReviewImports.rescueReview(rescue, review));
     ReviewRescue reviews = new ReviewRescue(rescue, refsReplayed);
     orphan.getReviewChangesList().forEach(reviews::rescueChange);
     orphan.getDraftsList().forEach(reviews::rescueDraft);
     if (refsReplayed) {
       refs.updateOtherReviews();
     }
+    OrphanRequests.adoptResult(rescue);
   }
 
   /** A setting must not pass to another entity that has since got the same ID. */
@@ -95,16 +111,22 @@ public final class Rescue {
     }
     Account user =
         view.findAccount(userId)
-            .filter(account -> account.getLogin().equals(orphan.getActor().getLogin()))
+            .filter(
+                account -> CatalogNames.listLogins(account).contains(orphan.getActor().getLogin()))
             .orElse(null);
-    return user != null
-        && !user.getSuspended()
+    // The orphan's site has checked the accounts and grants that only its history has.
+    boolean recreated = orphan.getWholeHistory() && ProjectRescue.isRecreated(catalog, projectId);
+    if (user == null) {
+      return recreated;
+    }
+    return !user.getSuspended()
         && Stream.of(catalog.site(), orphan.getSite())
             .noneMatch(site -> settings.isSetAtSite(site, "suspension/" + userId))
         && view.listRevocationsAfter(userId, orphan.getCatalogVersion()).stream()
             .map(Revocation::getReason)
             .noneMatch(Set.of("token_revoked", "key_removed")::contains)
-        && (user.getSiteAdmin()
+        && (recreated
+            || user.getSiteAdmin()
             || view.findProject(projectId)
                 .filter(project ->
                     new Authorizations(view).getProjectRole(userId, project).getNumber()

@@ -38,9 +38,12 @@ public final class RescueContext {
     return orphan;
   }
 
-  /** Returns whether the orphan's author could make a new write to the project now. */
+  /**
+   * Returns whether the orphan's author could make a new write to the project now, or the orphan is
+   * part of the content that a closed project lacks entirely.
+   */
   public boolean isWritePermitted() {
-    return orphan.getWritePermitted() && !context.view().isClosed();
+    return orphan.getWritePermitted() && (orphan.getWholeHistory() || !context.view().isClosed());
   }
 
   /**
@@ -69,6 +72,20 @@ public final class RescueContext {
             .setRef(change.getName())
             .setRescueRef(rescueRef)
             .setObjectId(change.getNewId()));
+  }
+
+  /** The author's clones now reach another project, which must not receive their commits. */
+  void notifyAuthorOfLostName() {
+    long userId = orphan.getActor().getUserId();
+    String id = "name/" + userId;
+    if (userId != ADMINISTRATORS_ID && !RescueMarkers.contains(context.view(), id)) {
+      RescueMarkers.emit(context, id, /* copyId= */ 0);
+      queueNotice(
+          createNotice(userId)
+              .setEditId(id)
+              .setDescription("the original name")
+              .setNameHolderId(orphan.getNameHolderId()));
+    }
   }
 
   /** Tells the administrators, and in a project the author, that a write was not applied. */

@@ -18,6 +18,7 @@ import dev.legate.core.proto.Project;
 import dev.legate.core.proto.Project.Lifecycle;
 import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.proto.Revocation;
+import dev.legate.core.proto.Ruleset;
 import dev.legate.core.proto.SshKey;
 import dev.legate.core.proto.UpdateAccount;
 import dev.legate.core.proto.UpdateProject;
@@ -55,8 +56,22 @@ final class RevocationReplay {
       case VISIBILITY -> reduceVisibility(entity.getProject());
       case TRANSFER -> transferProject(lost);
       case CLOSING -> archiveProject(entity.getProject());
+      case RULESET -> recreateRuleset(entity);
       case UNRECOGNIZED ->
           throw new RefusedException(Code.INVALID, "a lost revocation is of an unknown kind");
+    }
+  }
+
+  private void recreateRuleset(CatalogChange entity) {
+    Ruleset lost = entity.getRuleset();
+    if (catalog.getRulesets(lost.getOrganizationId()).getRulesetsList().stream()
+        .anyMatch(ruleset -> ruleset.getDefinition().equals(lost.getDefinition()))) {
+      return;
+    }
+    try {
+      runCommand(CatalogCommand.newBuilder().setPutRuleset(lost.toBuilder().clearId()));
+    } catch (RefusedException e) {
+      CatalogEdits.describeEdit(catalog, entity).ifPresent(rescue::listUnappliedEdit);
     }
   }
 
@@ -82,12 +97,14 @@ final class RevocationReplay {
         .forEach(this::deleteKey);
   }
 
-  /** A credential from after the revocation cannot be the revoked one. */
+  /** Before format 6 a row names no credential, so any that the orphan's copy lacks can be it. */
   private void removeMissingCredentials(LostRevocation lost) {
     BiPredicate<Long, Long> isRevoked =
         (id, createdAtMillis) ->
-            !lost.getRemainingCredentialIdsList().contains(id)
-                && createdAtMillis <= rescue.orphan().getTimeMillis();
+            lost.hasCredentialRow()
+                ? id == lost.getCredentialRow().getCredentialId()
+                    && createdAtMillis == lost.getCredentialRow().getCredentialCreatedAtMillis()
+                : !lost.getRemainingCredentialIdsList().contains(id);
     catalog.findDeployKey(lost.getHolderId()).ifPresent(this::deleteKey);
     // Each deletion also removes the credentials that were created with the deleted one.
     for (AccessToken listed : catalog.listTokens(lost.getHolderId())) {
@@ -230,10 +247,11 @@ final class RevocationReplay {
         UpdateProject.newBuilder()
             .setId(last.getId())
             .setOwnerId(ownerId)
+            .putAllTransferSequences(last.getTransferSequencesMap())
             .setName(CatalogEntities.selectProjectName(catalog, current, ownerId)));
     // A transfer can make its actor an administrator of the project, but a rescue grants nothing.
     reduceGrant(actorGrant);
-    RescueMarkers.emit(context, formatTransferMarkerId(context.sequence()), /* copyId= */ 0);
+    RescueMarkers.emit(context, formatTransferMarkerId(context.catalogVersion()), /* copyId= */ 0);
   }
 
   /** The transfers that earlier rescues have replayed do not count. */

@@ -22,9 +22,10 @@ public final class AttentionSet {
   }
 
   /** Adds {@code users} except the actor. {@code action} completes a sentence about the actor. */
-  void addOthers(List<ReviewUser> users, String action) {
+  public void addOthers(List<ReviewUser> users, String action) {
     for (ReviewUser user : users) {
-      if (user.getId() != context.actor().getUserId()) {
+      // An imported user without an account has the ID 0.
+      if (user.getId() != 0 && user.getId() != context.actor().getUserId()) {
         add(user, context.actor().getLogin() + " " + action);
       }
     }
@@ -36,7 +37,7 @@ public final class AttentionSet {
         user.getId(), createEntry(user).setRequired(true).setReason(reason).build());
   }
 
-  void remove(ReviewUser user) {
+  public void remove(ReviewUser user) {
     changesByUserId.remove(user.getId());
     if (context
         .view()

@@ -7,6 +7,7 @@ import dev.legate.core.proto.Review;
 import dev.legate.core.proto.ReviewChange;
 import dev.legate.core.proto.Revision;
 import dev.legate.core.proto.RevisionList;
+import dev.legate.core.review.branch.ReviewBranches;
 
 /** Stores the facts of revisions that were created without them. */
 final class FactsHandler {

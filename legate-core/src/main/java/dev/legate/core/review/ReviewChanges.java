@@ -28,6 +28,10 @@ import dev.legate.core.proto.WriteStamp;
 import dev.legate.core.ref.Refs;
 import dev.legate.core.release.ReleaseAssets;
 import dev.legate.core.release.Releases;
+import dev.legate.core.review.comment.LegacyDrafts;
+import dev.legate.core.review.comment.ThreadSummaries;
+import dev.legate.core.review.vote.LegacyVotes;
+import dev.legate.core.review.vote.RegisterRows;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
@@ -47,7 +51,7 @@ public final class ReviewChanges {
   }
 
   /** Returns the site that may edit {@code comment}. */
-  static String getCommentOwner(ProjectView project, Comment comment) {
+  public static String getCommentOwner(ProjectView project, Comment comment) {
     return getSuccessor(project, comment.getOwnerSite());
   }
 
@@ -255,7 +259,7 @@ public final class ReviewChanges {
     tables.put(ReviewTables.EVENTS, createEventKey(number, event), event);
   }
 
-  static boolean hasEvent(ReviewView view, int number, ReviewEvent event) {
+  public static boolean hasEvent(ReviewView view, int number, ReviewEvent event) {
     return view.project()
         .tables()
         .find(ReviewTables.EVENTS, createEventKey(number, event))

@@ -10,7 +10,7 @@ import dev.legate.core.proto.ReviewOrBuilder;
 public final class ReviewEvents {
   private ReviewEvents() {}
 
-  static ReviewEvent.Builder describe(
+  public static ReviewEvent.Builder describe(
       ReviewOrBuilder review, ReviewEvent.Kind kind, String detail) {
     return ReviewEvent.newBuilder()
         .setKind(kind)
@@ -33,7 +33,7 @@ public final class ReviewEvents {
     emit(context, review.getNumber(), describe(review, kind, detail));
   }
 
-  static void emit(CommandContext context, int number, ReviewEvent.Builder event) {
+  public static void emit(CommandContext context, int number, ReviewEvent.Builder event) {
     ReviewEmitter.emit(
         context, number, ReviewChange.newBuilder().setEvent(complete(context, event, 0)));
   }

@@ -6,11 +6,11 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** Key prefixes of the secondary indexes that lead to review numbers. */
-final class ReviewIndex {
+public final class ReviewIndex {
   static final Key BY_UPDATE_TIME = Key.of("updated");
   static final Key OPEN_BY_TARGET = Key.of("target");
   static final Key DELETED_BY_TARGET = Key.of("deleted");
-  static final Key ON_LOAN = Key.of("loan");
+  public static final Key ON_LOAN = Key.of("loan");
   static final Key POSTDATED = Key.of("postdated");
 
   private ReviewIndex() {}
@@ -19,7 +19,7 @@ final class ReviewIndex {
     return Key.of("created").add(filter.name());
   }
 
-  static Key bySource(String branch) {
+  public static Key bySource(String branch) {
     return Key.of("source").add(branch);
   }
 
@@ -39,7 +39,7 @@ final class ReviewIndex {
     return Key.of("topic").add(authorId).add(topic);
   }
 
-  static Key byParent(int parentNumber) {
+  public static Key byParent(int parentNumber) {
     return Key.of("parent").add(parentNumber);
   }
 

@@ -3,6 +3,7 @@ package dev.legate.core.review;
 import dev.legate.core.ProjectView;
 import dev.legate.core.proto.Review;
 import dev.legate.core.proto.Revision;
+import dev.legate.core.review.branch.SourceHistory;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashSet;

@@ -10,6 +10,7 @@ import dev.legate.core.mergequeue.AutoMerges;
 import dev.legate.core.mergequeue.MergeQueueHandler;
 import dev.legate.core.proto.AdvanceHead;
 import dev.legate.core.proto.Attention;
+import dev.legate.core.proto.MergeQueueEntry;
 import dev.legate.core.proto.RefUpdate;
 import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.proto.Review;
@@ -23,6 +24,14 @@ import dev.legate.core.ref.RefNames;
 import dev.legate.core.ref.Refs;
 import dev.legate.core.release.ReleaseAssets;
 import dev.legate.core.release.Releases;
+import dev.legate.core.review.branch.BranchReviews;
+import dev.legate.core.review.branch.ShownReviews;
+import dev.legate.core.review.branch.TargetSuccessors;
+import dev.legate.core.review.comment.CommentHandler;
+import dev.legate.core.review.comment.Drafts;
+import dev.legate.core.review.merge.MergeHandler;
+import dev.legate.core.review.vote.QueuedVoteConverter;
+import dev.legate.core.review.vote.RegisterEditor;
 import dev.legate.core.status.MissedStatuses;
 import dev.legate.core.status.StatusHandler;
 import java.util.function.Supplier;
@@ -189,6 +198,14 @@ public final class ReviewStateMachine {
               .setSeenCommentCount(
                   command.getSeenCommentCountsOrDefault(threadId, Integer.MAX_VALUE))
               .build());
+    }
+  }
+
+  /** Lets a new primary find the entries of the merge queues, and a former one forget them. */
+  public static void indexMergeQueues(ChangeContext context) {
+    ReviewView view = new ReviewView(context.view());
+    for (MergeQueueEntry entry : context.tables().list(ReviewTables.QUEUE_ENTRIES, Key.EMPTY)) {
+      ReviewChanges.indexLocalAutoMerge(context.tables(), view, view.getReview(entry.getNumber()));
     }
   }
 }

@@ -13,20 +13,22 @@ import dev.legate.core.proto.ReviewEvent;
 import dev.legate.core.proto.Revision;
 import dev.legate.core.proto.ThreadResolution;
 import dev.legate.core.proto.ThreadSummary;
+import dev.legate.core.review.comment.LegacyDrafts;
+import dev.legate.core.review.vote.LegacyVotes;
 
 /** The stored form of reviews. Each comment names the parts of the key. */
 public final class ReviewTables {
   /** (number). */
-  static final Table<Review> REVIEWS = Table.ofMessages(0x20, Review.parser());
+  public static final Table<Review> REVIEWS = Table.ofMessages(0x20, Review.parser());
 
   /** (number, revision). */
-  static final Table<Revision> REVISIONS = Table.ofMessages(0x21, Revision.parser());
+  public static final Table<Revision> REVISIONS = Table.ofMessages(0x21, Revision.parser());
 
   /** (number, logical time, site, index within the record). */
   static final Table<ReviewEvent> EVENTS = Table.ofMessages(0x22, ReviewEvent.parser());
 
   /** (number, comment ID). A row is a header; one that format 3 wrote still has its body. */
-  static final Table<Comment> COMMENTS = Table.ofMessages(0x23, Comment.parser());
+  public static final Table<Comment> COMMENTS = Table.ofMessages(0x23, Comment.parser());
 
   /** (number, comment ID). Kept apart, so that the cost of a list does not depend on the bodies. */
   static final Table<String> COMMENT_BODIES = Table.ofStrings(0x2f);
@@ -34,21 +36,21 @@ public final class ReviewTables {
   /**
    * (number, author ID, draft key); the value is the ID of the comment. See {@link LegacyDrafts}.
    */
-  static final Table<Long> PUBLISHED_DRAFTS = Table.ofLongs(0x2e);
+  public static final Table<Long> PUBLISHED_DRAFTS = Table.ofLongs(0x2e);
 
   /** (number, user ID). See {@link LegacyVotes}. */
-  static final Table<LatestVote> LATEST_VOTES = Table.ofMessages(0x32, LatestVote.parser());
+  public static final Table<LatestVote> LATEST_VOTES = Table.ofMessages(0x32, LatestVote.parser());
 
   /**
    * The rows of {@link #LATEST_VOTES} that have a queued vote. Each read of a review lists them.
    */
-  static final Table<LatestVote> QUEUED_VOTES = Table.ofMessages(0x33, LatestVote.parser());
+  public static final Table<LatestVote> QUEUED_VOTES = Table.ofMessages(0x33, LatestVote.parser());
 
   /** (number, thread ID). */
-  static final Table<ThreadSummary> THREADS = Table.ofMessages(0x2b, ThreadSummary.parser());
+  public static final Table<ThreadSummary> THREADS = Table.ofMessages(0x2b, ThreadSummary.parser());
 
   /** (number, thread ID). */
-  static final Table<ThreadResolution> RESOLUTIONS =
+  public static final Table<ThreadResolution> RESOLUTIONS =
       Table.ofMessages(0x24, ThreadResolution.parser());
 
   /** (number, user ID). */

@@ -20,6 +20,10 @@ import dev.legate.core.proto.Revision;
 import dev.legate.core.proto.Verdict;
 import dev.legate.core.proto.Vote;
 import dev.legate.core.proto.WriteStamp;
+import dev.legate.core.review.comment.CommentThread;
+import dev.legate.core.review.comment.ThreadSummaries;
+import dev.legate.core.review.vote.LegacyVotes;
+import dev.legate.core.review.vote.RegisterRows;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -285,6 +289,11 @@ public final class ReviewView {
    * user's vote. A later vote neither dismisses it nor undoes its dismissal, as on GitHub.
    */
   public boolean isVoteDismissed(Review review, Comment summary) {
+    // An imported vote is shown as it was cast, although only a veto counts.
+    if (!summary.getImportKey().isEmpty()) {
+      return streamEvents(review.getNumber())
+          .anyMatch(event -> event.getDismissedSummaryId() == summary.getId());
+    }
     long userId = summary.getAuthor().getId();
     Optional<Vote> counted = Reviews.findVote(review, userId);
     WriteStamp latest =
@@ -462,13 +471,13 @@ public final class ReviewView {
     return tables.list(ReviewTables.LABELS, Key.EMPTY);
   }
 
-  boolean hasRevisionWithHead(Review review, String commitId) {
+  public boolean hasRevisionWithHead(Review review, String commitId) {
     return tables
         .find(ReviewTables.INDEX, ReviewIndex.byHead(commitId).add(review.getNumber()))
         .isPresent();
   }
 
-  List<Review> listIndexed(Key prefix) {
+  public List<Review> listIndexed(Key prefix) {
     return loadReviews(tables.list(ReviewTables.INDEX, prefix));
   }
 

@@ -20,6 +20,9 @@ import dev.legate.core.proto.ReviewUser;
 import dev.legate.core.proto.Revision;
 import dev.legate.core.ref.Branch;
 import dev.legate.core.ref.Branches;
+import dev.legate.core.review.branch.ReviewBranches;
+import dev.legate.core.review.branch.ReviewTargets;
+import dev.legate.core.review.vote.RegisterEditor;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -49,7 +52,7 @@ public final class ReviewWriter {
   }
 
   /** Starts a review from {@code defaults}, which {@code properties} override. */
-  static ReviewWriter create(
+  public static ReviewWriter create(
       CommandContext context,
       Review.Builder defaults,
       ReviewEdit properties,
@@ -80,7 +83,7 @@ public final class ReviewWriter {
     return writer;
   }
 
-  void addRevision(Revision.Builder revision) {
+  public void addRevision(Revision.Builder revision) {
     Reviews.requireOpen(review);
     Reviews.requireNoLoan(review);
     int number = review.getCurrentRevision().getNumber() + 1;
@@ -89,7 +92,7 @@ public final class ReviewWriter {
       revision.setSource(
           Branches.getIdentity(context.view().refs().getState(Reviews.getSourceRef(review))));
     }
-    revision.clearFacts().clearAppliedCommentIds();
+    revision.clearFacts().clearAppliedCommentIds().clearImported();
     if (context.command().getReview().getNumber() == review.getNumber()) {
       revision.addAllAppliedCommentIds(
           context.command().getReview().getAdvanceHead().getAppliedCommentIdsList());
@@ -103,7 +106,7 @@ public final class ReviewWriter {
     notifyReviewers(review.getReviewersList(), "uploaded revision " + number);
   }
 
-  void advanceToSourceTip() {
+  public void advanceToSourceTip() {
     String tipId = context.view().refs().getObjectId(Reviews.getSourceRef(review));
     if (tipId.isEmpty()) {
       throw new RefusedException(
@@ -121,15 +124,15 @@ public final class ReviewWriter {
     closeIfOpen();
   }
 
-  void setLoan(ReviewLoan.Builder loan) {
+  public void setLoan(ReviewLoan.Builder loan) {
     review.setLoan(loan);
   }
 
-  void markPostdatedMerge() {
+  public void markPostdatedMerge() {
     review.setMergedPostdatedCommit(true);
   }
 
-  void renameBranch(String oldName, String newName) {
+  public void renameBranch(String oldName, String newName) {
     if (review.getTargetBranch().equals(oldName)) {
       review.setTargetBranch(newName);
     }
@@ -139,11 +142,11 @@ public final class ReviewWriter {
     addEvent(Kind.BRANCH_RENAMED, oldName);
   }
 
-  void clearLoan() {
+  public void clearLoan() {
     review.clearLoan();
   }
 
-  void applyEdit(ReviewEdit edit) {
+  public void applyEdit(ReviewEdit edit) {
     boolean reopened = edit.hasClosed() && !edit.getClosed() && !Reviews.isOpen(review);
     if (reopened) {
       reopen();
@@ -172,7 +175,7 @@ public final class ReviewWriter {
     addEvent(Kind.AUTO_MERGE_CANCELED, "");
   }
 
-  void markMerged(String oldTargetId, String commitId, String baseId) {
+  public void markMerged(String oldTargetId, String commitId, String baseId) {
     if (review.getClosedByDeletion()) {
       review.clearClosedByDeletion().setState(Review.State.OPEN);
     }
@@ -185,7 +188,7 @@ public final class ReviewWriter {
   }
 
   /** The review stays under the lease of the branch's name, so it can follow a restored branch. */
-  void recordSourceDeletion() {
+  public void recordSourceDeletion() {
     addEvent(Kind.SOURCE_DELETED, review.getSourceBranch());
     if (Reviews.isOpen(review)) {
       review.setClosedByDeletion(true);
@@ -228,7 +231,7 @@ public final class ReviewWriter {
 
   /** Reports {@code review} as unchanged in the command's result. */
   @CanIgnoreReturnValue
-  static ReviewResult.Builder addResult(CommandContext context, ReviewOrBuilder review) {
+  public static ReviewResult.Builder addResult(CommandContext context, ReviewOrBuilder review) {
     return context
         .result()
         .addReviewsBuilder()

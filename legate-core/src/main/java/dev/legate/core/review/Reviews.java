@@ -63,16 +63,24 @@ public final class Reviews {
             .filter(vote -> !vote.getReviewRequested())
             .map(Vote::getUser)
             .toList();
-    return review.getReviewersList().stream().filter(user -> !voters.contains(user)).toList();
+    return review.getReviewersList().stream()
+        .filter(user -> voters.stream().noneMatch(voter -> isSameUser(voter, user)))
+        .toList();
   }
 
+  /** A login can change, so it identifies only an imported user without an account. */
+  public static boolean isSameUser(ReviewUser first, ReviewUser second) {
+    return first.getId() == 0 ? first.equals(second) : first.getId() == second.getId();
+  }
+
+  /** Finds none for {@code userId} 0, which all users without an account share. */
   public static Optional<Vote> findVote(ReviewOrBuilder review, long userId) {
     return review.getVotesList().stream()
-        .filter(vote -> vote.getUser().getId() == userId)
+        .filter(vote -> vote.getUser().getId() == userId && userId != 0)
         .findFirst();
   }
 
-  /** Identifies the votes that count, which the version of the review does not cover. */
+  /** Returns the summaries of the votes that are in effect. */
   public static List<Long> listVoteIds(ReviewOrBuilder review) {
     return review.getVotesList().stream().map(Vote::getSummaryId).toList();
   }
@@ -124,7 +132,7 @@ public final class Reviews {
     return ReviewUser.newBuilder().setId(actor.getUserId()).setLogin(actor.getLogin()).build();
   }
 
-  static void requireNoLoan(ReviewOrBuilder review) {
+  public static void requireNoLoan(ReviewOrBuilder review) {
     if (review.hasLoan()) {
       throw new RefusedException(
           Code.CONFLICT,

@@ -7,8 +7,10 @@ import dev.legate.core.proto.CommandResult;
 import dev.legate.core.proto.ObjectPayload;
 import dev.legate.core.proto.Refusal;
 import dev.legate.core.proto.Refusal.Code;
+import dev.legate.core.proto.Refusal.Detail;
 import dev.legate.core.proto.RequestStep;
 import dev.legate.core.request.RepeatableIds;
+import dev.legate.core.request.RequestTable;
 import dev.legate.core.request.RequestView;
 import dev.legate.core.routing.RoutingStep.Answer;
 import dev.legate.core.routing.RoutingStep.Cancel;
@@ -42,8 +44,6 @@ public final class Routing {
   /** What a routing needs to know about its site. */
   public interface Environment {
     String getSite();
-
-    String getPrimary();
 
     /** Returns an ID that no node has returned before. */
     String createAttemptId();
@@ -141,16 +141,14 @@ public final class Routing {
   /** Lets the commit that finds another owner also store the attempt that goes there. */
   private Command offerAttempt() {
     Command.Builder offering = command.toBuilder();
-    if (!command.hasForwarding() || isPrimary()) {
-      AttemptOffer.Builder offer = offering.getAttemptOfferBuilder();
-      if (RequestView.isRepeatable(command)) {
-        offer
-            .setId(environment.createAttemptId())
-            .addAllExcludedPeers(environment.listUnreachablePeers());
-      }
-      if (command.hasForwarding()) {
-        offer.addExcludedPeers(command.getForwarding().getSite());
-      }
+    AttemptOffer.Builder offer = offering.getAttemptOfferBuilder();
+    if (RequestView.isRepeatable(command)) {
+      offer
+          .setId(environment.createAttemptId())
+          .addAllExcludedPeers(environment.listUnreachablePeers());
+    }
+    if (command.hasForwarding()) {
+      offer.addExcludedPeers(command.getForwarding().getSite());
     }
     return offering.build();
   }
@@ -161,8 +159,11 @@ public final class Routing {
     }
     Refusal refusal = result.getRefusal();
     return switch (refusal.getCode()) {
-      case NOT_OWNER -> canForward(refusal.getOwner()) ? forward(refusal) : answer(result);
-      case ATTEMPT_UNANSWERED -> cancelAttempt(refusal, this::executeCommand);
+      case NOT_OWNER -> canForward(refusal) ? forward(refusal) : answer(result);
+      case ATTEMPT_UNANSWERED ->
+          refusal.getDetail() == Detail.ATTEMPT_ABANDONED
+              ? new Unknown(RequestTable.AWAITING_RESCUE_MESSAGE)
+              : cancelAttempt(refusal, this::executeCommand);
       case LEASE_REQUIRED, PROJECT_UNKNOWN, NUMBERS_EXHAUSTED, PRUNE_EPOCH_CHANGED ->
           new Perform(new Prepare(refusal), prepared -> handlePreparation(refusal, prepared));
       default -> answer(result);
@@ -178,13 +179,13 @@ public final class Routing {
   }
 
   /** A forwarded command never goes back towards its sender, which follows the handoff itself. */
-  private boolean canForward(String owner) {
+  private boolean canForward(Refusal notOwner) {
     return !command.hasForwarding()
-        || (isPrimary() && !owner.equals(command.getForwarding().getSite()));
+        || (isPrimary(notOwner) && !notOwner.getOwner().equals(command.getForwarding().getSite()));
   }
 
   private RoutingStep forward(Refusal notOwner) {
-    String peer = isPrimary() ? notOwner.getOwner() : environment.getPrimary();
+    String peer = isPrimary(notOwner) ? notOwner.getOwner() : notOwner.getPrimary();
     return beginAttempt(peer, notOwner, this::executeCommand, this::handleForwardReply);
   }
 
@@ -293,6 +294,12 @@ public final class Routing {
           if (!progress.hasRefusal()) {
             return new Answer(progress.getSequence() > 0 ? progress : fallback);
           }
+          if (progress.getRefusal().getDetail() == Detail.ATTEMPT_ABANDONED) {
+            // The site that cancels its attempt here abandons it too.
+            return command.getAttemptId().isEmpty()
+                ? reportAbandoned(fallback)
+                : new Answer(progress);
+          }
           return isAvailable && ++roundCount <= MAX_ROUND_COUNT
               ? cancelAttempt(progress.getRefusal(), () -> settleAttempt(fallback))
               : reportUnanswered(fallback);
@@ -301,11 +308,23 @@ public final class Routing {
 
   private RoutingStep cancelAttempt(Refusal unanswered, Supplier<RoutingStep> next) {
     String attemptId = unanswered.getAttemptId();
-    RoutingStep end =
-        endAttempt(attemptId, ended -> ended.hasRefusal() ? reportUnanswered(ended) : next.get());
+    Function<CommandResult, RoutingStep> onEnded =
+        ended -> ended.hasRefusal() ? reportUnanswered(ended) : next.get();
+    RoutingStep abandon =
+        submitStep(RequestStep.newBuilder().setAbandonAttemptId(attemptId), onEnded);
+    if (unanswered.getDetail() == Detail.CALLEE_SEALED) {
+      return abandon;
+    }
     return new Perform(
         new Cancel(unanswered.getOwner(), attemptId),
-        canceled -> canceled.hasRefusal() ? reportUnanswered(canceled) : end);
+        canceled -> {
+          if (canceled.getRefusal().getDetail() == Detail.ATTEMPT_ABANDONED) {
+            return abandon;
+          }
+          return canceled.hasRefusal()
+              ? reportUnanswered(canceled)
+              : endAttempt(attemptId, onEnded);
+        });
   }
 
   private RoutingStep endAttempt(String attemptId, Function<CommandResult, RoutingStep> next) {
@@ -318,14 +337,22 @@ public final class Routing {
         new Submit(command.toBuilder().clearObjects().setRequestStep(step).build()), next);
   }
 
-  private boolean isPrimary() {
-    return environment.getSite().equals(environment.getPrimary());
+  private boolean isPrimary(Refusal notOwner) {
+    return environment.getSite().equals(notOwner.getPrimary());
   }
 
   private static RoutingStep reportLostReply(String callee, Refusal cause) {
     return new Unknown(
         "%s may have received the request, but %s".formatted(callee, cause.getMessage()),
         Optional.of(cause));
+  }
+
+  private static RoutingStep reportAbandoned(CommandResult fallback) {
+    return new Unknown(
+        "an earlier attempt of this request may have reached a site that was sealed since, and takes effect if that site's writes are rescued"
+            + (fallback.hasRefusal()
+                ? "; this attempt failed: " + fallback.getRefusal().getMessage()
+                : ""));
   }
 
   private static RoutingStep reportUnanswered(CommandResult cause) {

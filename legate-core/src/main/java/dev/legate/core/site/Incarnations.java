@@ -3,8 +3,6 @@ package dev.legate.core.site;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.legate.core.RefusedException;
 import dev.legate.core.proto.Refusal.Code;
-import dev.legate.core.proto.Term;
-import java.util.Comparator;
 
 /**
  * An incarnation is one continuous life of a site's disks. A site starts with 0, and takes a number
@@ -14,15 +12,11 @@ import java.util.Comparator;
 public final class Incarnations {
   public static final int FIRST = 101;
 
-  /** The highest incarnation that has a span of review numbers. */
+  /** The highest incarnation that has IDs of its own. */
   public static final int LAST = 310;
 
   /** Stands for the incarnation of disks that may continue no stream. */
   public static final int NONE = Integer.MAX_VALUE;
-
-  public static final Comparator<Term> TERM_ORDER =
-      Comparator.comparingInt((Term term) -> toOrdinal(term.getIncarnation()))
-          .thenComparing(Term::getSite);
 
   private Incarnations() {}
 
@@ -40,13 +34,13 @@ public final class Incarnations {
     return toOrdinal(incarnation) > toOrdinal(other);
   }
 
-  /** Refuses a new incarnation for which no review numbers and IDs are left. */
+  /** Refuses a new incarnation for which no IDs are left. */
   @CanIgnoreReturnValue
   public static int requireUsable(String site, int incarnation) {
     if (incarnation < FIRST || incarnation > LAST) {
       throw new RefusedException(
           Code.FORBIDDEN,
-          "%s cannot take incarnation %d, because only %d to %d have unused review numbers and IDs"
+          "%s cannot take incarnation %d, because only %d to %d have unused IDs"
               .formatted(site, incarnation, FIRST, LAST));
     }
     return incarnation;

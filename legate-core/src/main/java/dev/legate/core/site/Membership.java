@@ -16,6 +16,8 @@ import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.proto.Seal;
 import dev.legate.core.proto.SiteChange;
 import dev.legate.core.proto.SiteState;
+import dev.legate.core.proto.SubscriptionMode;
+import dev.legate.core.proto.Term;
 import dev.legate.core.ref.Protection;
 import dev.legate.core.stream.LogWriter;
 import dev.legate.core.stream.Senders;
@@ -48,9 +50,15 @@ public final class Membership {
             .orElseThrow();
     int incarnation = context.command().getIncarnation();
     // Another history of the project can exist only if an earlier primary has issued its ID.
+    boolean foreignId = !UniqueIds.isIssuedBy(context.view().projectId(), self);
+    Term promotion = join.getTerm().getPromotion();
     boolean inherited =
-        Incarnations.toOrdinal(self.getIncarnation()) > 0
-            && !UniqueIds.isIssuedBy(context.view().projectId(), self);
+        foreignId
+            && Incarnations.isAfter(
+                join.hasTerm() ? promotion.getIncarnation() : self.getIncarnation(), 0);
+    if (foreignId && join.getSwitchoverUnfinished()) {
+      throw RefusedException.forOtherOwner("project creation", join.getTerm().getFormerSite());
+    }
     if (Incarnations.isAfter(incarnation, self.getIncarnation())
         || (inherited && join.getPromoting())) {
       throw new RefusedException(
@@ -58,14 +66,16 @@ public final class Membership {
     }
     Senders.requireAdopted(context.tables(), primary, context.command());
     context.appendToStream(Streams.getNameOfIncarnation(primary, self.getIncarnation()));
-    emit(
-        context,
-        primary,
-        inherited
-            ? SiteChange.newBuilder()
-                .setPromoted(self.getIncarnation())
-                .setPromotedIndex(self.getIndex())
-            : describeJoin(self));
+    SiteChange.Builder first = describeJoin(self);
+    if (join.hasTerm()) {
+      first.setInitialTerm(join.getTerm());
+      listMembers(join).stream()
+          .filter(member -> inherited && member.getName().equals(promotion.getSite()))
+          .forEach(member -> first.setSpanSiteIndex(member.getIndex()));
+    } else if (inherited) {
+      first.clear().setPromoted(self.getIncarnation()).setPromotedIndex(self.getIndex());
+    }
+    emit(context, primary, first);
     equipSite(context, primary);
     if (context.view().projectId() != ProjectView.CATALOG_ID) {
       Protection.protect(context, Protection.DEFAULT_RULE);
@@ -76,6 +86,11 @@ public final class Membership {
    * Adds the sites that the project lacks, and seals the incarnations that the catalog has ended.
    */
   public static void joinSites(CommandContext context, JoinSites join) {
+    joinSites(context, join, /* specVersion= */ Long.MAX_VALUE);
+  }
+
+  /** The project was in the catalog at {@code specVersion}. */
+  public static void joinSites(CommandContext context, JoinSites join, long specVersion) {
     context.requirePrimary("the list of sites");
     List<SiteState> members = listMembers(join);
     if (members.stream().anyMatch(member -> member.getIndex() >= UniqueIds.MAX_SITE_COUNT)) {
@@ -87,18 +102,36 @@ public final class Membership {
     for (SiteState member : members) {
       Optional<SiteState> known = context.view().findSite(member.getName());
       if (known.isEmpty() && !member.getRetired()) {
+        // A site that rejoined after the project's creation may have orphans in its copy.
+        boolean hasNoCopy = created && member.getAdmissionSequence() <= specVersion;
+        if (member.hasSubscriptionMode()) {
+          joinSubscriber(context, member, hasNoCopy);
+          continue;
+        }
         emit(
             context,
             member.getName(),
-            created ? describeJoin(member) : describeJoin(member).clearJoinedIncarnation());
+            hasNoCopy ? describeJoin(member) : describeJoin(member).clearJoinedIncarnation());
         equipSite(context, member.getName());
-        // The site missed this project while it was sealed, and its copy may have orphans.
-        if (!created && Incarnations.toOrdinal(member.getIncarnation()) > 0) {
+        if (!hasNoCopy && Incarnations.toOrdinal(member.getIncarnation()) > 0) {
           seal(context, member.getName(), member.getIncarnation());
         }
       } else if (known.filter(Membership::hasOnlySuccessorBlocks).isPresent()) {
         ReviewNumbers.reserve(context, member.getName(), ReviewNumbers.MINIMUM_RESERVE);
       }
+    }
+  }
+
+  /** A site with subscription rules joins an existing project itself: see Subscribers. */
+  private static void joinSubscriber(CommandContext context, SiteState member, boolean hasNoCopy) {
+    if (!hasNoCopy || member.getSubscriptionMode() == SubscriptionMode.UNSUBSCRIBED) {
+      return;
+    }
+    emit(context, member.getName(), describeJoin(member));
+    if (member.getSubscriptionMode() == SubscriptionMode.READ_ONLY) {
+      emit(context, member.getName(), SiteChange.newBuilder().setReadOnly(true));
+    } else {
+      equipSite(context, member.getName());
     }
   }
 
@@ -128,10 +161,12 @@ public final class Membership {
     if (site.equals(context.site())) {
       throw new RefusedException(Code.INVALID, "the primary cannot be retired");
     }
+    requireNoRole(context.view(), site);
     if (context
         .view()
         .findSite(site)
-        .filter(known -> !known.getRetired() || known.getJoiningIncarnation() != joiningIncarnation)
+        .filter(known ->
+            ProjectView.isStoring(known) || known.getJoiningIncarnation() != joiningIncarnation)
         .isPresent()) {
       emit(
           context,
@@ -139,7 +174,18 @@ public final class Membership {
           SiteChange.newBuilder()
               .setSealed(Seal.newBuilder().setJoiningIncarnation(joiningIncarnation)));
       // A record that the site wrote after a rollback may have stopped the project.
-      new LogWriter(context.tables(), context.site()).setStreamFault("", /* rolledBack= */ false);
+      new LogWriter(context.tables(), context.site()).resumeStreams();
+    }
+  }
+
+  /** Refuses while {@code site} may still be the primary of a project, which a seal cannot end. */
+  public static void requireNoRole(ProjectView catalog, String site) {
+    if (catalog.state().getSwitchoverUnfinished()
+        && site.equals(catalog.getTerm().getFormerSite())) {
+      throw new RefusedException(
+          Code.CONFLICT,
+          "%1$s has not finished its switchover; if it is lost, first run `legate site promote --lost %1$s --confirm %2$s` at %2$s"
+              .formatted(site, catalog.getTerm().getSite()));
     }
   }
 
@@ -206,6 +252,11 @@ public final class Membership {
       emit(context, site, SiteChange.newBuilder().setClosed(true));
     }
     ReviewNumbers.reserve(context, site, ReviewNumbers.MINIMUM_RESERVE);
+    grantSiteScope(context, site);
+  }
+
+  static void grantSiteScope(CommandContext context, String site) {
+    ProjectView view = context.view();
     String scope = Scopes.ofSite(site);
     if (ScopeQueries.isSiteScope(view, scope)
         && Protection.findPatternBlockingGrant(view, scope).isEmpty()) {

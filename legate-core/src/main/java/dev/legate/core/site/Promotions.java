@@ -5,6 +5,7 @@ import dev.legate.core.ProjectView;
 import dev.legate.core.RefusedException;
 import dev.legate.core.kv.MutableTables;
 import dev.legate.core.number.NumberSpan;
+import dev.legate.core.number.ReviewNumbers;
 import dev.legate.core.proto.Command;
 import dev.legate.core.proto.Fence;
 import dev.legate.core.proto.Promote;
@@ -30,19 +31,30 @@ public final class Promotions {
   public static void storeFence(MutableTables tables, String site, Command command) {
     ProjectView view = new ProjectView(tables, site);
     Fence fence = command.getFence();
-    requireUncontested(view, fence.getTerm());
+    if (!Terms.isLaterHandover(fence.getTerm(), view.getEffectiveTerm())) {
+      requireUncontested(view, fence.getTerm());
+    }
     LogWriter writer = new LogWriter(tables, site);
+    if (fence.getTerm().getSite().equals(site)) {
+      // A candidate that has unsubscribed from the project collects it again.
+      writer.clearErasure();
+    }
     if (!view.getEffectiveTerm().equals(fence.getTerm())) {
       if (command.getIncarnation() != Incarnations.NONE) {
         writer.raiseIncarnation(command.getIncarnation());
       }
       writer.replaceFence(Optional.of(fence.getTerm()));
       // A record of a rolled-back primary may have stopped the project.
-      writer.setStreamFault("", /* rolledBack= */ false);
+      writer.resumeStreams();
     }
     new TreeMap<>(fence.getPositionsMap())
         .forEach((peer, applied) -> {
-          if (view.isFenced() && !view.log().state().containsOutboxes(peer)) {
+          if (!view.isFenced() || view.log().state().containsOutboxes(peer)) {
+            return;
+          }
+          if (fence.getTerm().getHandoverCount() > 0) {
+            writer.redirectOutbox(peer, applied);
+          } else {
             writer.openOutbox(peer, applied, /* joiningIncarnation= */ 0);
           }
         });
@@ -72,28 +84,39 @@ public final class Promotions {
     requirePromotable(self, term.getIncarnation());
     String formerPrimary = view.state().getPrimary();
     context.appendToStream(Streams.getNameOfIncarnation(term.getSite(), term.getIncarnation()));
-    Membership.emit(
-        context,
-        context.site(),
+    SiteChange.Builder promoted =
         SiteChange.newBuilder()
             .setPromoted(term.getIncarnation())
             .setPromotedIndex(self.getIndex())
-            .setPromotedContinuously(view.isAdmitted()));
-    if (!formerPrimary.equals(context.site())) {
+            .setPromotedContinuously(view.isAdmitted());
+    if (request.hasCredentialExpiry()) {
+      promoted.setCredentialExpiry(request.getCredentialExpiry());
+    }
+    Membership.emit(context, context.site(), promoted);
+    // The former primary of a switchover can survive with the role in some projects.
+    boolean survives =
+        request.getMembersList().stream()
+            .anyMatch(member -> member.getName().equals(formerPrimary) && !member.getRetired());
+    if (!formerPrimary.equals(context.site()) && !survives) {
       Membership.seal(context, formerPrimary, /* joiningIncarnation= */ 0);
     }
     Membership.sealEndedIncarnations(context, request.getMembersList());
+    if (view.projectId() != ProjectView.CATALOG_ID && view.isCurrent(formerPrimary)) {
+      ReviewNumbers.reserve(context, formerPrimary, ReviewNumbers.MINIMUM_RESERVE);
+    }
+    Subscribers.answerClosingRecords(context);
     MissedStatuses.flagDeferredMerges(context.tables(), context);
   }
 
   /** Refuses unless {@code site} has a span of review numbers for {@code incarnation}. */
   public static void requirePromotable(SiteState site, int incarnation) {
     Incarnations.requireUsable(site.getName(), incarnation);
-    if (site.getIndex() >= NumberSpan.PROMOTABLE_SITE_COUNT) {
+    int last = NumberSpan.getLastIncarnation(site.getIndex());
+    if (incarnation > last) {
       throw new RefusedException(
           Code.FORBIDDEN,
-          "only the first %d sites that joined can be promoted, and %s is number %d"
-              .formatted(NumberSpan.PROMOTABLE_SITE_COUNT, site.getName(), site.getIndex() + 1));
+          "%s has no review numbers for a promotion as incarnation %d; the last is %d"
+              .formatted(site.getName(), incarnation, last));
     }
   }
 
@@ -103,9 +126,10 @@ public final class Promotions {
    * order catalog versions.
    */
   public static boolean isSuperseded(Term term, Term appliedTerm, Term effectiveTerm) {
-    return Incarnations.TERM_ORDER.compare(effectiveTerm, term) > 0
+    return Terms.ORDER.compare(effectiveTerm, term) > 0
         || (!appliedTerm.equals(term)
-            && !Incarnations.isAfter(term.getIncarnation(), appliedTerm.getIncarnation()));
+            && !Incarnations.isAfter(
+                term.getIncarnation(), Terms.getPromotion(appliedTerm).getIncarnation()));
   }
 
   private static void requireUncontested(ProjectView view, Term term) {

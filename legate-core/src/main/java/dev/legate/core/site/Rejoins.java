@@ -5,14 +5,17 @@ import dev.legate.core.ProjectView;
 import dev.legate.core.RefusedException;
 import dev.legate.core.kv.MutableTables;
 import dev.legate.core.lease.LeaseRows;
+import dev.legate.core.lease.Leases;
 import dev.legate.core.lease.Placement;
 import dev.legate.core.lease.Scopes;
 import dev.legate.core.number.ReviewNumbers;
 import dev.legate.core.policy.NumberReservations;
 import dev.legate.core.proto.Acknowledge;
 import dev.legate.core.proto.AdmitSite;
+import dev.legate.core.proto.Change;
 import dev.legate.core.proto.Command;
 import dev.legate.core.proto.Lease;
+import dev.legate.core.proto.LeasePin;
 import dev.legate.core.proto.OutboxState;
 import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.proto.SiteChange;
@@ -34,7 +37,7 @@ import java.util.Optional;
  */
 public final class Rejoins {
   /** Merges and the site's leases wait for the admitted site to receive this much. */
-  private static final long MAX_ADMISSION_LAG_BYTES = 1 << 20;
+  static final long MAX_ADMISSION_LAG_BYTES = 1 << 20;
 
   private Rejoins() {}
 
@@ -81,9 +84,13 @@ public final class Rejoins {
           Code.CONFLICT, "%s does not have the compared history".formatted(site));
     }
     LogWriter writer = new LogWriter(tables, site);
-    writer.raiseIncarnation(command.getIncarnation());
-    writer.replaceFence(Optional.empty());
-    writer.setStreamFault("", /* rolledBack= */ false);
+    // An erased copy of the same incarnation keeps the fence that it has promised a candidate.
+    if (Incarnations.isAfter(command.getIncarnation(), log.state().getIncarnation())) {
+      writer.raiseIncarnation(command.getIncarnation());
+      writer.replaceFence(Optional.empty());
+    }
+    writer.clearErasure();
+    writer.resumeStreams();
   }
 
   /** Does nothing unless the site's incarnation is waiting for its admission. */
@@ -92,27 +99,52 @@ public final class Rejoins {
     ProjectView view = context.view();
     String name = request.getSite();
     SiteState site = view.findSite(name).orElse(SiteState.getDefaultInstance());
-    if (!site.getRetired() || site.getJoiningIncarnation() != request.getIncarnation()) {
+    if (ProjectView.isStoring(site) || site.getJoiningIncarnation() != request.getIncarnation()) {
       return;
     }
     LogWriter writer = new LogWriter(context.tables(), context.site());
     if (!view.log().hasJoiningOutbox(site)) {
       writer.openOutbox(name, request.getApplied(), request.getIncarnation());
     }
-    if (!hasCaughtUp(view, name)) {
-      return;
+    if (hasCaughtUp(view, name)) {
+      emitAdmission(context, name, request.getIncarnation());
     }
+  }
+
+  /** Makes a site that has nearly all records a writer, with review numbers and its leases. */
+  static void emitAdmission(CommandContext context, String name, int incarnation) {
+    ProjectView view = context.view();
     // Rules that were added while the site was sealed did not have to recall its rows.
     for (String scope : view.leases().listScopesNaming(name)) {
       if (Protection.findPatternBlockingGrant(view, scope).isPresent()) {
-        LeaseRows.setRow(context, scope, context.site());
+        Leases.transferLoan(context, scope, context.site());
       }
     }
-    Membership.emit(context, name, SiteChange.newBuilder().setAdmitted(request.getIncarnation()));
+    Membership.emit(context, name, SiteChange.newBuilder().setAdmitted(incarnation));
     if (view.projectId() != ProjectView.CATALOG_ID) {
       ReviewNumbers.reserve(context, name, NumberReservations.planAdmission(view, name));
-      Placement.advanceMove(context, Scopes.ofSite(name));
+      if (view.leases().findRow(Scopes.ofSite(name)).isEmpty()) {
+        Membership.grantSiteScope(context, name);
+        pinEarlierBranches(context, name);
+      } else {
+        Placement.advanceMove(context, Scopes.ofSite(name));
+      }
       returnSiteBranches(context, name);
+    }
+  }
+
+  /**
+   * Makes {@link Placement} fetch the branches under the name of {@code site} from other replicas.
+   * No pin kept them at the primary before the site's first admission.
+   */
+  private static void pinEarlierBranches(CommandContext context, String site) {
+    ProjectView view = context.view();
+    for (Lease row : view.leases().listRowsBelow(Scopes.ofSite(site))) {
+      if (!row.getSite().equals(context.site()) && isSiteBranch(view, row, site)) {
+        context.emit(
+            Change.newBuilder()
+                .setPin(LeasePin.newBuilder().setScope(row.getScope()).setSite(site)));
+      }
     }
   }
 
@@ -123,16 +155,20 @@ public final class Rejoins {
   private static void returnSiteBranches(CommandContext context, String site) {
     ProjectView view = context.view();
     for (Lease row : view.leases().listRowsBelow(Scopes.ofSite(site))) {
-      String name = row.getScope();
       if (row.getSite().equals(context.site())
           && row.getHomeSite().isEmpty()
-          && !row.getTemporary()
-          && (view.refs().find(name).isPresent() || !view.refs().listHistory(name, 1, 1).isEmpty())
-          && view.leases().findPin(name).filter(pin -> pin.getSite().equals(site)).isPresent()
-          && Protection.findPatternBlockingGrant(view, name).isEmpty()) {
-        LeaseRows.setRow(context, name, site);
+          && isSiteBranch(view, row, site)) {
+        LeaseRows.setRow(context, row.getScope(), site);
       }
     }
+  }
+
+  private static boolean isSiteBranch(ProjectView view, Lease row, String site) {
+    String name = row.getScope();
+    return !row.getTemporary()
+        && (view.refs().find(name).isPresent() || !view.refs().listHistory(name, 1, 1).isEmpty())
+        && view.leases().findPin(name).filter(pin -> pin.getSite().equals(site)).isPresent()
+        && Protection.findPatternBlockingGrant(view, name).isEmpty();
   }
 
   /** Returns whether {@link #admit} would open the outbox for {@code site}, or admit it. */
@@ -141,7 +177,7 @@ public final class Rejoins {
         && (!primary.log().hasJoiningOutbox(site) || hasCaughtUp(primary, site.getName()));
   }
 
-  private static boolean hasCaughtUp(ProjectView primary, String site) {
+  static boolean hasCaughtUp(ProjectView primary, String site) {
     OutboxState outbox = primary.log().getOutbox(site);
     return outbox.getPendingBytes() <= MAX_ADMISSION_LAG_BYTES
         && !primary.log().needsSnapshot(outbox.getAcknowledged());

@@ -15,10 +15,12 @@ import dev.legate.core.proto.Command;
 import dev.legate.core.proto.LfsObject;
 import dev.legate.core.proto.LogState;
 import dev.legate.core.proto.Refusal.Code;
+import dev.legate.core.proto.RowRange;
 import dev.legate.core.proto.SavedCopy;
 import dev.legate.core.proto.SavedCopy.Phase;
 import dev.legate.core.proto.SavedCopyOrBuilder;
 import dev.legate.core.proto.SnapshotEntry;
+import dev.legate.core.request.RequestTable;
 import dev.legate.core.review.ReviewFeed;
 import dev.legate.core.stream.LogRetention;
 import java.util.ArrayList;
@@ -48,6 +50,14 @@ public final class SavedCopies {
 
   public static boolean exists(ProjectView view) {
     return view.tables().find(COPY, Key.EMPTY).isPresent();
+  }
+
+  /** Returns whether saved rows can still return, and need their objects. */
+  public static boolean mayReturn(ProjectView view) {
+    return view.tables()
+        .find(COPY, Key.EMPTY)
+        .filter(saved -> saved.getPhase() != Phase.DELETING && !isReplaced(view, saved))
+        .isPresent();
   }
 
   /** Returns whether {@link #settle} has work for the site's {@code incarnation}. */
@@ -173,9 +183,16 @@ public final class SavedCopies {
     byte[] start = Table.encodeBound(projectId, 0);
     // The caller writes the log's state again.
     buffer.delete(Table.encodeBound(projectId, Table.FIRST_LOCAL_ID));
-    // The catalog's local entries describe the site itself, such as its nodes and shards.
+    // The catalog's local entries describe the site itself, such as its nodes and shards. Its
+    // expiring requests hold the site's answers, which stay true in any history.
     if (projectId == ProjectView.CATALOG_ID) {
-      return takeRange(buffer, start, Table.encodeBound(projectId, LocalView.TABLE_ID), consumer);
+      RowRange requests = RequestTable.getExpiringRange(projectId);
+      return takeRange(buffer, start, requests.getStartKey().toByteArray(), consumer)
+          && takeRange(
+              buffer,
+              requests.getEndKey().toByteArray(),
+              Table.encodeBound(projectId, LocalView.TABLE_ID),
+              consumer);
     }
     return ReviewFeed.removeSomeReviews(tables)
         && takeRange(buffer, start, Table.encodeBound(projectId, COPY.id()), consumer)

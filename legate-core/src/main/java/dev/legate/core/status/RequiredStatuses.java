@@ -2,6 +2,8 @@ package dev.legate.core.status;
 
 import static java.util.Objects.requireNonNullElse;
 
+import com.google.common.collect.Lists;
+import dev.legate.core.imports.ImportView;
 import dev.legate.core.kv.Key;
 import dev.legate.core.kv.ScanOrder;
 import dev.legate.core.proto.CommitStatus;
@@ -9,12 +11,13 @@ import dev.legate.core.proto.ProtectionRule;
 import dev.legate.core.proto.Review;
 import dev.legate.core.proto.StatusReporter;
 import dev.legate.core.proto.VoteTally;
-import dev.legate.core.review.MergeBlocker;
 import dev.legate.core.review.ReviewTables;
 import dev.legate.core.review.ReviewView;
 import dev.legate.core.review.Reviews;
+import dev.legate.core.review.merge.MergeBlocker;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
@@ -104,10 +107,13 @@ public final class RequiredStatuses {
       ReviewView view, Review review, String commitId, Collection<String> otherLogins) {
     Set<String> contributorLogins = new HashSet<>(otherLogins);
     contributorLogins.add(review.getAuthor().getLogin());
+    List<String> unknownNames = new ImportView(view.project()).listUnknownContributors(review);
     List<Requirement> requirements = new ArrayList<>();
     for (ProtectionRule rule : view.project().listProtectionRules(Reviews.getTargetRef(review))) {
       for (String context : rule.getRequiredStatusesList()) {
-        requirements.add(new Requirement(context, listReporters(rule, context), contributorLogins));
+        requirements.add(
+            new Requirement(
+                context, listReporters(rule, context), contributorLogins, unknownNames));
       }
     }
     if (requirements.isEmpty()) {
@@ -136,10 +142,20 @@ public final class RequiredStatuses {
     private final List<String> reporters;
     private final Set<String> contributorLogins;
     private final Set<String> visitedLogins = new HashSet<>();
+
+    /** The contributors of an imported review who have no account. Any reporter can be one. */
+    private final List<String> unknownNames;
+
+    private final List<String> unconfirmedLogins = new ArrayList<>();
     private @Nullable CommitStatus counted;
     private String ignoredLogin = "";
 
-    Requirement(String context, List<String> reporters, Set<String> contributorLogins) {
+    Requirement(
+        String context,
+        List<String> reporters,
+        Set<String> contributorLogins,
+        List<String> unknownNames) {
+      this.unknownNames = unknownNames;
       this.context = context;
       this.reporters = reporters;
       this.contributorLogins = contributorLogins;
@@ -148,18 +164,25 @@ public final class RequiredStatuses {
     /** Takes the next older status, and returns whether it decides the requirement. */
     boolean visitStatus(CommitStatus status) {
       String login = status.getCreator().getLogin();
-      boolean named = reporters.contains(login);
+      List<String> logins =
+          Lists.asList(login, status.getCreatorFormerLoginsList().toArray(String[]::new));
+      boolean named = !Collections.disjoint(reporters, logins);
       if (!status.getContext().equalsIgnoreCase(context)
           || !(named || reporters.isEmpty())
-          || !visitedLogins.add(login)) {
+          || visitedLogins.contains(login)) {
         return false;
       }
+      visitedLogins.addAll(logins);
       // A contributor's success only withdraws that contributor's own earlier statuses.
-      if (!named
-          && contributorLogins.contains(login)
-          && status.getState() == CommitStatus.State.SUCCESS) {
-        ignoredLogin = login;
-        return false;
+      if (!named && status.getState() == CommitStatus.State.SUCCESS) {
+        if (!Collections.disjoint(contributorLogins, logins)) {
+          ignoredLogin = login;
+          return false;
+        }
+        if (unconfirmedLogins.size() < unknownNames.size()) {
+          unconfirmedLogins.add(login);
+          return false;
+        }
       }
       counted = status;
       return true;
@@ -175,16 +198,29 @@ public final class RequiredStatuses {
               : "reports " + counted.getState().name().toLowerCase(Locale.ROOT);
       String source =
           counted == null ? String.join(" or ", reporters) : counted.getCreator().getLogin();
-      String note =
-          counted != null || ignoredLogin.isEmpty()
-              ? ""
-              : " (the success from %s counts only if the rule names that account, because it contributed to the review)"
-                  .formatted(ignoredLogin);
       return Optional.of(
           new MergeBlocker(
               MergeBlocker.Kind.STATUS,
               "the required status %s %s%s%s"
-                  .formatted(context, state, source.isEmpty() ? "" : " from " + source, note)));
+                  .formatted(
+                      context,
+                      state,
+                      source.isEmpty() ? "" : " from " + source,
+                      describeIgnoredSuccess())));
+    }
+
+    private String describeIgnoredSuccess() {
+      if (!unconfirmedLogins.isEmpty()) {
+        return " (%s can be %s of the old host, so it takes a success from %d accounts, or from one that the rule names)"
+            .formatted(
+                String.join(" or ", unconfirmedLogins),
+                String.join(" or ", unknownNames),
+                unknownNames.size() + 1);
+      }
+      return counted != null || ignoredLogin.isEmpty()
+          ? ""
+          : " (the success from %s counts only if the rule names that account, because it contributed to the review)"
+              .formatted(ignoredLogin);
     }
   }
 }

@@ -52,6 +52,7 @@ public final class StatusHandler {
             : CommitStatus.newBuilder()
                 .setCommitId(edit.getCommitId())
                 .setCheckRun(CheckRun.newBuilder().setStatus("queued"));
+    status.clearCreatorFormerLogins().addAllCreatorFormerLogins(edit.getCreatorFormerLoginsList());
     CheckRun.Builder run = status.getCheckRunBuilder();
     if (edit.hasName()) {
       status.setContext(edit.getName());

@@ -94,7 +94,7 @@ public final class Dependencies {
 
   static boolean isOvertakable(ProjectRecord record) {
     return record.hasFootprint()
-        && record.getFormatVersion() == FormatVersion.CURRENT
+        && record.getFormatVersion() >= FormatVersion.OLDEST_ACTIVE
         && record.getChangesList().stream()
             .noneMatch(change -> change.hasSite() || change.hasRescueMarker());
   }

@@ -5,7 +5,7 @@ import static dev.legate.core.stream.EarlyAcknowledgements.APPLIED_EARLY;
 import com.google.protobuf.ByteString;
 import dev.legate.core.ChangeContext;
 import dev.legate.core.CommandContext;
-import dev.legate.core.FormatVersion;
+import dev.legate.core.Formats;
 import dev.legate.core.ProjectView;
 import dev.legate.core.RefusedException;
 import dev.legate.core.kv.Key;
@@ -50,7 +50,7 @@ public final class EarlyRecords {
           || (Senders.isOrphan(view, record) && !isApplied(view, encoded))
           || view.log().hasOtherRecordAt(record, encoded)
           || record.getProjectId() != view.projectId()
-          || record.getFormatVersion() > FormatVersion.CURRENT) {
+          || record.getFormatVersion() > Formats.getAcceptedVersion(context.command())) {
         throw new RefusedException(
             Code.STREAM_GAP,
             "record %d of %s must arrive in its stream"

@@ -11,14 +11,13 @@ import dev.legate.core.kv.Table;
 import dev.legate.core.kv.WriteBuffer;
 import dev.legate.core.proto.Command;
 import dev.legate.core.proto.LogState;
-import dev.legate.core.proto.OutboxState;
 import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.proto.TrimLog;
+import dev.legate.core.proto.VersionVector;
 import dev.legate.core.request.RequestTable;
 import dev.legate.core.review.ReviewFeed;
 import dev.legate.core.review.ReviewShardIndexes;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
@@ -27,7 +26,8 @@ import java.util.function.Predicate;
 /**
  * Trims a project's log in two stages. The first deletes request IDs and leftover payloads, and
  * ends the time in which a record can be sent again. The second deletes the records, which the
- * audit log reads. Neither stage passes an entry that a peer still lacks.
+ * audit log reads. Neither stage passes an entry that any site still lacks, because a promotion
+ * collects from the logs.
  */
 public final class LogRetention {
   private static final String DISCARD_FAULT = "the primary's history is replacing this site's";
@@ -39,12 +39,19 @@ public final class LogRetention {
 
   private LogRetention() {}
 
-  public static void trim(MutableTables tables, TrimLog trim) {
-    LogState state = new LogView(tables).state();
+  public static void trim(MutableTables tables, String site, TrimLog trim) {
+    ProjectView view = new ProjectView(tables, site);
+    LogState state = view.log().state();
+    VersionVector acknowledged = view.log().getAcknowledgedByAll();
+    VersionVector delivered =
+        hasIndirectPeers(view)
+            ? VersionVectors.intersect(acknowledged, trim.getDelivered())
+            : acknowledged;
     long payloadPosition =
         trimStage(
             tables,
             trim,
+            delivered,
             ShardView.OLDEST_PAYLOADS,
             state.getPayloadTrimmedPosition(),
             logged -> logged.getRetentionStartMillis() < trim.getPayloadsBeforeMillis(),
@@ -57,6 +64,7 @@ public final class LogRetention {
         trimStage(
             tables,
             trim,
+            delivered,
             ShardView.OLDEST_RECORDS,
             state.getTrimmedPosition(),
             logged ->
@@ -79,6 +87,18 @@ public final class LogRetention {
               .setTrimmedPosition(recordPosition)
               .build());
     }
+  }
+
+  /** Returns the value of {@code TrimLog.delivered}, which is empty unless this is the primary. */
+  public static VersionVector getDelivered(ProjectView view) {
+    return view.isPrimary() && !view.isFenced()
+        ? view.log().getAcknowledgedByAll()
+        : VersionVector.getDefaultInstance();
+  }
+
+  /** Returns whether only the primary knows what some other site has received. */
+  private static boolean hasIndirectPeers(ProjectView view) {
+    return !view.isPrimary() && view.listStoringSites().size() > 2;
   }
 
   /** Erases a bounded part of a deleted project. The caller repeats this until nothing is left. */
@@ -111,6 +131,24 @@ public final class LogRetention {
             .setPruneEpoch(previous.getPruneEpoch() + 1)
             .setStreamFault(usable ? "" : DISCARD_FAULT)
             .build());
+  }
+
+  /** Erases a bounded part of an unsubscribed copy. Only the state of its log remains. */
+  public static void eraseCopy(WriteBuffer buffer, MutableTables tables, long minMembershipId) {
+    LogState previous = new LogView(tables).state();
+    hideProject(buffer, tables);
+    RequestTable.setIndexed(tables, false);
+    boolean finished = deleteSomeRows(buffer, tables);
+    resetLog(tables, previous, /* usable= */ true);
+    tables.put(
+        LogView.STATE,
+        Key.EMPTY,
+        new LogView(tables)
+            .state().toBuilder()
+                .setIncarnation(previous.getIncarnation())
+                .setMinMembershipId(Math.max(minMembershipId, previous.getMinMembershipId()))
+                .setErasure(finished ? LogState.Erasure.ERASED : LogState.Erasure.ERASING)
+                .build());
   }
 
   /** Replaces the state of a log whose entries have returned. */
@@ -195,12 +233,13 @@ public final class LogRetention {
   private static long trimStage(
       MutableTables tables,
       TrimLog trim,
+      VersionVector delivered,
       Table<Long> ageIndex,
       long trimmedPosition,
       Predicate<LoggedRecord> isExpired,
       Consumer<LoggedRecord> delete) {
     LogView log = new LogView(tables);
-    Collection<OutboxState> outboxes = log.state().getOutboxesMap().values();
+
     List<LoggedRecord> expired = new ArrayList<>();
     AtomicLong byteCount = new AtomicLong();
     log.scan(
@@ -209,9 +248,7 @@ public final class LogRetention {
             (isExpired.test(logged)
                     || (trim.hasMaxValidMillis()
                         && logged.getRetentionStartMillis() > trim.getMaxValidMillis()))
-                && outboxes.stream()
-                    .allMatch(
-                        outbox -> VersionVectors.covers(outbox.getAcknowledged(), logged.record()))
+                && VersionVectors.covers(delivered, logged.record())
                 && expired.add(logged)
                 && expired.size() < MAX_ENTRIES_PER_STAGE
                 && byteCount.addAndGet(logged.encoded().size()) < MAX_BYTES_PER_STAGE);

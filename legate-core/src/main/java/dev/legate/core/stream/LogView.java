@@ -1,7 +1,6 @@
 package dev.legate.core.stream;
 
 import com.google.protobuf.ByteString;
-import dev.legate.core.FormatVersion;
 import dev.legate.core.RefusedException;
 import dev.legate.core.kv.Key;
 import dev.legate.core.kv.ScanOrder;
@@ -67,6 +66,7 @@ public final class LogView {
   public boolean isAdopted(int incarnation) {
     LogState state = state();
     return incarnation != Incarnations.NONE
+        && state.getErasure() == LogState.Erasure.NOT_ERASED
         && (!Incarnations.isAfter(incarnation, state.getIncarnation())
             || (state.getApplied().getHeadsCount() == 0
                 && !state.hasFence()
@@ -101,6 +101,21 @@ public final class LogView {
 
   public OutboxState getOutbox(String peer) {
     return state().getOutboxesOrDefault(peer, OutboxState.getDefaultInstance());
+  }
+
+  /** Returns the records that {@code peer} can lack only after a rollback. */
+  public VersionVector getConfirmed(String peer) {
+    OutboxState outbox = getOutbox(peer);
+    VersionVector.Builder confirmed = outbox.getAcknowledged().toBuilder();
+    outbox
+        .getInferred()
+        .getHeadsMap()
+        .forEach((stream, head) -> {
+          if (VersionVectors.getSequence(outbox.getAcknowledged(), stream) <= head.getSequence()) {
+            confirmed.removeHeads(stream);
+          }
+        });
+    return confirmed.build();
   }
 
   /** Returns whether the outbox for {@code site} was opened for its joining incarnation. */
@@ -232,6 +247,16 @@ public final class LogView {
         });
   }
 
+  /** Returns the logged records that every peer has acknowledged. */
+  public VersionVector getAcknowledgedByAll() {
+    LogState state = state();
+    return state.getOutboxesMap().values().stream()
+        .map(OutboxState::getAcknowledged)
+        .reduce(
+            VersionVectors.merge(state.getApplied(), state.getSnapshotHistory()),
+            VersionVectors::intersect);
+  }
+
   /** Returns the position up to which every peer has acknowledged all entries. */
   public long getDeliveredPosition() {
     return state().getOutboxesMap().values().stream()
@@ -254,14 +279,12 @@ public final class LogView {
                 .orElse(0L));
   }
 
-  /**
-   * Returns whether an earlier release stopped the streams at a record that this one may accept.
-   */
-  public boolean isStoppedByEarlierFormat() {
+  /** Returns whether the streams stopped before the site accepted the format {@code version}. */
+  public boolean isStoppedBeforeFormat(int version) {
     LogState state = state();
     return !state.getStreamFault().isEmpty()
         && !state.getRolledBack()
-        && state.getFaultFormatVersion() < FormatVersion.CURRENT;
+        && state.getFaultFormatVersion() < version;
   }
 
   public boolean isInstallingSnapshot() {

@@ -2,7 +2,7 @@ package dev.legate.core.stream;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.ByteString;
-import dev.legate.core.FormatVersion;
+import dev.legate.core.Formats;
 import dev.legate.core.ProjectView;
 import dev.legate.core.RefusedException;
 import dev.legate.core.ShardView;
@@ -10,6 +10,7 @@ import dev.legate.core.kv.Key;
 import dev.legate.core.kv.MutableTables;
 import dev.legate.core.kv.ScanOrder;
 import dev.legate.core.proto.Acknowledge;
+import dev.legate.core.proto.Command;
 import dev.legate.core.proto.LogEntry;
 import dev.legate.core.proto.LogState;
 import dev.legate.core.proto.LogStateOrBuilder;
@@ -17,7 +18,9 @@ import dev.legate.core.proto.ObjectPayload;
 import dev.legate.core.proto.OutboxState;
 import dev.legate.core.proto.ProjectRecord;
 import dev.legate.core.proto.PruneObjects;
+import dev.legate.core.proto.PruneWatch;
 import dev.legate.core.proto.Refusal.Code;
+import dev.legate.core.proto.SiteChange;
 import dev.legate.core.proto.SiteState;
 import dev.legate.core.proto.StoredFile;
 import dev.legate.core.proto.StreamHead;
@@ -26,7 +29,10 @@ import dev.legate.core.proto.Term;
 import dev.legate.core.proto.VersionVector;
 import dev.legate.core.request.RequestTable;
 import dev.legate.core.site.Incarnations;
+import dev.legate.core.site.MembershipIds;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 
 /** Appends to a project's log and keeps each peer's outbox counters. */
@@ -97,16 +103,13 @@ public final class LogWriter {
             .setPosition(position)
             .setApplied(VersionVectors.advance(previous.getApplied(), record.getOrigin(), head))
             .setLogicalTime(logicalTime);
+    PruneWatches.addRecord(state, record, payload);
     List<String> peers = listPeers();
     for (String peer : peers) {
       OutboxState.Builder outbox =
           previous.containsOutboxes(peer)
               ? previous.getOutboxesOrThrow(peer).toBuilder()
-              : countPending(
-                  // A replica has no outbox until its admission, and has only the primary's
-                  // records.
-                  view.isPrimary() ? VersionVector.getDefaultInstance() : previous.getApplied(),
-                  previous.getApplied());
+              : createOutbox(peer, record, previous);
       if (peer.equals(sender)) {
         advanceOutbox(
             outbox,
@@ -132,6 +135,25 @@ public final class LogWriter {
     return logged;
   }
 
+  /** Returns the outbox that {@code record} opens for {@code peer}, without that record. */
+  private OutboxState.Builder createOutbox(String peer, ProjectRecord record, LogState previous) {
+    SiteChange change = record.getChangesList().getLast().getSite();
+    if (view.isPrimary()) {
+      return countPending(
+          change.getHandedOver().getPositionsOrDefault(peer, VersionVector.getDefaultInstance()),
+          previous.getApplied());
+    }
+    if (change.hasHandedOver()) {
+      // The new primary gets all that the former one had, which is not all that this site has.
+      Map<String, Long> sequences = new HashMap<>(record.getDependenciesMap());
+      sequences.put(Streams.getName(record), record.getSequence());
+      VersionVector inferred = VersionVectors.ofSequences(sequences);
+      return countPending(inferred, previous.getApplied()).setInferred(inferred);
+    }
+    // A replica has no outbox until its admission, and has only the primary's records.
+    return countPending(previous.getApplied(), previous.getApplied());
+  }
+
   public void acknowledge(Acknowledge acknowledge) {
     log.requireRunning();
     LogState previous = log.state();
@@ -145,6 +167,9 @@ public final class LogWriter {
                 .setJoiningIncarnation(log.getOutbox(acknowledge.getPeer()).getJoiningIncarnation())
             : advanceOutbox(
                 log.getOutbox(acknowledge.getPeer()).toBuilder(), acknowledge.getApplied());
+    if (VersionVectors.covers(acknowledge.getApplied(), updated.getInferred())) {
+      updated.clearInferred();
+    }
     LogState.Builder state = previous.toBuilder();
     putOutbox(state, acknowledge.getPeer(), updated.build());
     putState(state);
@@ -161,10 +186,12 @@ public final class LogWriter {
     LogState.Builder state = log.state().toBuilder();
     retainOutboxes(state, listPeers());
     for (String peer : listPeers()) {
-      putOutbox(
-          state,
-          peer,
-          countPending(log.getOutbox(peer).getAcknowledged(), state.getApplied()).build());
+      OutboxState previous = log.getOutbox(peer);
+      OutboxState.Builder outbox = countPending(previous.getAcknowledged(), state.getApplied());
+      if (previous.hasInferred()) {
+        outbox.setInferred(previous.getInferred());
+      }
+      putOutbox(state, peer, outbox.build());
     }
     putState(state);
   }
@@ -172,7 +199,25 @@ public final class LogWriter {
   /** Stores that the copy has no orphans for {@code incarnation}, unless it is a later one's. */
   public void raiseIncarnation(int incarnation) {
     if (Incarnations.isAfter(incarnation, log.state().getIncarnation())) {
-      putState(log.state().toBuilder().setIncarnation(incarnation));
+      LogState.Builder state = log.state().toBuilder().setIncarnation(incarnation);
+      if (state.getApplied().getHeadsCount() == 0) {
+        // The copy is complete only once it has reached a membership of this incarnation.
+        state.setMinMembershipId(
+            Math.max(state.getMinMembershipId(), MembershipIds.getFirstId(incarnation)));
+      }
+      putState(state);
+    }
+  }
+
+  /** Lets an erased copy accept records again. Refuses while rows of the former copy remain. */
+  public void clearErasure() {
+    LogState state = log.state();
+    if (state.getErasure() == LogState.Erasure.ERASING) {
+      throw new RefusedException(
+          Code.UNAVAILABLE, "%s has yet to finish erasing the project".formatted(view.site()));
+    }
+    if (state.getErasure() == LogState.Erasure.ERASED) {
+      putState(state.toBuilder().clearErasure());
     }
   }
 
@@ -201,9 +246,23 @@ public final class LogWriter {
     putState(state);
   }
 
+  /** Starts an outbox for a new primary, which has or will receive {@code inferred}. */
+  public void redirectOutbox(String peer, VersionVector inferred) {
+    LogState.Builder state = log.state().toBuilder();
+    putOutbox(
+        state, peer, countPending(inferred, state.getApplied()).setInferred(inferred).build());
+    putState(state);
+  }
+
   public void advancePruneEpoch(PruneObjects prune) {
     LogState state = log.state();
-    if (state.getPosition() != prune.getExpectedLogPosition()
+    if (prune.getStartsWatch()) {
+      putState(
+          state.toBuilder()
+              .setPruneWatch(PruneWatch.newBuilder().setStartPosition(state.getPosition())));
+      return;
+    }
+    if (!PruneWatches.isPlanCurrent(state, prune)
         || state.getPruneEpoch() != prune.getExpectedPruneEpoch()
         || state.getNextSnapshotChunk() > 0) {
       throw new RefusedException(
@@ -213,12 +272,20 @@ public final class LogWriter {
     }
     putState(
         state.toBuilder()
+            .clearPruneWatch()
             .setPruneEpoch(state.getPruneEpoch() + 1)
             .setPurgedPosition(Math.max(state.getPurgedPosition(), prune.getPurgedPosition())));
   }
 
-  /** Stops the project's streams, or resumes them if {@code reason} is empty. */
-  public void setStreamFault(String reason, boolean rolledBack) {
+  public void stopStreams(Command command, String reason, boolean rolledBack) {
+    setStreamFault(reason, Formats.getAcceptedVersion(command), rolledBack);
+  }
+
+  public void resumeStreams() {
+    setStreamFault("", /* formatVersion= */ 0, /* rolledBack= */ false);
+  }
+
+  private void setStreamFault(String reason, int formatVersion, boolean rolledBack) {
     LogState state = log.state();
     // Only the end of a discard makes its copy usable again.
     if (LogRetention.isDiscarding(state)) {
@@ -227,7 +294,7 @@ public final class LogWriter {
     putState(
         state.toBuilder()
             .setStreamFault(reason)
-            .setFaultFormatVersion(reason.isEmpty() ? 0 : FormatVersion.CURRENT)
+            .setFaultFormatVersion(reason.isEmpty() ? 0 : formatVersion)
             .setRolledBack(!reason.isEmpty() && (rolledBack || state.getRolledBack())));
     if (reason.isEmpty()) {
       shardTables.delete(ShardView.STOPPED_PROJECTS, Key.of(view.projectId()));
@@ -275,7 +342,7 @@ public final class LogWriter {
     }
     return view.state().getSitesList().stream()
         .filter(site -> !site.getName().equals(view.site()))
-        .filter(site -> !site.getRetired() || log.hasJoiningOutbox(site))
+        .filter(site -> ProjectView.isStoring(site) || log.hasJoiningOutbox(site))
         .map(SiteState::getName)
         .toList();
   }

@@ -98,7 +98,9 @@ public final class ProjectSnapshots {
     MutableTables tables = new MutableTables(buffer, projectId);
     Senders.requireAdopted(tables, site, command);
     if (command.hasSender()
-        && !Senders.mayRelay(new ProjectView(tables, site), command.getSender())) {
+        && !Senders.mayRelay(new ProjectView(tables, site), command.getSender())
+        && !Senders.bringsHandover(
+            new ProjectView(tables, site), command, command.getSender().getSite())) {
       throw new RefusedException(
           Code.FORBIDDEN,
           "%s accepts no snapshot from %s".formatted(site, command.getSender().getSite()));
@@ -129,15 +131,12 @@ public final class ProjectSnapshots {
           return;
         }
       }
-    } else if (chunk.getIndex() > log.getNextSnapshotChunk()
-        || chunk.getTransferId() != log.getSnapshotTransferId()
-        || !chunk.getApplied().equals(log.getSnapshotVector())) {
+    } else if (isInstalled(log, chunk)) {
+      return;
+    } else if (chunk.getIndex() > log.getNextSnapshotChunk() || !isSameTransfer(log, chunk)) {
       throw new RefusedException(
           Code.STREAM_GAP,
           "snapshot chunk %d does not continue the installed chunks".formatted(chunk.getIndex()));
-    } else if (chunk.getIndex() < log.getNextSnapshotChunk()) {
-      // The sender repeats chunks whose reply was lost.
-      return;
     }
     chunk
         .getHistoryList()
@@ -195,6 +194,18 @@ public final class ProjectSnapshots {
     new LogWriter(tables, site)
         .acknowledge(
             Acknowledge.newBuilder().setPeer(sender).setApplied(chunk.getApplied()).build());
+  }
+
+  /** Returns whether {@code chunk} is a repeat after a lost reply. The first one starts anew. */
+  public static boolean isInstalled(LogState log, ProjectSnapshotChunk chunk) {
+    return chunk.getIndex() > 0
+        && chunk.getIndex() < log.getNextSnapshotChunk()
+        && isSameTransfer(log, chunk);
+  }
+
+  private static boolean isSameTransfer(LogState log, ProjectSnapshotChunk chunk) {
+    return chunk.getTransferId() == log.getSnapshotTransferId()
+        && chunk.getApplied().equals(log.getSnapshotVector());
   }
 
   private static void reuseOrDeleteRows(

@@ -5,7 +5,7 @@ import static dev.legate.core.InvariantViolationException.checkInvariant;
 import dev.legate.core.ChangeAppliers;
 import dev.legate.core.ChangeContext;
 import dev.legate.core.CommandContext;
-import dev.legate.core.FormatVersion;
+import dev.legate.core.Formats;
 import dev.legate.core.ProjectView;
 import dev.legate.core.RefusedException;
 import dev.legate.core.kv.MutableTables;
@@ -17,8 +17,9 @@ import dev.legate.core.proto.LogState;
 import dev.legate.core.proto.ObjectPayload;
 import dev.legate.core.proto.ProjectRecord;
 import dev.legate.core.proto.Refusal.Code;
-import dev.legate.core.review.LateVotes;
+import dev.legate.core.review.vote.LateVotes;
 import dev.legate.core.site.Membership;
+import dev.legate.core.site.Subscribers;
 import dev.legate.core.status.MissedStatuses;
 import java.util.List;
 
@@ -63,18 +64,20 @@ public final class RecordReceiver {
   /** Refuses a record that cannot be applied yet, and faults on one that never can. */
   public void requireApplicable(Command command) {
     String origin = record.getOrigin();
-    if (record.getFormatVersion() > FormatVersion.CURRENT) {
+    int acceptedVersion = Formats.getAcceptedVersion(command);
+    if (record.getFormatVersion() > acceptedVersion) {
       throw new RefusedException(
           Code.UNAVAILABLE,
           "the record has format version %d; upgrade %s, which reads up to %d"
-              .formatted(record.getFormatVersion(), view.site(), FormatVersion.CURRENT));
+              .formatted(record.getFormatVersion(), view.site(), acceptedVersion));
     }
     checkInvariant(
         record.getProjectId() == view.projectId(),
         "a record of project %d was sent to project %d",
         record.getProjectId(),
         view.projectId());
-    if (!Senders.mayDeliver(view, Senders.getSender(command, delivery.getSender()), record)) {
+    if (!Senders.mayDeliver(view, Senders.getSender(command, delivery.getSender()), record)
+        && !Senders.bringsHandover(view, command, delivery.getSender())) {
       throw new RefusedException(
           Code.STREAM_GAP,
           "%s does not accept records of %s from %s"
@@ -112,7 +115,8 @@ public final class RecordReceiver {
         "%s was rolled back: its record %d breaks the hash chain",
         record.getOrigin(),
         record.getSequence());
-    if (changes.size() < record.getChangesCount()) {
+    // Only the changes of numbers remain of a record that was applied early, and may be all.
+    if (changes.stream().allMatch(Change::hasNumbers)) {
       EarlyRecords.deleteMarker(context.tables(), delivery.getEncodedRecord());
     }
     try {
@@ -130,7 +134,7 @@ public final class RecordReceiver {
 
   /** Returns whether the applied record may ask this site for a record of its own. */
   public boolean needsResponse() {
-    return view.isAdmitted()
+    return view.mayRespond()
         && record.getChangesList().stream()
             .anyMatch(change ->
                 change.hasLeaseRecalled()
@@ -146,6 +150,7 @@ public final class RecordReceiver {
       MissedStatuses.flagDeferredMerges(response.tables(), response);
     }
     Membership.confirmClosed(response);
+    Subscribers.answerClosingRecords(response);
   }
 
   /** The part of a response that is due when {@code changes} apply, early or in their stream. */

@@ -23,6 +23,11 @@ public final class Records {
                 .anyMatch(change -> findHandoffScope(inner, change).isPresent()));
   }
 
+  /** Returns the version that the catalog has after {@code record} of its primary. */
+  public static long getVersion(ProjectRecordOrBuilder record) {
+    return record.getSequence() + record.getVersionOffset();
+  }
+
   /** Returns the scope that a change of {@code record} recalls or gives to another site. */
   public static Optional<String> findHandoffScope(ProjectRecordOrBuilder record, Change change) {
     Lease lease = change.hasLeaseRecalled() ? change.getLeaseRecalled() : change.getLease();
@@ -36,6 +41,7 @@ public final class Records {
    */
   public static List<String> listTipIds(ProjectRecord record) {
     return streamChanges(record)
+        .flatMap(Records::unwrapImport)
         .flatMap(change ->
             Stream.of(
                 change.getRef().getNewId(),
@@ -61,6 +67,13 @@ public final class Records {
                 .setSha256(object.getSha256())
                 .setSize(object.getSize()));
     return payload.build();
+  }
+
+  private static Stream<Change> unwrapImport(Change change) {
+    return change.hasReviewImport()
+        ? change.getReviewImport().getChangesList().stream()
+            .map(part -> Change.newBuilder().setReview(part).build())
+        : Stream.of(change);
   }
 
   private static Stream<Change> streamChanges(ProjectRecord record) {

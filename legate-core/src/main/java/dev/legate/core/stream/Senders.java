@@ -7,6 +7,7 @@ import dev.legate.core.proto.Command;
 import dev.legate.core.proto.ProjectRecord;
 import dev.legate.core.proto.Term;
 import dev.legate.core.site.Incarnations;
+import dev.legate.core.site.Terms;
 
 /** Decides which site may deliver which records to a copy. */
 public final class Senders {
@@ -27,6 +28,17 @@ public final class Senders {
     }
     return sender.getSite().equals(term.getSite())
         && !Incarnations.isAfter(term.getIncarnation(), sender.getIncarnation());
+  }
+
+  /**
+   * Returns whether the copy lacks a handover that its site follows, and {@code sender} supplies
+   * it: the new primary does for a replica, and the former one for the new primary.
+   */
+  static boolean bringsHandover(ProjectView view, Command command, String sender) {
+    Term term = command.getSiteTerm();
+    return Terms.isLaterHandover(term, view.getEffectiveTerm())
+        && sender.equals(
+            term.getSite().equals(view.site()) ? term.getFormerSite() : term.getSite());
   }
 
   /** The primary takes a replica's records only from that replica. */

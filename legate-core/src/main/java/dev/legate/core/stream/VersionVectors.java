@@ -1,5 +1,6 @@
 package dev.legate.core.stream;
 
+import com.google.common.collect.Maps;
 import dev.legate.core.proto.ProjectRecord;
 import dev.legate.core.proto.ProjectRecordOrBuilder;
 import dev.legate.core.proto.RecordHeader;
@@ -72,6 +73,27 @@ public final class VersionVectors {
       count += Math.max(0, entry.getValue().getSequence() - getSequence(vector, entry.getKey()));
     }
     return count;
+  }
+
+  public static VersionVector removeHashes(VersionVector vector) {
+    return ofSequences(Maps.transformValues(vector.getHeadsMap(), StreamHead::getSequence));
+  }
+
+  /** Returns a vector without hashes, which encodes alike on every node. */
+  public static VersionVector ofSequences(Map<String, Long> sequencesByStream) {
+    VersionVector.Builder vector = VersionVector.newBuilder();
+    new TreeMap<>(sequencesByStream)
+        .forEach((stream, sequence) ->
+            vector.putHeads(stream, StreamHead.newBuilder().setSequence(sequence).build()));
+    return vector.build();
+  }
+
+  /** Returns the records that both vectors include, without hashes. */
+  public static VersionVector intersect(VersionVector vector, VersionVector other) {
+    return ofSequences(
+        Maps.toMap(
+            vector.getHeadsMap().keySet(),
+            stream -> Math.min(getSequence(vector, stream), getSequence(other, stream))));
   }
 
   /** Returns the later head of each stream. */

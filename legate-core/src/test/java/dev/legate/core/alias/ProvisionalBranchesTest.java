@@ -47,6 +47,23 @@ class ProvisionalBranchesTest extends AliasFixture {
   }
 
   @Test
+  void pushOfManyRefsCreatesAndFollowsAliases() {
+    for (int commit = 2; commit <= 3; commit++) {
+      Command.Builder command = buildPush(bangalore, ASHA, "x", commit);
+      for (int index = 0; index < 200; index++) {
+        command.mergePush(buildPush(bangalore, ASHA, "bulk/" + index, commit).getPush());
+      }
+
+      bangalore.accept(command);
+
+      assertThat(listBranches(bangalore))
+          .hasSize(201)
+          .containsEntry("bangalore/x", commit)
+          .containsEntry("bangalore/bulk/199", commit);
+    }
+  }
+
+  @Test
   void primaryClaimsANameOfTheReplica() {
     frankfurt.grant("refs/heads/feature", bangalore);
     push(frankfurt, ASHA, "feature/x", 2);

@@ -67,7 +67,22 @@ class CatalogCostTest {
             .setUserId(userId)
             .setOrganizationId(ownerId)
             .setTeamId(teamId));
+    measure(command ->
+        command
+            .getSyncTeamBuilder()
+            .setTeamId(teamId)
+            .setOrganizationId(ownerId)
+            .addAddedUserIds(userId));
     measure(command -> command.setDeleteTeam(teamId));
+    long rulesetId =
+        measure(command ->
+            command
+                .getPutRulesetBuilder()
+                .setOrganizationId(ownerId)
+                .getDefinitionBuilder()
+                .setName(name));
+    measure(
+        command -> command.getDeleteRulesetBuilder().setOrganizationId(ownerId).setId(rulesetId));
     long projectId =
         measure(command -> command.getCreateProjectBuilder().setOwnerId(ownerId).setName(name));
     measure(command ->

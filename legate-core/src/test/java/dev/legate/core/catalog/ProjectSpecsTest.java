@@ -9,6 +9,7 @@ import dev.legate.core.proto.JoinSites;
 import dev.legate.core.proto.Project;
 import dev.legate.core.proto.Project.Lifecycle;
 import dev.legate.core.proto.ProjectSpec;
+import dev.legate.core.proto.ProtectionRule;
 import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.site.Incarnations;
 import org.junit.jupiter.api.Test;
@@ -86,6 +87,52 @@ class ProjectSpecsTest {
     assertThat(frankfurt.view().isClosed()).isFalse();
   }
 
+  @Test
+  void outdatedRulesetsDoNotReplaceLaterOnesExceptForALaterOwner() {
+    frankfurt.accept(buildRulesetCommand(1, 7, "release/*"));
+
+    frankfurt.accept(buildRulesetCommand(1, 6, "old/*"));
+    assertThat(frankfurt.view().isProtected("refs/heads/release/1")).isTrue();
+    assertThat(frankfurt.view().isProtected("refs/heads/old/1")).isFalse();
+
+    frankfurt.accept(buildRulesetCommand(8, 2, "other/*"));
+    frankfurt.accept(buildRulesetCommand(1, 9, "old/*"));
+    assertThat(frankfurt.view().state().getProtectionRulesList())
+        .map(ProtectionRule::getPattern)
+        .containsExactly("other/*", "main", "trunk");
+  }
+
+  @Test
+  void rulesetBorrowsItsNamesFromAReplicaAndReturnsThemWhenItEnds() {
+    frankfurt.accept(buildCommand(1, Lifecycle.ACTIVE));
+    exchangeRecords();
+    frankfurt.grant("refs/heads", bangalore);
+    exchangeRecords();
+
+    frankfurt.accept(buildRulesetCommand(1, 2, "release/*"));
+    assertThat(frankfurt.getOwner("release/1")).isEqualTo("bangalore");
+    frankfurt.reconcileLeases(bangalore);
+    assertThat(frankfurt.getOwner("release/1")).isEqualTo("frankfurt");
+    assertThat(frankfurt.getOwner("topic")).isEqualTo("bangalore");
+
+    frankfurt.accept(buildRulesetCommand(1, 3, "trunk"));
+    frankfurt.reconcileLeases(bangalore);
+    assertThat(frankfurt.getOwner("release/1")).isEqualTo("bangalore");
+  }
+
+  private Command.Builder buildRulesetCommand(
+      long specVersion, long rulesetVersion, String pattern) {
+    Command.Builder command = buildCommand(specVersion, Lifecycle.ACTIVE);
+    command
+        .getApplySpecBuilder()
+        .getRulesetRulesBuilder()
+        .setVersion(rulesetVersion)
+        .addRulesBuilder()
+        .setRulesetId(1)
+        .setPattern(pattern);
+    return command;
+  }
+
   private void exchangeRecords() {
     frankfurt.deliverTo(bangalore);
     bangalore.deliverTo(frankfurt);
@@ -98,6 +145,9 @@ class ProjectSpecsTest {
             .setLifecycle(lifecycle)
             .setDefaultBranch("trunk")
             .build();
-    return Command.newBuilder().setApplySpec(ProjectSpecs.createSpec(sharedSpec.build(), project));
+    return Command.newBuilder()
+        .setApplySpec(
+            ProjectSpecs.createSpec(
+                sharedSpec.build(), project, new CatalogView(frankfurt.view())));
   }
 }

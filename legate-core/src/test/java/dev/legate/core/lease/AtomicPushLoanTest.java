@@ -150,11 +150,6 @@ class AtomicPushLoanTest extends TwoSiteFixture implements Routing.Environment {
   }
 
   @Override
-  public String getPrimary() {
-    return frankfurt.name;
-  }
-
-  @Override
   public String createAttemptId() {
     return "attempt";
   }

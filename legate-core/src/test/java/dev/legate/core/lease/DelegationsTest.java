@@ -55,6 +55,22 @@ class DelegationsTest extends TwoSiteFixture {
   }
 
   @Test
+  void queueBranchNeedsItsClaimEvenWithoutAQueue() {
+    Command.Builder command = Command.newBuilder();
+    command
+        .getReviewBuilder()
+        .getReplaceQueueEntryBuilder()
+        .getNextBuilder()
+        .setNumber(1)
+        .setTargetBranch("main")
+        .setBaseId(TestSite.formatId(1))
+        .setCommitId(TestSite.formatId(2));
+
+    assertThat(DelegationView.isRelevant(command)).isTrue();
+    assertThat(listUnclaimedScopes("refs/heads/gh-*", command)).containsExactly("refs/heads/gh-*");
+  }
+
+  @Test
   void defaultBranchNeedsTheClaimOfItsName() {
     assertThat(
             listUnclaimedScopes(

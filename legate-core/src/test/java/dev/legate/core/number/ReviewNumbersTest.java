@@ -82,6 +82,7 @@ class ReviewNumbersTest extends TwoSiteFixture {
 
   @Test
   void movesRestoredPrimaryToUnusedSpan() {
+    frankfurt.incarnation = Incarnations.FIRST;
     TestFailovers.promoteSite(frankfurt, Incarnations.FIRST, bangalore);
 
     assertThat(frankfurt.openReview()).isEqualTo(55_000_001);
@@ -92,8 +93,10 @@ class ReviewNumbersTest extends TwoSiteFixture {
     RangeSet<Integer> used = TreeRangeSet.create();
     List<NumberSpan> spans = new ArrayList<>();
     IntStream.rangeClosed(0, 20).mapToObj(NumberSpan::ofFounder).forEach(spans::add);
-    for (int incarnation = Incarnations.FIRST; incarnation <= Incarnations.LAST; incarnation++) {
-      for (int index = 0; index < NumberSpan.PROMOTABLE_SITE_COUNT; index++) {
+    for (int index = 0; index < UniqueIds.MAX_SITE_COUNT; index++) {
+      for (int incarnation = Incarnations.FIRST;
+          incarnation <= NumberSpan.getLastIncarnation(index);
+          incarnation++) {
         spans.add(NumberSpan.ofPromotion(index, incarnation));
       }
     }
@@ -137,6 +140,7 @@ class ReviewNumbersTest extends TwoSiteFixture {
         .startsWith(1)
         .endsWith(20, 12_000_000);
     assertThat(frankfurt.openReview()).isEqualTo(21);
+    frankfurt.incarnation = Incarnations.FIRST;
     TestFailovers.promoteSite(frankfurt, Incarnations.FIRST, bangalore);
     assertThat(frankfurt.openReview()).isEqualTo(55_000_008);
   }

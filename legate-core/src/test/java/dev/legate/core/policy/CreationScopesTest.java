@@ -2,6 +2,7 @@ package dev.legate.core.policy;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.legate.core.TestFailovers;
 import dev.legate.core.TestSite;
 import dev.legate.core.TwoSiteFixture;
 import dev.legate.core.proto.Command;
@@ -9,6 +10,7 @@ import dev.legate.core.proto.Forwarding;
 import dev.legate.core.proto.Lease;
 import dev.legate.core.proto.LeasePin;
 import dev.legate.core.proto.ScopeList;
+import dev.legate.core.site.Incarnations;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -92,6 +94,52 @@ class CreationScopesTest extends TwoSiteFixture {
     createBranches(bangalore, "feature/4");
 
     assertThat(bangalore.getOwner("feature/5")).isEqualTo("frankfurt");
+  }
+
+  @Test
+  void prefixBelowAPinStaysWithItsSiteWhenThePrimaryRoleMoves() {
+    pinPersonalScopeToBangalore();
+    TestFailovers.promoteSite(bangalore, Incarnations.FIRST);
+    TestFailovers.rejoinSite(frankfurt, bangalore);
+
+    createBranchesAtPrimary(bangalore, "asha/fix-1", "asha/fix-2", "asha/fix-3");
+    bangalore.deliverTo(frankfurt);
+    TestFailovers.promoteSite(frankfurt, frankfurt.incarnation + 1);
+    TestFailovers.rejoinSite(bangalore, frankfurt);
+
+    assertThat(bangalore.getOwner("asha/fix-4")).isEqualTo("bangalore");
+  }
+
+  @Test
+  void prefixBelowThePinOfASealedSiteReturnsWithThatSite() {
+    pinPersonalScopeToBangalore();
+    TestFailovers.sealSite(bangalore, frankfurt);
+
+    createBranchesAtPrimary(frankfurt, "asha/fix-1", "asha/fix-2", "asha/fix-3");
+    TestFailovers.admitSite(bangalore, frankfurt);
+
+    assertThat(bangalore.getOwner("asha/fix-4")).isEqualTo("bangalore");
+  }
+
+  private void pinPersonalScopeToBangalore() {
+    frankfurt.accept(
+        Command.newBuilder()
+            .setPinLease(
+                LeasePin.newBuilder()
+                    .setScope("refs/heads/asha")
+                    .setSite("bangalore")
+                    .setAutomatic(true)));
+    frankfurt.reconcileLeases(bangalore);
+  }
+
+  private static void createBranchesAtPrimary(TestSite primary, String... names) {
+    for (String name : names) {
+      primary.accept(primary.buildPush(name, 2));
+      primary.accept(
+          Command.newBuilder().setLocalWrite(new ActivityAnalysis(primary.view()).toLocalWrite()));
+      ActivityAnalysis.planScopeMoves(primary.view())
+          .forEach(move -> primary.accept(Command.newBuilder().setGrantLease(move)));
+    }
   }
 
   private void grantScope(Command.Builder grant) {

@@ -3,6 +3,7 @@ package dev.legate.core.rescue;
 import static dev.legate.core.ProjectView.CATALOG_ID;
 import static dev.legate.core.RefusedException.requireAccepted;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.errorprone.annotations.FormatMethod;
@@ -12,6 +13,7 @@ import dev.legate.core.FormatVersion;
 import dev.legate.core.LocalEntries;
 import dev.legate.core.ProjectView;
 import dev.legate.core.ShardStateMachine;
+import dev.legate.core.ShardView;
 import dev.legate.core.SiteSettings;
 import dev.legate.core.catalog.Authorizations;
 import dev.legate.core.catalog.CatalogNames;
@@ -27,9 +29,13 @@ import dev.legate.core.proto.Grant.Role;
 import dev.legate.core.proto.JoinSites;
 import dev.legate.core.proto.Orphan;
 import dev.legate.core.proto.Project;
+import dev.legate.core.request.RepeatableIds;
+import dev.legate.core.site.Incarnations;
 import java.util.List;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class CatalogRescueTest {
   private long timeMillis;
@@ -95,6 +101,25 @@ class CatalogRescueTest {
 
     assertThat(getKeptRole(userId)).isEqualTo(Role.NONE);
     assertThat(kept.catalog.listMemberships(userId)).hasSize(1);
+  }
+
+  @Test
+  void recreatesALostRulesetUnlessItsNameIsTaken() {
+    String command = "put_ruleset {organization_id: %d definition {name: '%s' target: %s}}";
+    lost.executeText(command, organizationId, "Keys", "PUSH");
+    lost.executeText(command, organizationId, "Main", "PUSH");
+    kept.executeText(command, organizationId, "Main", "BRANCH");
+
+    rescueCatalog();
+
+    assertThat(kept.catalog.getRulesets(organizationId).getRulesetsList())
+        .map(ruleset ->
+            ruleset.getDefinition().getName() + " " + ruleset.getDefinition().getTarget())
+        .containsExactly("Main BRANCH", "Keys PUSH");
+    assertThat(new ShardView(kept.store).listQueuedRescueNotices(100))
+        .singleElement()
+        .satisfies(
+            notice -> assertThat(notice.getDescription()).contains("ruleset of bank", "Main"));
   }
 
   @Test
@@ -340,6 +365,41 @@ class CatalogRescueTest {
   }
 
   @Test
+  void takesNoNameThatIsReservedForADeletedProject() {
+    lost.executeText("create_project {owner_id: %d name: 'new'}", userId);
+    transferProject(lost, userId);
+    for (String name : List.of("new", "ledger")) {
+      long id = kept.executeText("create_project {owner_id: %d name: '%s'}", userId, name);
+      kept.executeText("update_project {id: %d lifecycle: DELETING}", id);
+      kept.executeText("update_project {id: %d lifecycle: DELETED}", id);
+    }
+
+    rescueCatalog();
+
+    assertThat(kept.catalog.streamProjects("ben"))
+        .map(Project::getName)
+        .containsExactly("ledger-rescued-1", "new-rescued-1");
+  }
+
+  @Test
+  void permitsTheWritesOfARecreatedProjectWithoutItsGrants() {
+    long id = lost.executeText("create_project {owner_id: %d name: 'new'}", organizationId);
+    lost.executeText("put_grant {project_id: %d grantee_id: %d role: WRITE}", id, userId);
+    long newcomerId = lost.executeText("create_user {login: 'newcomer'}");
+    Orphan.Builder push = Orphan.newBuilder().setSite("frankfurt").setWholeHistory(true);
+
+    rescueCatalog();
+
+    push.getActorBuilder().setUserId(newcomerId).setLogin("newcomer");
+    assertThat(Rescue.isWritePermitted(kept.view, id, push.build())).isTrue();
+    push.getActorBuilder().setUserId(userId).setLogin("ben");
+    assertThat(Rescue.isWritePermitted(kept.view, id, push.build())).isTrue();
+    assertThat(Rescue.isWritePermitted(kept.view, projectId, push.build())).isFalse();
+    kept.executeText("update_account {id: %d suspended: true}", userId);
+    assertThat(Rescue.isWritePermitted(kept.view, id, push.build())).isFalse();
+  }
+
+  @Test
   void recreatesProjectWithAReusedIdUnderANewOne() {
     long reusedId = lost.executeText("create_project {owner_id: %d name: 'lost'}", organizationId);
     assertThat(kept.executeText("create_project {owner_id: %d name: 'kept'}", organizationId))
@@ -399,6 +459,28 @@ class CatalogRescueTest {
     assertThat(listKeptSettings("purge/")).containsExactly("requested");
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {-60_000, 60_000})
+  void rescueByRowsRevokesTheSameCredentialsWhateverTheClockSkew(long skewMillis) {
+    timeMillis += 100_000;
+    long tokenId = common.executeText("create_token {user_id: %d hash: 'revoked'}", userId);
+    common.executeText("create_token {user_id: %d hash: 'child' issuer_id: %d}", userId, tokenId);
+    long keyId = common.executeText("add_ssh_key {user_id: %d fingerprint: 'revoked'}", userId);
+    // The trimmed record that has the sequence number of the primary's last one counts as shared.
+    lost.writeSetting("purge/" + projectId + "/a", "requested");
+    timeMillis += skewMillis;
+    lost.executeText("delete_token {user_id: %d id: %d}", userId, tokenId);
+    lost.executeText("delete_ssh_key {user_id: %d id: %d}", userId, keyId);
+    timeMillis -= skewMillis;
+    kept.executeText("create_token {user_id: %d hash: 'new'}", userId);
+    TestRescues.dropLog(lost.store, CATALOG_ID);
+
+    rescueCatalog();
+
+    assertThat(kept.catalog.listTokens(userId)).map(AccessToken::getHash).containsExactly("new");
+    assertThat(kept.catalog.listSshKeys(userId)).isEmpty();
+  }
+
   @Test
   void laggingCopyDoesNotRepeatAWithdrawnPurge() {
     String key = "purge/" + projectId + "/a";
@@ -434,6 +516,24 @@ class CatalogRescueTest {
       revocation.accept(history);
       assertThat(Rescue.isWritePermitted(history.view, projectId, push)).isFalse();
     }
+  }
+
+  @Test
+  void storedRefusalOutlastsTheDiscardOfTheCatalog() {
+    String requestId = RepeatableIds.deriveId("key");
+    Command.Builder refusal = Command.newBuilder().setRequestId(requestId);
+    refusal.getRequestStepBuilder().setCloseWithReason("the name is taken");
+    lost.executeCommand(refusal);
+    lost.executeText("create_user {login: 'orphan'}");
+
+    lost.executeCommand(
+        Command.newBuilder()
+            .setIncarnation(Incarnations.FIRST)
+            .setDiscardHistory(lost.view.log().getApplied()));
+
+    assertThat(lost.catalog.findAccount(userId)).isEmpty();
+    assertThatThrownBy(() -> lost.view.requests().requireNotRefused(requestId))
+        .hasMessageContaining("the name is taken");
   }
 
   private List<String> listKeptSettings(String prefix) {

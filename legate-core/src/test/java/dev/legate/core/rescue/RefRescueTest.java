@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
 import dev.legate.core.ShardView;
+import dev.legate.core.TestFailovers;
 import dev.legate.core.TestSite;
 import dev.legate.core.TwoSiteFixture;
 import dev.legate.core.alias.ClaimPlan;
@@ -17,6 +18,7 @@ import dev.legate.core.proto.RefHistoryEntry;
 import dev.legate.core.proto.RefState;
 import dev.legate.core.proto.RescueNotice;
 import dev.legate.core.review.ReviewView;
+import dev.legate.core.site.Incarnations;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -33,6 +35,30 @@ class RefRescueTest extends TwoSiteFixture {
         .extracting(RefHistoryEntry::getNewId, RefHistoryEntry::getUser)
         .containsExactly(tuple(formatId(2), "admin"), tuple(formatId(3), "admin"));
     assertThat(listNotices()).isEmpty();
+  }
+
+  @Test
+  void replayedBranchesOfASiteReturnToItWithItsAdmission() {
+    bangalore.accept(bangalore.buildPush("bangalore/kept", 2));
+    bangalore.accept(bangalore.buildPush("bangalore/deleted", 3));
+    bangalore.accept(bangalore.buildPush("bangalore/deleted", 0));
+
+    TestFailovers.rejoinSite(bangalore, frankfurt);
+
+    assertThat(List.of("bangalore/kept", "bangalore/deleted"))
+        .map(bangalore::getOwner)
+        .containsOnly("bangalore");
+  }
+
+  @Test
+  void replayedBranchOfAFormerPrimaryReturnsToIt() {
+    frankfurt.accept(frankfurt.buildPush("frankfurt/orphan", 2));
+    TestFailovers.promoteSite(bangalore, Incarnations.FIRST);
+
+    TestFailovers.rejoinSite(frankfurt, bangalore);
+
+    assertThat(getObjectId("refs/heads/frankfurt/orphan")).isEqualTo(formatId(2));
+    assertThat(frankfurt.getOwner("frankfurt/orphan")).isEqualTo("frankfurt");
   }
 
   @Test

@@ -22,6 +22,7 @@ import dev.legate.core.TestSite;
 import dev.legate.core.TwoSiteFixture;
 import dev.legate.core.alias.ClaimPlan;
 import dev.legate.core.alias.PendingClaims;
+import dev.legate.core.imports.TestImports;
 import dev.legate.core.mergequeue.MergeQueueView;
 import dev.legate.core.proto.BranchAlias;
 import dev.legate.core.proto.Command;
@@ -29,6 +30,7 @@ import dev.legate.core.proto.Command.KindCase;
 import dev.legate.core.proto.CommitStatus.State;
 import dev.legate.core.proto.Delegation;
 import dev.legate.core.proto.MergeQueueEntry;
+import dev.legate.core.proto.MirrorState;
 import dev.legate.core.proto.Orphan;
 import dev.legate.core.proto.OrphanReviewChange;
 import dev.legate.core.proto.ProjectSnapshotChunk;
@@ -75,6 +77,13 @@ class CommandCostTest extends TwoSiteFixture {
             KindCase.TRIM_LOG,
             KindCase.PURGE_PROJECT,
             KindCase.ADMIT_SITE,
+            KindCase.EDIT_SUBSCRIPTION,
+            KindCase.LEAVE_PROJECT,
+            KindCase.UPDATE_SUBSCRIBER,
+            KindCase.ERASE_COPY,
+            KindCase.HAND_OVER,
+            KindCase.FINISH_SWITCHOVER,
+            KindCase.RESUME_NUMBERS,
             KindCase.SETTLE_SAVED_COPY,
             KindCase.DISCARD_HISTORY,
             KindCase.INSTALL_SNAPSHOT,
@@ -314,6 +323,8 @@ class CommandCostTest extends TwoSiteFixture {
       measure(command -> command.getPinLeaseBuilder().setScope(SCOPE).setSite(bangalore.name));
       measure(command -> command.getReserveNumbersBuilder().setSite(bangalore.name).setCount(1000));
       measure(command -> command.setSkipNumbersThrough(5000));
+      measure(frankfurt, TestImports.buildImport(TestImports.buildReview(4000, 2, 3)));
+      measure(command -> command.setSetMirror(MirrorState.MIRROR_FINISHED));
       measure(command -> command.getWriteSettingBuilder().setKey("webhook/1"));
       measure(command -> command.getWriteDraftBuilder().getDraftBuilder().setBody("Draft"));
 

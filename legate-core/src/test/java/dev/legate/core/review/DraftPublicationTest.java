@@ -15,6 +15,8 @@ import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.proto.ReviewDraft;
 import dev.legate.core.proto.ReviewEdit;
 import dev.legate.core.proto.WriteDraft;
+import dev.legate.core.review.comment.Drafts;
+import dev.legate.core.review.comment.LegacyDrafts;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;

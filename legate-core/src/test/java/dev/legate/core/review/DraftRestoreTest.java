@@ -13,6 +13,7 @@ import dev.legate.core.proto.Command;
 import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.proto.ReviewDraft;
 import dev.legate.core.proto.Verdict;
+import dev.legate.core.review.comment.Drafts;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;

@@ -23,6 +23,8 @@ import dev.legate.core.proto.ReviewDraft;
 import dev.legate.core.proto.ReviewEdit;
 import dev.legate.core.proto.Verdict;
 import dev.legate.core.proto.Vote;
+import dev.legate.core.review.comment.Drafts;
+import dev.legate.core.review.vote.LegacyVotes;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;

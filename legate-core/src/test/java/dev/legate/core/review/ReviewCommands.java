@@ -11,6 +11,7 @@ import dev.legate.core.proto.ReviewUser;
 import dev.legate.core.proto.UploadedCommit;
 import dev.legate.core.proto.Verdict;
 import dev.legate.core.proto.VoteTally;
+import dev.legate.core.review.vote.DismissedVeto;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -82,7 +83,9 @@ final class ReviewCommands {
     CommitMerge.Builder merge =
         CommitMerge.newBuilder()
             .setExpectedVersion(new ReviewView(site.view()).getReview(number).getVersion())
-            .addAllVoteIds(Reviews.listVoteIds(new ReviewView(site.view()).getReview(number)))
+            .addAllVoteIds(
+                DismissedVeto.listTalliedVoteIds(
+                    site.view(), new ReviewView(site.view()).getReview(number)))
             .setOldTargetId(site.view().refs().getObjectId("refs/heads/main"))
             .setNewTargetId(TestSite.formatId(1_000_000 + number))
             .setTally(VoteTally.newBuilder().addApprovers(BEN));

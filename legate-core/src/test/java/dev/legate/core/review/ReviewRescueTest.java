@@ -31,7 +31,9 @@ import dev.legate.core.proto.Revision;
 import dev.legate.core.proto.Verdict;
 import dev.legate.core.proto.Vote;
 import dev.legate.core.proto.WriteDraft;
+import dev.legate.core.request.RepeatableIds;
 import dev.legate.core.rescue.TestRescues;
+import dev.legate.core.review.comment.Drafts;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.Parameter;
@@ -43,6 +45,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 @ValueSource(booleans = {false, true})
 class ReviewRescueTest extends TwoSiteFixture {
   private static final String BRANCH = "bangalore/topic";
+  private static final String REQUEST_ID = RepeatableIds.deriveId("key");
 
   @Parameter private boolean byRows;
 
@@ -281,6 +284,51 @@ class ReviewRescueTest extends TwoSiteFixture {
     assertThat(rescued.getVerdict()).isEqualTo(Verdict.NO_VERDICT);
     assertThat(rescued.getCommentsList()).map(NewComment::getBody).containsExactly("Old");
     assertThat(rescued.getBody()).isEqualTo("`b`: New");
+  }
+
+  @Test
+  void requestThatWasRepeatedBeforeItsRescueTakesEffectOnce() {
+    int number = openSharedReview();
+    Command.Builder request = buildInlineComment(CHEN, number, "Why?").setRequestId(REQUEST_ID);
+    bangalore.accept(request);
+    sealBangalore();
+    frankfurt.accept(request);
+
+    rescueSite(bangalore);
+
+    // Rows do not name their request.
+    assertThat(listBodies(number)).filteredOn("Why?"::equals).hasSize(byRows ? 2 : 1);
+  }
+
+  @Test
+  void firstAttemptOfARepeatedRequestIsKeptIfItHasAReply() {
+    int number = openSharedReview();
+    Command.Builder request = buildInlineComment(CHEN, number, "Why?").setRequestId(REQUEST_ID);
+    long threadId = getCreatedId(bangalore.accept(request));
+    long replyId = getCreatedId(bangalore.accept(buildReply(ASHA, number, threadId, "Because")));
+    sealBangalore();
+    long repeatId = getCreatedId(frankfurt.accept(request));
+
+    rescueSite(bangalore);
+
+    assertThat(getView().listThreads(number))
+        .map(thread -> thread.comments().stream().map(Comment::getId).toList())
+        .containsExactlyInAnyOrder(List.of(threadId, replyId), List.of(repeatId));
+    assertThat(getCreatedId(frankfurt.accept(request))).isEqualTo(repeatId);
+  }
+
+  @Test
+  void repeatAfterTheRescueReturnsTheFirstResult() {
+    int number = openSharedReview();
+    Command.Builder request = buildInlineComment(CHEN, number, "Why?").setRequestId(REQUEST_ID);
+    long commentId = getCreatedId(bangalore.accept(request));
+    sealBangalore();
+    rescueSite(bangalore);
+
+    long repeatId = getCreatedId(frankfurt.accept(request));
+
+    assertThat(repeatId == commentId).isEqualTo(!byRows);
+    assertThat(listBodies(number)).filteredOn("Why?"::equals).hasSize(byRows ? 2 : 1);
   }
 
   private int openSharedReview() {

@@ -33,6 +33,7 @@ import dev.legate.core.proto.ReviewUpload;
 import dev.legate.core.proto.ReviewUser;
 import dev.legate.core.proto.Revision;
 import dev.legate.core.proto.Verdict;
+import dev.legate.core.review.merge.ReviewStack;
 import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.Test;

@@ -132,6 +132,16 @@ class VotesTest extends VoteFixture {
   }
 
   @Test
+  void refusesMergeWhoseTallyPrecedesDismissedVeto() {
+    Command.Builder merge = buildMerge(frankfurt, number, _ -> {});
+    bangalore.accept(buildDismissal(number, castVote(bangalore, REQUEST_CHANGES)));
+    bangalore.deliverTo(frankfurt);
+
+    assertThat(frankfurt.apply(merge).getRefusal().getMessage())
+        .contains("changed during the merge");
+  }
+
+  @Test
   void refusesMergeWhoseTallyPrecedesVote() {
     Command.Builder merge = buildMerge(frankfurt, number, _ -> {});
     castVote(bangalore, REQUEST_CHANGES);

@@ -2,15 +2,18 @@ package dev.legate.core.routing;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.legate.core.TestFailovers;
 import dev.legate.core.TwoSiteFixture;
 import dev.legate.core.proto.Command;
 import dev.legate.core.proto.CommandResult;
 import dev.legate.core.proto.Forwarding;
+import dev.legate.core.proto.JoinSites;
 import dev.legate.core.proto.Refusal;
 import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.proto.Refusal.Detail;
 import dev.legate.core.request.RepeatableIds;
 import dev.legate.core.request.RequestTable;
+import dev.legate.core.site.Incarnations;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -18,13 +21,15 @@ import java.util.Queue;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 
-/** Forwards a push from the replica, over a link whose faults each test lists. */
+/** Forwards a request from the replica, over a link whose faults each test lists. */
 class RoutingTest extends TwoSiteFixture {
-  private final Command push =
+  private Command request =
       bangalore.buildPush("main", 2).setRequestId(RepeatableIds.deriveId("push")).build();
   private final Queue<Function<Command.Builder, CommandResult>> faultySends = new ArrayDeque<>();
   private final List<Command.Builder> sentCommands = new ArrayList<>();
   private final List<Class<?>> actions = new ArrayList<>();
+  private final Routing.Environment environment = new ReplicaEnvironment();
+  private boolean linkUp = true;
 
   @Test
   void forwardsAfterOneLocalCommit() {
@@ -71,16 +76,120 @@ class RoutingTest extends TwoSiteFixture {
     frankfurt.expectRefusal(sentCommands.getFirst(), Code.ATTEMPT_CANCELED);
   }
 
+  @Test
+  void repeatIsNotRefusedWhileARescueCanReplayItsFirstAttempt() {
+    loseReplyAndPromoteBangalore();
+    bangalore.accept(bangalore.buildPush("main", 3));
+
+    assertThat(runRouting()).isInstanceOf(RoutingStep.Unknown.class);
+    assertThat(runRouting()).as("second repeat").isInstanceOf(RoutingStep.Unknown.class);
+  }
+
+  @Test
+  void repeatIsNotRefusedAfterTheCalleeHasRejoined() {
+    loseReplyAndPromoteBangalore();
+    bangalore.accept(bangalore.buildPush("main", 3));
+    TestFailovers.rejoinSite(frankfurt, bangalore);
+
+    assertThat(runRouting()).isInstanceOf(RoutingStep.Unknown.class);
+  }
+
+  @Test
+  void repeatSucceedsWithoutTheSealedCallee() {
+    loseReplyAndPromoteBangalore();
+
+    assertThat(getAnswer().hasRefusal()).isFalse();
+    assertThat(actions).doesNotContain(RoutingStep.Cancel.class);
+  }
+
+  @Test
+  void repeatedCreationWaitsForTheRescueOfItsFirstAttempt() {
+    frankfurt.accept(frankfurt.buildPush("topic", 2));
+    frankfurt.deliverTo(bangalore);
+    request = buildReviewCreation("topic");
+    loseReplyAndPromoteBangalore();
+
+    assertThat(runRouting()).isInstanceOf(RoutingStep.Unknown.class);
+    assertThat(runRouting()).as("second repeat").isInstanceOf(RoutingStep.Unknown.class);
+
+    CommandResult firstResult =
+        frankfurt.view().log().findResult(request.getRequestId()).orElseThrow();
+    TestFailovers.rejoinSite(frankfurt, bangalore);
+    assertThat(getAnswer().getReviewsList()).hasSize(1).isEqualTo(firstResult.getReviewsList());
+  }
+
+  @Test
+  void repeatedCreationRunsOnceTheRescueHasFoundNoFirstAttempt() {
+    frankfurt.accept(frankfurt.buildPush("topic", 2));
+    frankfurt.deliverTo(bangalore);
+    request = buildReviewCreation("topic");
+    faultySends.add(_ -> refuse(Code.UNAVAILABLE, Detail.REPLY_LOST));
+    faultySends.add(_ -> refuse(Code.SITE_DISCONNECTED, Detail.NO_DETAIL));
+    assertThat(runRouting()).isInstanceOf(RoutingStep.Unknown.class);
+    linkUp = false;
+    TestFailovers.promoteSite(bangalore, Incarnations.FIRST);
+    assertThat(runRouting()).isInstanceOf(RoutingStep.Unknown.class);
+
+    TestFailovers.rejoinSite(frankfurt, bangalore);
+
+    assertThat(getAnswer().getReviewsList()).hasSize(1);
+  }
+
+  @Test
+  void repeatProceedsButIsNotRefusedIfThePrimaryRelayedItToASealedSite() {
+    faultySends.add(_ -> refuse(Code.UNAVAILABLE, Detail.REPLY_LOST));
+    faultySends.add(_ -> refuse(Code.SITE_DISCONNECTED, Detail.NO_DETAIL));
+    assertThat(runRouting()).isInstanceOf(RoutingStep.Unknown.class);
+    Command.Builder relayed = sentCommands.getFirst().clone().clearKind();
+    relayed.getRequestStepBuilder().getBeginAttemptBuilder().setId("relayed").setCallee("austin");
+    frankfurt.accept(
+        Command.newBuilder()
+            .setJoinSites(
+                JoinSites.newBuilder().addAllSites(List.of("frankfurt", "bangalore", "austin"))));
+    frankfurt.accept(relayed);
+    frankfurt.accept(Command.newBuilder().setRetireSite("austin"));
+    frankfurt.accept(frankfurt.buildPush("main", 3));
+
+    assertThat(runRouting()).isInstanceOf(RoutingStep.Unknown.class);
+    frankfurt.accept(frankfurt.buildPush("main", 1));
+    assertThat(getAnswer().hasRefusal()).isFalse();
+  }
+
+  private Command buildReviewCreation(String sourceBranch) {
+    Command.Builder command = request.toBuilder();
+    command
+        .getReviewBuilder()
+        .getCreateBuilder()
+        .setSourceBranch(sourceBranch)
+        .getPropertiesBuilder()
+        .setTargetBranch("main")
+        .setTitle("Title");
+    return command.build();
+  }
+
+  private void loseReplyAndPromoteBangalore() {
+    linkUp = false;
+    faultySends.add(command -> {
+      frankfurt.accept(command);
+      return refuse(Code.UNAVAILABLE, Detail.REPLY_LOST);
+    });
+    faultySends.add(_ -> refuse(Code.SITE_DISCONNECTED, Detail.NO_DETAIL));
+    assertThat(runRouting()).isInstanceOf(RoutingStep.Unknown.class);
+    TestFailovers.promoteSite(bangalore, Incarnations.FIRST);
+  }
+
   private CommandResult getAnswer() {
     return ((RoutingStep.Answer) runRouting()).result();
   }
 
   private RoutingStep runRouting() {
-    RoutingStep step = new Routing(new ReplicaEnvironment(), push).executeCommand();
+    RoutingStep step = new Routing(environment, request).executeCommand();
     while (step instanceof RoutingStep.Perform perform) {
       actions.add(perform.action().getClass());
       CommandResult result = performAction(perform.action());
-      frankfurt.deliverTo(bangalore);
+      if (linkUp) {
+        frankfurt.deliverTo(bangalore);
+      }
       step = perform.next().apply(result);
     }
     return step;
@@ -91,7 +200,7 @@ class RoutingTest extends TwoSiteFixture {
       case RoutingStep.Submit submit -> bangalore.apply(submit.command().toBuilder());
       case RoutingStep.Send send -> {
         Command.Builder command =
-            push.toBuilder()
+            request.toBuilder()
                 .setAttemptId(send.attempt().getId())
                 .setForwarding(Forwarding.newBuilder().setSite("bangalore"));
         sentCommands.add(command);
@@ -99,14 +208,28 @@ class RoutingTest extends TwoSiteFixture {
             ? frankfurt.apply(command)
             : faultySends.remove().apply(command);
       }
-      case RoutingStep.Cancel cancel -> {
-        Command.Builder command = Command.newBuilder().setAttemptId(cancel.attemptId());
-        command.getRequestStepBuilder().setCloseWithReason("canceled");
-        yield frankfurt.apply(command);
-      }
-      case RoutingStep.ReadProgress _ -> RequestTable.getProgress(bangalore.view(), push);
+      case RoutingStep.Cancel cancel -> cancelAtFrankfurt(cancel.attemptId());
+      case RoutingStep.ReadProgress _ -> RequestTable.getProgress(bangalore.view(), request);
       default -> throw new AssertionError("Unexpected action: " + action);
     };
+  }
+
+  private CommandResult cancelAtFrankfurt(String attemptId) {
+    Command attempt = Command.newBuilder().setAttemptId(attemptId).build();
+    RoutingStep step = new Routing(environment, attempt).closeRequest("canceled");
+    while (step instanceof RoutingStep.Perform perform) {
+      step =
+          perform
+              .next()
+              .apply(
+                  switch (perform.action()) {
+                    case RoutingStep.Submit submit -> frankfurt.apply(submit.command().toBuilder());
+                    case RoutingStep.ReadProgress _ ->
+                        RequestTable.getProgress(frankfurt.view(), attempt);
+                    default -> throw new AssertionError("Unexpected action: " + perform.action());
+                  });
+    }
+    return ((RoutingStep.Answer) step).result();
   }
 
   private static CommandResult refuse(Code code, Detail detail) {
@@ -121,11 +244,6 @@ class RoutingTest extends TwoSiteFixture {
     @Override
     public String getSite() {
       return "bangalore";
-    }
-
-    @Override
-    public String getPrimary() {
-      return "frankfurt";
     }
 
     @Override

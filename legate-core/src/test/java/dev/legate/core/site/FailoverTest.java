@@ -12,6 +12,7 @@ import static dev.legate.core.TestSite.formatId;
 import static dev.legate.core.site.Incarnations.FIRST;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.legate.core.ProjectView;
 import dev.legate.core.ShardView;
 import dev.legate.core.TestFailovers;
 import dev.legate.core.TestSite;
@@ -28,10 +29,12 @@ import dev.legate.core.proto.RefState;
 import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.proto.ScopeList;
 import dev.legate.core.proto.Term;
+import dev.legate.core.proto.VersionVector;
 import dev.legate.core.ref.RefNames;
 import dev.legate.core.rescue.TestRescues;
 import dev.legate.core.review.ReviewView;
 import dev.legate.core.stream.LogRetention;
+import dev.legate.core.stream.ProjectSnapshots;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -101,6 +104,46 @@ class FailoverTest extends TwoSiteFixture {
 
     bangalore.expectRefusal(buildPromotion(bangalore, term, austin), Code.CONFLICT);
     austin.expectRefusal(buildFence(term, bangalore), Code.CONFLICT);
+  }
+
+  @Test
+  void candidateWithTheIncarnationOfACompletedPromotionIsRefused() {
+    promoteSite(austin, FIRST, bangalore);
+    austin.deliverTo(bangalore);
+
+    bangalore.expectRefusal(buildFence(createTerm(bangalore, FIRST)), Code.CONFLICT);
+  }
+
+  @Test
+  void laterFenceOfAProjectSupersedesTheTermOfItsCatalog() {
+    bangalore.accept(buildFence(createTerm(austin, FIRST + 1), austin));
+    ProjectView copy = bangalore.view();
+
+    assertThat(List.of(FIRST, FIRST + 2))
+        .map(incarnation ->
+            Promotions.isSuperseded(
+                createTerm(bangalore, incarnation), copy.getTerm(), copy.getEffectiveTerm()))
+        .containsExactly(true, false);
+  }
+
+  @Test
+  void candidateRefusesASurvivorsSnapshotThatLacksItsRecords() {
+    austin.accept(austin.buildPush("austin/topic", 2));
+    bangalore.accept(bangalore.buildPush("bangalore/topic", 3));
+    Term term = createTerm(bangalore, FIRST);
+    austin.accept(buildFence(term, bangalore));
+    bangalore.accept(buildFence(term, austin));
+    VersionVector applied = austin.view().log().getApplied();
+
+    bangalore.expectRefusal(
+        Command.newBuilder()
+            .setInstallSnapshot(ProjectSnapshots.readChunk(austin.view(), applied, null, 1 << 20)),
+        Code.CONFLICT);
+
+    bangalore.accept(buildPromotion(bangalore, term));
+    TestFailovers.rejoinSite(austin, bangalore);
+    assertThat(getTip(austin, "austin/topic")).isEqualTo(formatId(2));
+    assertThat(getTip(austin, "bangalore/topic")).isEqualTo(formatId(3));
   }
 
   @Test

@@ -52,6 +52,27 @@ class DependenciesTest extends TwoSiteFixture {
   }
 
   @Test
+  void mergeDependsOnTheBranchThatHasTheNameWhichItsSourceClaims() {
+    Command.Builder push = bangalore.buildPush("topic", 2);
+    push.getPushBuilder()
+        .setAllowsProvisional(true)
+        .getUpdatesBuilder(0)
+        .setReviewUpload(bangalore.buildUpload().getPush().getUpdates(0).getReviewUpload())
+        .getReviewUploadBuilder()
+        .setCreate(true)
+        .getCommitsBuilder(0)
+        .setId(TestSite.formatId(2));
+    int number = bangalore.accept(push).getReviews(0).getNumber();
+    bangalore.deliverTo(frankfurt);
+    Command.Builder colleaguesPush = frankfurt.buildPush("topic", 3);
+    colleaguesPush.getActorBuilder().setUserId(2).setLogin("ben");
+    long collision = frankfurt.accept(colleaguesPush).getSequence();
+
+    assertThat(selectForSubject(frankfurt, bangalore, Scopes.ofReview(number)))
+        .containsExactly(collision);
+  }
+
+  @Test
   void selectsOneOfSeveralReviewsWithSameTarget() {
     bangalore.openReview();
     CommandResult result = bangalore.accept(bangalore.buildUpload());

@@ -5,9 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.legate.core.ShardView;
 import dev.legate.core.TestSite;
 import dev.legate.core.TwoSiteFixture;
+import dev.legate.core.imports.ImportView;
+import dev.legate.core.imports.Mirrors;
+import dev.legate.core.imports.TestImports;
 import dev.legate.core.proto.Command;
 import dev.legate.core.proto.CommandResult;
 import dev.legate.core.proto.LogState;
+import dev.legate.core.proto.MirrorState;
 import dev.legate.core.proto.ProjectRecord;
 import dev.legate.core.proto.ProjectSnapshotChunk;
 import dev.legate.core.proto.Refusal.Code;
@@ -67,6 +71,18 @@ class ProjectSnapshotsTest extends TwoSiteFixture {
 
     assertThat(listRecords(bangalore)).as("logged records").isEqualTo(listRecords(frankfurt));
     assertThat(bangalore.view().log().findResult("second")).contains(result);
+  }
+
+  @Test
+  void bringsImportedReviewsAndTheStateOfAMirror() {
+    frankfurt.accept(Command.newBuilder().setSetMirror(MirrorState.MIRROR_ACTIVE));
+    frankfurt.accept(TestImports.buildImport(TestImports.buildReview(700, 2, 3)));
+
+    listChunks().forEach(this::installChunk);
+
+    assertThat(new ImportView(bangalore.view()).exportReview(700))
+        .isEqualTo(new ImportView(frankfurt.view()).exportReview(700));
+    assertThat(Mirrors.isReadOnly(bangalore.view())).isTrue();
   }
 
   @Test

@@ -53,7 +53,7 @@ public final class ShardQueries<Q extends Message, R extends Message> {
   }
 
   /** Returns the node's response, or empty if it is down or cannot serve the request. */
-  Optional<R> queryNode(String nodeName, Q request, Duration nodeTimeout) {
+  public Optional<R> queryNode(String nodeName, Q request, Duration nodeTimeout) {
     try {
       return Optional.of(
           nodeName.equals(cluster.nodeName())
@@ -65,7 +65,8 @@ public final class ShardQueries<Q extends Message, R extends Message> {
   }
 
   /** Returns responses that cover each of {@code shards} once, or refuses with UNAVAILABLE. */
-  List<R> queryShards(Collection<ShardLocation> shards, Function<List<Integer>, Q> createRequest) {
+  public List<R> queryShards(
+      Collection<ShardLocation> shards, Function<List<Integer>, Q> createRequest) {
     List<R> responses = new ArrayList<>();
     List<ShardLocation> remaining = new ArrayList<>(shards);
     Set<String> failedNodes = new HashSet<>();

@@ -8,10 +8,14 @@ import dev.legate.cluster.SiteCluster;
 import dev.legate.cluster.tls.NodeIdentity;
 import dev.legate.core.LocalEntries;
 import dev.legate.core.RefusedException;
+import dev.legate.core.catalog.SubscriptionView;
 import dev.legate.core.proto.Actor;
 import dev.legate.core.proto.Command;
+import dev.legate.core.proto.EditSubscription;
+import dev.legate.core.proto.JoinSites;
 import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.proto.SiteState;
+import dev.legate.core.proto.SubscriptionMode;
 import dev.legate.federation.FederationConfig;
 import dev.legate.federation.link.Links;
 import dev.legate.federation.placement.Delegator;
@@ -65,8 +69,16 @@ public final class SiteMembership {
     return reconciler.countOutdatedProjects();
   }
 
-  /** Adds a replica, or replaces the addresses of a site that was added before. */
-  public void addSite(Actor actor, String name, Map<String, String> addressesByNode) {
+  /**
+   * Adds a replica, or replaces the addresses of a site that was added before.
+   *
+   * @param subscription has no patterns if a new site is to store every project
+   */
+  public void addSite(
+      Actor actor,
+      String name,
+      Map<String, String> addressesByNode,
+      EditSubscription subscription) {
     Topology topology = requirePrimary();
     requireValidAddresses(name, addressesByNode);
     if (name.equals(site.name())) {
@@ -91,15 +103,20 @@ public final class SiteMembership {
                 LocalEntries.putMessage(Links.formatAddressesSetting(name), addresses)));
     if (topology.findMember(name).isEmpty()) {
       delegator.revokeForSite(name);
+      JoinSites.Builder join = topology.toJoinSites().toBuilder();
+      join.addMembersBuilder().setName(name).setIndex(topology.members().getLast().getIndex() + 1);
+      if (subscription.getPatternsCount() > 0) {
+        // In the same record, so that no project joins the site under the default rule.
+        join.addSubscriptionsBuilder()
+            .setSite(name)
+            .addPatterns(SubscriptionView.ALL_PROJECTS)
+            .setMode(SubscriptionMode.UNSUBSCRIBED);
+        join.addSubscriptions(subscription);
+      }
+      commitToCatalog(site.newCommand(CATALOG_ID).setActor(actor).setJoinSites(join));
+    } else if (subscription.getPatternsCount() > 0) {
       commitToCatalog(
-          site.newCommand(CATALOG_ID)
-              .setActor(actor)
-              .setJoinSites(
-                  topology.toJoinSites().toBuilder()
-                      .addMembers(
-                          SiteState.newBuilder()
-                              .setName(name)
-                              .setIndex(topology.members().getLast().getIndex() + 1))));
+          site.newCommand(CATALOG_ID).setActor(actor).setEditSubscription(subscription));
     }
   }
 

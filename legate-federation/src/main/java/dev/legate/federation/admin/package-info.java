@@ -1,2 +1,2 @@
-/** Site status, verification, recovery after a restore, joining and retirement. */
+/** Adding and retiring replicas, and queries of the primary and of this site's nodes. */
 package dev.legate.federation.admin;

@@ -1,6 +1,7 @@
 package dev.legate.federation.failover;
 
 import static dev.legate.core.RefusedException.requireAccepted;
+import static java.util.stream.Collectors.toMap;
 
 import com.google.common.collect.Collections2;
 import com.google.common.collect.Lists;
@@ -10,6 +11,7 @@ import dev.legate.cluster.rpc.RpcMethod;
 import dev.legate.core.ProjectView;
 import dev.legate.core.proto.Command;
 import dev.legate.core.proto.CommandResult;
+import dev.legate.core.proto.EraseCopy;
 import dev.legate.core.proto.LogState;
 import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.proto.SiteState;
@@ -23,14 +25,24 @@ import dev.legate.federation.site.LocalSite;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Function;
 
 /** Reads the state of this site's copies of many projects, with one request for each node. */
 public final class Copies {
+  private static final EraseCopy CONTINUED_ERASURE =
+      EraseCopy.newBuilder().setContinuation(true).build();
+
   private final LocalSite site;
   private final SiteLog cluster;
+  private final ReusedIdPruner pruner;
   private final ShardQueries<CopyList, CopyList> queries;
+  private volatile Function<ProjectView, Optional<String>> erasureHold = _ -> Optional.empty();
 
-  public Copies(LocalSite site, SiteCluster cluster, FederationConfig config) {
+  public Copies(
+      LocalSite site, SiteCluster cluster, FederationConfig config, ReusedIdPruner pruner) {
+    this.pruner = pruner;
     this.site = site;
     this.cluster = cluster;
     this.queries =
@@ -45,11 +57,19 @@ public final class Copies {
             this::readHeldCopies);
   }
 
+  /** See {@link dev.legate.federation.Federation#setErasureHold}. */
+  public void setErasureHold(Function<ProjectView, Optional<String>> hold) {
+    erasureHold = hold;
+  }
+
   /** {@code incarnation} is that of {@link LocalSite#getWritingIncarnation}. */
   public static ProjectCopy describeCopy(ProjectView view, int incarnation) {
     LogState log = view.log().state();
-    return ProjectCopy.newBuilder()
-        .setProjectId(view.projectId())
+    ProjectCopy.Builder copy = ProjectCopy.newBuilder();
+    if (view.isPrimary() && view.projectId() != ProjectView.CATALOG_ID) {
+      copy.setNumberCursor(view.state().getNumberCursor());
+    }
+    return copy.setProjectId(view.projectId())
         .setApplied(log.getApplied())
         .setRefChecksum(view.state().getRefChecksum())
         .setAdopted(view.log().isAdopted(incarnation))
@@ -70,13 +90,41 @@ public final class Copies {
                         .setRetired(member.getRetired())
                         .build()))
         .setSettlementDue(SavedCopies.isSettlementDue(view, incarnation))
+        .setMinMembershipId(log.getMinMembershipId())
+        .setErasure(log.getErasure())
+        .setLeaving(view.isLeaving())
+        .setServed(view.isServed(incarnation))
+        .setHasSavedCopy(SavedCopies.exists(view))
+        .setComplete(isComplete(view))
         .build();
+  }
+
+  private static boolean isComplete(ProjectView view) {
+    // A snapshot hides the rows that it replaces, and another site can finish it.
+    boolean isBeingReplaced =
+        view.log().isInstallingSnapshot() && view.log().getApplied().getHeadsCount() > 0;
+    return isBeingReplaced || SavedCopies.exists(view) || !view.isReplayingHistory();
+  }
+
+  /** Returns whether users may read the copy during the rejoin of {@code incarnation}. */
+  public boolean isServable(ProjectView view, int incarnation) {
+    return view.isServed(incarnation) && !pruner.mayHaveForeignObjects(view);
   }
 
   /** Returns the copies in any order, with every write acknowledged before the call. */
   List<ProjectCopy> readCopies(Collection<Long> projectIds) {
-    List<ProjectCopy> requested =
-        projectIds.stream().map(id -> ProjectCopy.newBuilder().setProjectId(id).build()).toList();
+    return queryCopies(
+        projectIds.stream().map(id -> ProjectCopy.newBuilder().setProjectId(id).build()).toList());
+  }
+
+  /** Takes the primary's answers with an erasure, and returns by project ID why any must wait. */
+  Map<Long, String> readErasureWaitReasons(List<ProjectCopy> answers) {
+    return queryCopies(answers).stream()
+        .filter(copy -> !copy.getErasureWaitReason().isEmpty())
+        .collect(toMap(ProjectCopy::getProjectId, ProjectCopy::getErasureWaitReason));
+  }
+
+  private List<ProjectCopy> queryCopies(List<ProjectCopy> requested) {
     Term self = Term.newBuilder().setIncarnation(site.getWritingIncarnation()).build();
     return queries
         .queryProjects(
@@ -88,14 +136,23 @@ public final class Copies {
         .toList();
   }
 
-  /** Like {@link #readCopies}, after deleting or reinstating what earlier steps have saved. */
+  /** Like {@link #readCopies}, after continuing each erasure, and settling each saved copy. */
   List<ProjectCopy> readSettledCopies(Collection<Long> projectIds, int incarnation) {
     List<ProjectCopy> copies = readCopies(projectIds);
     List<Long> dueIds = listIds(Collections2.filter(copies, ProjectCopy::getSettlementDue));
-    if (dueIds.isEmpty()) {
+    List<Command> erasures =
+        copies.stream()
+            .filter(copy -> copy.getErasure() == LogState.Erasure.ERASING)
+            .map(copy ->
+                site.newCommand(copy.getProjectId()).setEraseCopy(CONTINUED_ERASURE).build())
+            .toList();
+    if (dueIds.isEmpty() && erasures.isEmpty()) {
       return copies;
     }
-    settleSavedCopies(dueIds, incarnation);
+    if (!erasures.isEmpty()) {
+      cluster.submitAll(erasures);
+    }
+    settleSavedCopies(pruner.selectPruned(dueIds), incarnation);
     return readCopies(projectIds);
   }
 
@@ -127,8 +184,14 @@ public final class Copies {
     queries.readProjects(
         request.getCopiesList(),
         ProjectCopy::getProjectId,
-        (_, view) ->
-            response.addCopies(describeCopy(view, request.getRequester().getIncarnation())));
+        (requested, view) -> {
+          ProjectCopy.Builder copy =
+              describeCopy(view, request.getRequester().getIncarnation()).toBuilder();
+          if (requested.hasEraseCopy() && copy.getServed()) {
+            erasureHold.apply(view).ifPresent(copy::setErasureWaitReason);
+          }
+          response.addCopies(copy);
+        });
     return response.build();
   }
 }

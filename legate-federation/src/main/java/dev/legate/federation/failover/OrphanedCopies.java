@@ -1,18 +1,21 @@
 package dev.legate.federation.failover;
 
+import static dev.legate.core.ProjectView.CATALOG_ID;
 import static dev.legate.core.RefusedException.requireAccepted;
 
 import com.google.protobuf.Empty;
+import dev.legate.cluster.ProjectHandle;
 import dev.legate.cluster.SiteLog;
 import dev.legate.core.proto.Command;
 import dev.legate.core.proto.CommandResult;
-import dev.legate.core.proto.LogState;
 import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.proto.VersionVector;
+import dev.legate.core.stream.LogView;
 import dev.legate.federation.SiteMethod;
 import dev.legate.federation.link.SiteTransport;
 import dev.legate.federation.link.SiteTransport.Callers;
 import dev.legate.federation.proto.SiteIdentity;
+import dev.legate.federation.rescue.HistoryReplayer;
 import dev.legate.federation.rescue.OrphanUploader;
 import dev.legate.federation.site.Blocking;
 import dev.legate.federation.site.Identities;
@@ -23,8 +26,11 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentMap;
 import java.util.concurrent.Semaphore;
+import java.util.function.Supplier;
 
-/** Has the orphans of a rejoining site's copy rescued, and then sets the copy aside. */
+/**
+ * Has the orphans of a rejoining site's copy rescued, sets the copy aside, and replays the rest.
+ */
 public final class OrphanedCopies {
   private static final SiteMethod<Empty, Empty> REPLACE =
       new SiteMethod<>("ReplaceOrphanedCopy", Empty.parser(), Empty.parser());
@@ -39,6 +45,7 @@ public final class OrphanedCopies {
   private final Scheduler scheduler;
   private final SiteTransport transport;
   private final OrphanUploader uploader;
+  private final HistoryReplayer replayer;
   private final Semaphore slots = new Semaphore(MAX_CONCURRENT_RESCUES, /* fair= */ true);
   private final ConcurrentMap<Long, CompletableFuture<Void>> jobs = new ConcurrentHashMap<>();
 
@@ -53,12 +60,15 @@ public final class OrphanedCopies {
     this.scheduler = scheduler;
     this.transport = transport;
     this.uploader = uploader;
+    this.replayer = new HistoryReplayer(cluster, transport);
     transport.register(REPLACE, Callers.LOCAL_NODES, (_, projectId, _) -> pollJob(projectId));
   }
 
-  /** Starts the work on a node that holds the project, and throws if it has failed. */
+  /**
+   * Starts the work, and throws if it has failed. The leader does it once for all nodes that ask.
+   */
   void advanceReplacement(long projectId) {
-    var _ = transport.sendToLocalHolder(projectId, REPLACE, Empty.getDefaultInstance());
+    var _ = transport.sendToLocalLeader(projectId, REPLACE, Empty.getDefaultInstance());
   }
 
   private Empty pollJob(long projectId) {
@@ -81,21 +91,36 @@ public final class OrphanedCopies {
           || cluster.read(projectId, view -> view.log().isAdopted(incarnation))) {
         return;
       }
-      LogState log = cluster.read(projectId, view -> view.log().state());
-      VersionVector rescued =
-          log.getApplied().getHeadsCount() == 0
-              ? log.getApplied()
-              : uploader.rescueProject(projectId, identity.getRejoin().getSite());
+      String primary = identity.getRejoin().getSite();
       // With the incarnation that the rescue was for, because a later one may have another primary.
-      Command step =
-          site.newCommand(projectId).setIncarnation(incarnation).setDiscardHistory(rescued).build();
-      for (CommandResult result = cluster.submit(step);
-          result.getRefusal().getCode() != Code.CONFLICT;
-          result = cluster.submit(step)) {
-        requireAccepted(result);
+      Supplier<Command> templates =
+          () -> site.newCommand(projectId).setIncarnation(incarnation).build();
+      try (ProjectHandle former = cluster.read(projectId)) {
+        LogView log = former.view().log();
+        VersionVector rescued =
+            log.getApplied().getHeadsCount() == 0
+                ? log.getApplied()
+                : uploader.rescueProject(projectId, primary);
+        // The catalog's stream never pauses for users, and its replay changes the site's links.
+        VersionVector shared =
+            projectId == CATALOG_ID
+                ? VersionVector.getDefaultInstance()
+                : replayer.findSharedRecords(projectId, log, primary);
+        discardHistory(templates.get().toBuilder().setDiscardHistory(rescued).build());
+        if (shared.getHeadsCount() > 0) {
+          replayer.replayRecords(log, shared, primary, templates);
+        }
       }
     } finally {
       slots.release();
+    }
+  }
+
+  private void discardHistory(Command step) {
+    for (CommandResult result = cluster.submit(step);
+        result.getRefusal().getCode() != Code.CONFLICT;
+        result = cluster.submit(step)) {
+      requireAccepted(result);
     }
   }
 }

@@ -2,36 +2,30 @@ package dev.legate.federation.failover;
 
 import static dev.legate.core.ProjectView.CATALOG_ID;
 
-import com.google.common.collect.Lists;
 import dev.legate.cluster.SiteLog;
 import dev.legate.cluster.concurrent.Deadline;
-import dev.legate.cluster.concurrent.Parallel;
 import dev.legate.core.catalog.CatalogView;
 import dev.legate.federation.proto.OperationProgress;
 import dev.legate.federation.proto.SiteIdentity;
-import dev.legate.federation.site.Blocking;
 import dev.legate.federation.site.Identities;
 import dev.legate.federation.site.LocalSite;
 import dev.legate.storage.scheduler.PeriodicTask;
 import dev.legate.storage.scheduler.Scheduler;
 import java.time.Duration;
-import java.util.ArrayDeque;
-import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ConcurrentMap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Repeats a step of a rejoin or a promotion for the catalog and then for all projects, until each
- * is done. The projects store their progress, so the next coordinator only has to read them again.
+ * Repeats a step of a rejoin, a promotion or a switchover for the catalog and then for all
+ * projects, until each is done. The projects store their progress, so the next coordinator only has
+ * to read them again.
  */
 final class ProjectSweep {
-  /** What a rejoin or a promotion does. Every method may run on several nodes at once. */
+  /** What one of those operations does. Every method may run on several nodes at once. */
   interface Operation {
     boolean isInProgress(SiteIdentity identity);
 
@@ -42,29 +36,33 @@ final class ProjectSweep {
 
     /** Runs after the catalog is done, and before the projects are listed. */
     void prepareProjects(SiteIdentity identity);
+
+    /** Runs when all projects are done. */
+    default void finish(LocalSite site, SiteIdentity identity) {
+      site.writeLocal(
+          CATALOG_ID, Identities.replace(identity, identity.toBuilder().clearOperation()));
+      logger.info(
+          "Incarnation {} of site {} serves all projects", identity.getIncarnation(), site.name());
+    }
+
+    /** Returns why the last steps have left a project unfinished, if they know. */
+    default String takeWaitReason() {
+      return "";
+    }
   }
 
   private static final Logger logger = LoggerFactory.getLogger(ProjectSweep.class);
-  private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
   private static final Duration PROGRESS_INTERVAL = Duration.ofSeconds(1);
-
-  /** How long a request keeps its project ahead of the others. */
-  private static final Duration URGENT_TIME = Duration.ofMinutes(1);
-
-  private static final int PROJECTS_PER_PAGE = 256;
-  private static final int PAGES_IN_FLIGHT = 8;
 
   private final LocalSite site;
   private final SiteLog cluster;
-  private final Scheduler scheduler;
   private final Operation operation;
   private final PeriodicTask worker;
-  private final ConcurrentMap<Long, CompletableFuture<Void>> urgentJobs = new ConcurrentHashMap<>();
 
-  /** The unfinished projects, if they were listed for {@link #listedIncarnation}. */
-  private final Deque<Long> remainingIds = new ArrayDeque<>();
+  /** The unfinished projects, if they were listed for {@link #listedRun}. */
+  private final ProjectQueue remaining;
 
-  private int listedIncarnation;
+  private OperationProgress listedRun = OperationProgress.getDefaultInstance();
   private long totalCount;
   private Deadline nextProgress = Deadline.after(Duration.ZERO);
 
@@ -72,9 +70,9 @@ final class ProjectSweep {
       String name, LocalSite site, SiteLog cluster, Scheduler scheduler, Operation operation) {
     this.site = site;
     this.cluster = cluster;
-    this.scheduler = scheduler;
+    this.remaining = new ProjectQueue(scheduler);
     this.operation = operation;
-    this.worker = scheduler.createWorker(name, POLL_INTERVAL, this::advanceOperation);
+    this.worker = scheduler.createWorker(name, ProjectQueue.POLL_INTERVAL, this::advanceOperation);
   }
 
   void start() {
@@ -84,29 +82,14 @@ final class ProjectSweep {
 
   /** Takes the steps of one project on this node. The result completes when they have ended. */
   CompletableFuture<Void> expedite(long projectId) {
-    CompletableFuture<Void> job =
-        urgentJobs.computeIfAbsent(
-            projectId, _ -> scheduler.runAsync(() -> finishProject(projectId)));
-    var _ = job.whenComplete((_, _) -> urgentJobs.remove(projectId, job));
-    return job;
+    return remaining.expedite(projectId, this::advanceUrgentProject);
   }
 
-  private void finishProject(long projectId) {
-    Deadline deadline = Deadline.after(URGENT_TIME);
-    while (scheduler.isRunning() && !deadline.isExpired()) {
-      try {
-        SiteIdentity identity = site.identity();
-        if (!operation.isInProgress(identity)
-            || !operation
-                .advanceProjects(identity, List.of(projectId), /* urgent= */ true)
-                .isEmpty()) {
-          return;
-        }
-      } catch (RuntimeException e) {
-        logger.debug("A step of project {} failed, and is repeated", projectId, e);
-      }
-      Blocking.sleep(POLL_INTERVAL);
-    }
+  /** Returns whether the project needs no further step. */
+  private boolean advanceUrgentProject(long projectId) {
+    SiteIdentity identity = site.identity();
+    return !operation.isInProgress(identity)
+        || !operation.advanceProjects(identity, List.of(projectId), /* urgent= */ true).isEmpty();
   }
 
   /** Returns whether the operation is unfinished. */
@@ -120,17 +103,14 @@ final class ProjectSweep {
     }
     String waitReason = "";
     try {
-      if (listedIncarnation != identity.getIncarnation()) {
+      if (!listedRun.equals(describeRun(identity))) {
         // The catalog's step can change the identity, so the projects wait for the next run.
         waitReason = listProjects(identity) ? "" : "the catalog's records are on their way";
       } else if (advancePages(identity)) {
-        site.writeLocal(
-            CATALOG_ID, Identities.replace(identity, identity.toBuilder().clearOperation()));
-        logger.info(
-            "Incarnation {} of site {} serves all projects",
-            identity.getIncarnation(),
-            site.name());
+        operation.finish(site, identity);
         return false;
+      } else {
+        waitReason = operation.takeWaitReason();
       }
     } catch (RuntimeException e) {
       logger.debug("A step failed, and is repeated", e);
@@ -142,7 +122,7 @@ final class ProjectSweep {
 
   /** Returns false until the catalog is done. */
   private boolean listProjects(SiteIdentity identity) {
-    remainingIds.clear();
+    remaining.clear();
     totalCount = 0;
     if (operation.advanceProjects(identity, List.of(CATALOG_ID), /* urgent= */ true).isEmpty()) {
       return false;
@@ -152,34 +132,30 @@ final class ProjectSweep {
     new CatalogView(cluster.syncCatalog())
         .streamProjectsById(CATALOG_ID)
         .filter(project -> !project.getPurged())
-        .forEach(project -> remainingIds.add(project.getId()));
-    totalCount = remainingIds.size();
-    listedIncarnation = identity.getIncarnation();
+        .forEach(project -> remaining.add(project.getId()));
+    totalCount = remaining.size();
+    listedRun = describeRun(identity);
     return true;
   }
 
   /** Returns whether no project remains. */
   private boolean advancePages(SiteIdentity identity) {
-    List<Long> projectIds =
-        remainingIds.stream().limit(PROJECTS_PER_PAGE * PAGES_IN_FLIGHT).toList();
-    Set<Long> doneIds = ConcurrentHashMap.newKeySet();
-    try {
-      Parallel.runAll(
-          Lists.partition(projectIds, PROJECTS_PER_PAGE),
-          page -> doneIds.addAll(operation.advanceProjects(identity, page, /* urgent= */ false)));
-    } finally {
-      // The unfinished projects go to the end, so that none of them delays the others.
-      projectIds.forEach(_ -> remainingIds.remove());
-      projectIds.stream().filter(id -> !doneIds.contains(id)).forEach(remainingIds::add);
-    }
-    return remainingIds.isEmpty();
+    remaining.advancePages(page -> operation.advanceProjects(identity, page, /* urgent= */ false));
+    return remaining.size() == 0;
+  }
+
+  /** Returns a value that differs for each operation of this site. */
+  private OperationProgress describeRun(SiteIdentity identity) {
+    return OperationProgress.newBuilder()
+        .setIncarnation(identity.getIncarnation())
+        .setHandoverCount(Identities.getSwitchoverCount(cluster.catalog(), identity))
+        .build();
   }
 
   private void storeProgress(SiteIdentity identity, String waitReason) {
     OperationProgress progress =
-        OperationProgress.newBuilder()
-            .setIncarnation(identity.getIncarnation())
-            .setCompletedProjects(totalCount - remainingIds.size())
+        describeRun(identity).toBuilder()
+            .setCompletedProjects(totalCount - remaining.size())
             .setTotalProjects(totalCount)
             .setWaitReason(waitReason)
             .build();

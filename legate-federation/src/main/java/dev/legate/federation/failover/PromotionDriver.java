@@ -16,8 +16,8 @@ import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.proto.SiteState;
 import dev.legate.core.proto.Term;
 import dev.legate.core.proto.VersionVector;
-import dev.legate.core.site.Incarnations;
 import dev.legate.core.site.Promotions;
+import dev.legate.core.site.Terms;
 import dev.legate.core.stream.VersionVectors;
 import dev.legate.federation.FederationConfig;
 import dev.legate.federation.SiteMethod;
@@ -200,6 +200,9 @@ public final class PromotionDriver implements ProjectSweep.Operation {
         promotion.addSources(name);
       }
     });
+    if (PromotionSteps.includesCurrentCatalog(answers.values().stream().map(CopyList::getReport))) {
+      promotion.clearCredentialExpiry();
+    }
     SiteIdentity decided = identity.toBuilder().setPromotion(promotion).build();
     site.writeLocal(CATALOG_ID, Identities.replace(identity, decided.toBuilder()));
     List<SiteState> members =
@@ -283,6 +286,7 @@ public final class PromotionDriver implements ProjectSweep.Operation {
     answers.forEach((name, answer) ->
         answer.getCopiesList().stream()
             .filter(copy -> fences.containsKey(copy.getProjectId()))
+            .filter(PromotionSteps::needsOutbox)
             .forEach(copy ->
                 requireNonNull(fences.get(copy.getProjectId()))
                     .putPositions(name, copy.getApplied())));
@@ -299,7 +303,7 @@ public final class PromotionDriver implements ProjectSweep.Operation {
     answers.forEach((name, answer) -> {
       for (ProjectCopy other : answer.getCopiesList()) {
         ProjectCopy own = requireNonNull(ownCopies.get(other.getProjectId()));
-        if (Incarnations.TERM_ORDER.compare(other.getTerm(), own.getTerm()) > 0
+        if (Terms.PROMOTION_ORDER.compare(other.getTerm(), own.getTerm()) > 0
             && !VersionVectors.covers(other.getApplied(), own.getApplied())) {
           throw new RefusedException(
               Code.CONFLICT,
@@ -336,8 +340,11 @@ public final class PromotionDriver implements ProjectSweep.Operation {
 
   private void promoteProjects(
       SiteIdentity identity, List<Long> projectIds, List<SiteState> members) {
-    Promote promote =
-        Promote.newBuilder().setTerm(getTerm(identity)).addAllMembers(members).build();
+    Promote.Builder promote =
+        Promote.newBuilder().setTerm(getTerm(identity)).addAllMembers(members);
+    if (projectIds.contains(CATALOG_ID) && identity.getPromotion().hasCredentialExpiry()) {
+      promote.setCredentialExpiry(identity.getPromotion().getCredentialExpiry());
+    }
     submitAll(
         projectIds.stream()
             .map(id -> newCommand(identity, id).setPromote(promote).build())
@@ -349,9 +356,7 @@ public final class PromotionDriver implements ProjectSweep.Operation {
   }
 
   private void submitAll(List<Command> commands) {
-    if (!commands.isEmpty()) {
-      cluster.submitAll(commands).forEach(RefusedException::requireAccepted);
-    }
+    site.submitSweep(commands).forEach(RefusedException::requireAccepted);
   }
 
   private Term getTerm(SiteIdentity identity) {

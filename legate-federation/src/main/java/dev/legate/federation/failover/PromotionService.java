@@ -21,6 +21,7 @@ import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.proto.Term;
 import dev.legate.core.site.Incarnations;
 import dev.legate.core.site.Promotions;
+import dev.legate.core.site.Terms;
 import dev.legate.federation.FederationConfig;
 import dev.legate.federation.PeerState;
 import dev.legate.federation.SiteMethod;
@@ -52,7 +53,7 @@ import org.slf4j.LoggerFactory;
 
 /** Starts the promotion of this site, and answers that of another site as a survivor. */
 public final class PromotionService {
-  private static final SiteMethod<Empty, SiteReport> DESCRIBE =
+  static final SiteMethod<Empty, SiteReport> DESCRIBE =
       new SiteMethod<>("DescribeSite", Empty.parser(), SiteReport.parser());
 
   /** Takes the candidate's copies, and answers with the survivor's, which are then fenced. */
@@ -61,6 +62,25 @@ public final class PromotionService {
 
   private static final Logger logger = LoggerFactory.getLogger(PromotionService.class);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
+
+  /** A site that has only just started must not be reported as one to name with --lost. */
+  private static final Duration CONNECTION_TIMEOUT = Duration.ofSeconds(10);
+
+  /**
+   * The operator's choices.
+   *
+   * @param keepsCredentials leaves all credentials valid even if no site has a current catalog
+   * @param renewsNumbers promotes a primary again, for a new span of long review numbers
+   * @param allowsMissingProjects promotes a site that lacks projects, which no survivor may have
+   */
+  public record Options(
+      Set<String> lostSites,
+      boolean keepsCredentials,
+      boolean renewsNumbers,
+      boolean allowsMissingProjects) {}
+
+  /** {@code expiresCredentials} is true if all credentials but the operator's are to expire. */
+  public record StartedPromotion(int incarnation, boolean expiresCredentials) {}
 
   private final LocalSite site;
   private final SiteCluster cluster;
@@ -93,10 +113,11 @@ public final class PromotionService {
   }
 
   /**
-   * Makes this site the primary, and returns its incarnation. It waits briefly for the catalog, and
-   * the projects follow in the background. A repeat can name further lost sites.
+   * Makes this site the primary. It waits briefly for the catalog, and the projects follow in the
+   * background. A repeat can name further lost sites.
    */
-  public int promote(Actor actor, Set<String> lostSites) {
+  public StartedPromotion promote(Actor actor, Options options) {
+    Set<String> lostSites = options.lostSites();
     // An unfinished rejoin may have set the catalog aside.
     copies.settleSavedCopies(List.of(CATALOG_ID), Incarnations.NONE);
     SiteReport self = site.syncReport(site.name());
@@ -105,6 +126,12 @@ public final class PromotionService {
       throw new RefusedException(
           Code.CONFLICT,
           "%s has no catalog; restore it from a backup first".formatted(site.name()));
+    }
+    if (Identities.lacksWholeCatalog(catalog)) {
+      throw new RefusedException(
+          Code.CONFLICT,
+          "%s began its rejoin with empty disks, and has only a part of the catalog; promote another site, or restore one from a backup"
+              .formatted(site.name()));
     }
     if (self.getState() == SiteReport.State.STARTING) {
       site.requireWritable();
@@ -124,13 +151,32 @@ public final class PromotionService {
             Code.NOT_FOUND, "the lost site %s is not another site of %s".formatted(lost, others));
       }
     }
-    if (self.getAdmitted() && catalog.isPrimary() && !catalog.isFenced()) {
-      return continueWithout(actor, lostSites);
+    boolean renews = options.renewsNumbers() && !site.identity().hasPromotion();
+    // Only a promotion takes the remaining projects from the lost site of a switchover.
+    boolean lacksProjects =
+        catalog.state().getSwitchoverUnfinished()
+            && lostSites.contains(catalog.getTerm().getFormerSite());
+    if (self.getAdmitted()
+        && catalog.isPrimary()
+        && !catalog.isFenced()
+        && !lacksProjects
+        && !renews) {
+      return new StartedPromotion(
+          continueWithout(actor, lostSites), /* expiresCredentials= */ false);
+    }
+    if (!options.allowsMissingProjects() && !site.identity().hasPromotion()) {
+      requireAllProjects(catalog);
     }
     Map<String, SiteReport> reports =
         Parallel.computeAll(Sets.difference(others, lostSites), this::describeSite);
     reports.forEach((name, report) -> requireCompatible(self, name, report));
-    int incarnation = beginPromotion(self, reports.values(), lostSites);
+    Promotion.Builder promotion = Promotion.newBuilder().addAllLostSites(lostSites);
+    if (!options.keepsCredentials() && !self.getAdmitted()) {
+      promotion
+          .getCredentialExpiryBuilder()
+          .setExemptId(actor.getAuthorization().getCredentialId());
+    }
+    int incarnation = beginPromotion(self, reports.values(), promotion.build());
     logger.info(
         "Site {} is being promoted as incarnation {}, without {}",
         site.name(),
@@ -142,7 +188,24 @@ public final class PromotionService {
       Blocking.sleep(POLL_INTERVAL);
     }
     links.followTopology();
-    return incarnation;
+    return new StartedPromotion(
+        incarnation,
+        promotion.hasCredentialExpiry()
+            && !PromotionSteps.includesCurrentCatalog(reports.values().stream()));
+  }
+
+  private void requireAllProjects(ProjectView catalog) {
+    List<String> names =
+        MissingProjects.listNames(
+            catalog,
+            copies,
+            (project, copy) -> MissingProjects.blocksPromotion(catalog, project, copy));
+    if (!names.isEmpty()) {
+      throw new RefusedException(
+          Code.CONFLICT,
+          "%s lacks %s; promote a site that has every project, or restore one from a backup and promote that; if there is neither, pass --allow-missing-projects"
+              .formatted(site.name(), MissingProjects.formatNames(names)));
+    }
   }
 
   /** Returns when this node lost its link to {@code otherSite}, if it has. */
@@ -177,6 +240,11 @@ public final class PromotionService {
   }
 
   private SiteReport describeSite(String name) {
+    Deadline deadline = Deadline.after(CONNECTION_TIMEOUT);
+    while (links.findDirect(name).filter(PeerLink::isConnected).isEmpty()
+        && !deadline.isExpired()) {
+      Blocking.sleep(POLL_INTERVAL);
+    }
     try {
       return transport.openDirectRoute(name).send(DESCRIBE, Empty.getDefaultInstance());
     } catch (RefusedException | RpcException e) {
@@ -203,7 +271,11 @@ public final class PromotionService {
     } else if (other.getAdmitted()
         && other.getTerm().getSite().equals(name)
         && other.getState() == SiteReport.State.SERVING) {
-      obstacle = "is the primary, and is serving; name it";
+      String command =
+          self.getAdmitted() && !other.getReceiver().getRetired() ? "switchover" : "rejoin";
+      obstacle =
+          "is the primary, and is serving; run `legate site %s %s` there, or else seal it by naming it"
+              .formatted(command, candidate);
     } else if (other.getAdmitted() && other.getReceiver().getRetired()) {
       obstacle =
           "has sealed %s; rejoin it at the primary instead, or name %s".formatted(candidate, name);
@@ -216,15 +288,14 @@ public final class PromotionService {
     return Optional.of(obstacle).filter(text -> !text.isEmpty());
   }
 
-  private int beginPromotion(
-      SiteReport self, Collection<SiteReport> others, Set<String> lostSites) {
+  private int beginPromotion(SiteReport self, Collection<SiteReport> others, Promotion promotion) {
     int above =
         Stream.concat(Stream.of(self), others.stream())
             .mapToInt(report ->
                 Ints.max(
                     Incarnations.FIRST - 1,
                     self.getIncarnation(),
-                    report.getTerm().getIncarnation(),
+                    Terms.getPromotion(report.getTerm()).getIncarnation(),
                     report.getReceiver().getIncarnation(),
                     report.getReceiver().getJoiningIncarnation()))
             .max()
@@ -235,16 +306,23 @@ public final class PromotionService {
         .witness()
         .beginIncarnation(
             above,
-            taken ->
-                List.of(
-                    Identities.put(
-                            SiteIdentity.newBuilder()
-                                .setIncarnation(Incarnations.requireUsable(site.name(), taken))
-                                .setFirstIncarnation(
-                                    continuesStreams ? self.getFirstIncarnation() : taken)
-                                .setPromotion(Promotion.newBuilder().addAllLostSites(lostSites))
-                                .build())
-                        .build()));
+            taken -> {
+              if (continuesStreams && !site.hasCurrentDisks()) {
+                throw new RefusedException(
+                    Code.CONFLICT,
+                    "%s was detached while its promotion began; check `legate site status`"
+                        .formatted(site.name()));
+              }
+              return List.of(
+                  Identities.put(
+                          SiteIdentity.newBuilder()
+                              .setIncarnation(Incarnations.requireUsable(site.name(), taken))
+                              .setFirstIncarnation(
+                                  continuesStreams ? self.getFirstIncarnation() : taken)
+                              .setPromotion(promotion)
+                              .build())
+                      .build());
+            });
   }
 
   /** A site that is rejoining answers without copies, because its history has ended. */
@@ -278,7 +356,7 @@ public final class PromotionService {
     if (commands.isEmpty()) {
       return response.addAllCopies(own.values()).build();
     }
-    cluster.submitAll(commands).forEach(RefusedException::requireAccepted);
+    site.submitSweep(commands).forEach(RefusedException::requireAccepted);
     cluster.syncCatalog();
     links.followTopology();
     streams.startScans();

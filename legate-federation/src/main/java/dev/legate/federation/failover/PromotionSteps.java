@@ -1,11 +1,13 @@
 package dev.legate.federation.failover;
 
+import dev.legate.core.ProjectView;
 import dev.legate.core.proto.SiteState;
 import dev.legate.core.proto.VersionVector;
 import dev.legate.core.stream.Streams;
 import dev.legate.core.stream.VersionVectors;
 import dev.legate.federation.proto.ProjectCopy;
 import dev.legate.federation.proto.SiteReport;
+import java.util.stream.Stream;
 
 /** Decides what a candidate must collect from the other sites. It does no I/O. */
 public final class PromotionSteps {
@@ -16,6 +18,19 @@ public final class PromotionSteps {
     // A new site that has yet to receive the catalog continues too.
     return report.getState() == SiteReport.State.SERVING
         || (report.getState() == SiteReport.State.PROMOTING && report.getAdmitted());
+  }
+
+  /**
+   * Returns whether the candidate sends records to the survivor of {@code copy} before the Promote.
+   * An empty copy has nothing to collect, and its site may not subscribe to the project.
+   */
+  public static boolean needsOutbox(ProjectCopy copy) {
+    return copy.getProjectId() == ProjectView.CATALOG_ID || !SubscriptionSteps.isEmpty(copy);
+  }
+
+  /** Returns whether one of the sites has followed the catalog, and so has its revocations. */
+  static boolean includesCurrentCatalog(Stream<SiteReport> reports) {
+    return reports.anyMatch(report -> report.getAdmitted() && isSurvivor(report));
   }
 
   /**

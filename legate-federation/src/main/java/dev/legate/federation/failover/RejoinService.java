@@ -7,7 +7,9 @@ import com.google.common.primitives.Ints;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.Int32Value;
 import dev.legate.cluster.SiteCluster;
+import dev.legate.cluster.rpc.RpcException;
 import dev.legate.cluster.rpc.RpcMethod;
+import dev.legate.core.OutcomeUnknownException;
 import dev.legate.core.ProjectView;
 import dev.legate.core.RefusedException;
 import dev.legate.core.catalog.ProjectSpecs;
@@ -21,6 +23,8 @@ import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.proto.SiteState;
 import dev.legate.core.proto.Term;
 import dev.legate.core.site.Incarnations;
+import dev.legate.core.site.Membership;
+import dev.legate.core.site.Terms;
 import dev.legate.federation.FederationConfig;
 import dev.legate.federation.SiteMethod;
 import dev.legate.federation.admin.ShardQueries;
@@ -43,7 +47,7 @@ import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Starts a rejoin, and takes the primary's steps of it when the rejoining site asks. */
+/** Starts a rejoin, and takes the primary's steps when a rejoining or subscribing site asks. */
 public final class RejoinService {
   /** Answers with the site's new incarnation. */
   private static final SiteMethod<RejoinRequest, Int32Value> PREPARE =
@@ -112,15 +116,27 @@ public final class RejoinService {
                 new RefusedException(
                     Code.NOT_FOUND,
                     "%s is not a replica; add a new site with `legate site add`".formatted(name)));
+    Membership.requireNoRole(catalog, name);
     RejoinRequest request =
         RejoinRequest.newBuilder()
             .setTerm(topology.term())
             .setMember(member)
             .setReplace(replace)
             .build();
-    int incarnation = transport.openDirectRoute(name).send(PREPARE, request).getValue();
+    int incarnation = requestIncarnation(name, request);
     requireAccepted(cluster.submit(planCatalogSeal(name, incarnation).setActor(actor).build()));
     links.followTopology();
+  }
+
+  private int requestIncarnation(String name, RejoinRequest request) {
+    try {
+      return transport.openDirectRoute(name).send(PREPARE, request).getValue();
+    } catch (RpcException e) {
+      throw new OutcomeUnknownException(
+          "%s did not answer, and may have begun its rejoin; run the command again: %s"
+              .formatted(name, e.getMessage()),
+          e);
+    }
   }
 
   private Command.Builder planCatalogSeal(String name, int incarnation) {
@@ -134,7 +150,9 @@ public final class RejoinService {
     SiteState member = request.getMember();
     Term term = request.getTerm().toBuilder().setSite(primary).build();
     boolean sealed = SealReports.isEnded(member, self);
-    if (self.getState() == SiteReport.State.REJOINING && self.getTerm().equals(term) && !sealed) {
+    if (self.getState() == SiteReport.State.REJOINING
+        && site.identity().getRejoin().equals(term)
+        && !sealed) {
       return Int32Value.of(self.getIncarnation());
     }
     if (self.getAdmitted() && self.getState() != SiteReport.State.REJOINING) {
@@ -147,6 +165,8 @@ public final class RejoinService {
             member.getIncarnation(),
             member.getJoiningIncarnation());
     Incarnations.requireUsable(site.name(), above + 1);
+    boolean idle = !Identities.hasOperation(site.identity());
+    boolean empty = Identities.lacksWholeCatalog(cluster.catalog());
     LocalMutation addresses = links.planAddressCopy(primary).build();
     int incarnation =
         cluster
@@ -161,6 +181,12 @@ public final class RejoinService {
                                     .setIncarnation(Incarnations.requireUsable(site.name(), taken))
                                     .setFirstIncarnation(taken)
                                     .setRejoin(term)
+                                    .setBeganEmpty(empty)
+                                    .setBeganIntact(
+                                        idle
+                                            && site.hasIntactDisks()
+                                            && RejoinSteps.isNextIncarnation(
+                                                self.getIncarnation(), taken))
                                     .build())
                             .build()));
     logger.info("Site {} is rejoining {} as incarnation {}", site.name(), primary, incarnation);
@@ -173,10 +199,10 @@ public final class RejoinService {
   public static boolean followsOtherPrimary(SiteReport self, Term term, boolean sealed) {
     boolean callerSealed =
         self.getReceiver().getRetired()
-            && (!sealed || !Incarnations.isAfter(term.getIncarnation(), 0));
+            && (!sealed || !Incarnations.isAfter(Terms.getPromotion(term).getIncarnation(), 0));
     // A later term cannot have sealed an incarnation that only a competing history has admitted.
-    return Incarnations.TERM_ORDER.compare(term, self.getTerm()) <= 0
-        && (callerSealed || (!sealed && !self.getTerm().equals(term)));
+    return Terms.PROMOTION_ORDER.compare(term, self.getTerm()) <= 0
+        && (callerSealed || (!sealed && !Terms.sharesPromotion(self.getTerm(), term)));
   }
 
   private void requireReplaceable(SiteReport self, Term term, boolean sealed, boolean replace) {
@@ -221,11 +247,19 @@ public final class RejoinService {
     if (commitSteps(requester, copies, RejoinStep.SEAL)) {
       copies = selectSteps(requester, copies);
     }
+    if (commitSteps(requester, copies, RejoinStep.RESUME_NUMBERS)) {
+      copies = selectSteps(requester, copies);
+    }
     commitSteps(requester, copies, RejoinStep.ADMIT);
+    commitSteps(requester, copies, RejoinStep.UPDATE_SUBSCRIBER);
     CopyList.Builder response = CopyList.newBuilder();
     for (ProjectCopy copy : copies) {
       long projectId = copy.getProjectId();
-      response.addCopiesBuilder().setProjectId(projectId).setNextStep(copy.getNextStep());
+      ProjectCopy.Builder answer =
+          response.addCopiesBuilder().setProjectId(projectId).setNextStep(copy.getNextStep());
+      if (copy.hasEraseCopy()) {
+        answer.setEraseCopy(copy.getEraseCopy());
+      }
       if (request.getUrgent()) {
         streams.expedite(
             projectId, requester.getSite(), cluster.read(projectId, view -> view.log().state()));
@@ -239,15 +273,35 @@ public final class RejoinService {
     queries.readProjects(
         copies,
         ProjectCopy::getProjectId,
-        (copy, view) ->
-            selected.add(
-                copy.toBuilder()
-                    .setNextStep(
-                        isUnneeded(view, copy)
-                            ? RejoinStep.SKIP
-                            : RejoinSteps.selectStep(view, requester, copy))
-                    .build()));
+        (copy, view) -> {
+          ProjectCopy.Builder next =
+              copy.toBuilder().setNextStep(selectStep(view, requester, copy));
+          if (next.getNextStep() == RejoinStep.ERASE_COPY) {
+            next.setEraseCopy(SubscriptionSteps.createErasure(view, requester.getSite()));
+          }
+          selected.add(next.build());
+        });
     return selected;
+  }
+
+  private RejoinStep selectStep(ProjectView view, Term requester, ProjectCopy copy) {
+    if (isUnneeded(view, copy)) {
+      return RejoinStep.SKIP;
+    }
+    if (view.projectId() == CATALOG_ID
+        || !site.catalog().subscriptions().hasRules(requester.getSite())) {
+      return RejoinSteps.selectStep(view, requester, copy);
+    }
+    SiteState subscriber = describeSubscriber(requester.getSite(), view.projectId());
+    return subscriber.getRetired() || subscriber.getIncarnation() != requester.getIncarnation()
+        ? RejoinStep.WAIT
+        : SubscriptionSteps.selectStep(view, subscriber, copy);
+  }
+
+  private SiteState describeSubscriber(String name, long projectId) {
+    return cluster.catalog().findSite(name).orElseThrow().toBuilder()
+        .setSubscriptionMode(site.getSubscriptionMode(name, projectId))
+        .build();
   }
 
   private boolean isUnneeded(ProjectView view, ProjectCopy copy) {
@@ -265,14 +319,16 @@ public final class RejoinService {
         copies.stream()
             .filter(copy -> copy.getNextStep() == step)
             .map(copy ->
-                step == RejoinStep.SEAL
-                    ? planSeal(requester, copy, sites)
-                    : planAdmission(requester, copy))
+                switch (step) {
+                  case SEAL -> planSeal(requester, copy, sites);
+                  case RESUME_NUMBERS ->
+                      site.newCommand(copy.getProjectId()).setResumeNumbers(copy.getNumberCursor());
+                  case UPDATE_SUBSCRIBER -> planSubscriberUpdate(requester, copy);
+                  default -> planAdmission(requester, copy);
+                })
             .map(Command.Builder::build)
             .toList();
-    if (!commands.isEmpty()) {
-      cluster.submitAll(commands);
-    }
+    site.submitSweep(commands);
     return !commands.isEmpty();
   }
 
@@ -283,11 +339,22 @@ public final class RejoinService {
     ProjectSpec.Builder spec =
         ProjectSpecs.createSpec(
                 ProjectSpec.newBuilder().setSites(sites).build(),
-                site.catalog().requireProject(copy.getProjectId()))
+                site.catalog().requireProject(copy.getProjectId()),
+                site.catalog())
             .clearExistingOnly();
     // A reopening can be refused, which must not delay the seal.
     return site.newCommand(copy.getProjectId())
         .setApplySpec(spec.getClosed() ? spec : spec.clearClosed());
+  }
+
+  private Command.Builder planSubscriberUpdate(Term requester, ProjectCopy copy) {
+    // The copy describes the requester's incarnation, even if the catalog has a later one by now.
+    SiteState subscriber =
+        describeSubscriber(requester.getSite(), copy.getProjectId()).toBuilder()
+            .setIncarnation(requester.getIncarnation())
+            .build();
+    return site.newCommand(copy.getProjectId())
+        .setUpdateSubscriber(SubscriptionSteps.createUpdate(subscriber, copy));
   }
 
   private Command.Builder planAdmission(Term requester, ProjectCopy copy) {

@@ -15,6 +15,10 @@ public final class ByteBudget {
     return limitBytes;
   }
 
+  public long getUsedBytes() {
+    return usedBytes.get();
+  }
+
   void setLimit(long byteCount) {
     limitBytes = byteCount;
   }

@@ -15,14 +15,15 @@ public final class FlowControl {
   /** Heartbeats that are this much slower than their minimum show a queue in the link. */
   private static final Duration MAX_LINK_QUEUEING_DELAY = Duration.ofMillis(100);
 
+  /** Live files keep about this much in flight, and must not shrink the share of a backlog. */
+  private static final long MAX_UNCOUNTED_BYTES = 2 * MIN_WINDOW_BYTES;
+
   private final ByteBudget peerBudget = new ByteBudget(Long.MAX_VALUE);
   private final ByteBudget nodeBudget;
   private final SendWindow window;
-  private final RateMeter backlogRate = new RateMeter();
   private final RateMeter totalRate = new RateMeter();
   private Duration baseRoundTripTime = Duration.ofSeconds(2);
   private volatile boolean linkQueueing;
-  private volatile long creditBytesPerSecond;
 
   FlowControl(ByteBudget nodeBudget) {
     this.nodeBudget = nodeBudget;
@@ -41,27 +42,20 @@ public final class FlowControl {
   }
 
   /** Counts a request of the streams that has ended. */
-  public void countStreamBytes(long costBytes, boolean backlog) {
+  public void countStreamBytes(long costBytes) {
     totalRate.add(costBytes);
-    if (backlog) {
-      backlogRate.add(costBytes);
-    }
-  }
-
-  public long getCreditBytesPerSecond() {
-    return creditBytesPerSecond;
   }
 
   public boolean isLinkQueueing() {
     return linkQueueing;
   }
 
-  /** A peak, because replies come in bursts and one slow second must not shrink the credit. */
-  long getBacklogBytesPerSecond() {
-    return backlogRate.getPeakPerSecond();
+  /** Returns whether the peer should count this node when it divides its heap among its senders. */
+  boolean needsWindowShare() {
+    return peerBudget.getUsedBytes() > MAX_UNCOUNTED_BYTES;
   }
 
-  boolean isSendingBulk() {
+  private boolean isSendingBulk() {
     return totalRate.getPeakPerSecond() > 0;
   }
 
@@ -69,13 +63,12 @@ public final class FlowControl {
     peerBudget.setLimit(byteCount);
   }
 
-  synchronized void applyCredit(long bytesPerSecond, Duration roundTripTime) {
+  synchronized void recordRoundTripTime(Duration roundTripTime) {
     // The base rises only while this node sends no bulk data: the route has changed.
     if (!isSendingBulk() || roundTripTime.compareTo(baseRoundTripTime) < 0) {
       baseRoundTripTime = roundTripTime;
     }
     linkQueueing = roundTripTime.minus(baseRoundTripTime).compareTo(MAX_LINK_QUEUEING_DELAY) > 0;
     window.setLinkQueueing(linkQueueing);
-    creditBytesPerSecond = bytesPerSecond;
   }
 }

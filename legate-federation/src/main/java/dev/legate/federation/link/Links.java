@@ -6,10 +6,14 @@ import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
+import com.google.common.net.HostAndPort;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.legate.cluster.NodeAddress;
 import dev.legate.cluster.SiteCluster;
+import dev.legate.cluster.rpc.RpcStream;
+import dev.legate.cluster.rpc.Sockets;
 import dev.legate.cluster.tls.NodeIdentity;
 import dev.legate.core.LocalEntries;
 import dev.legate.core.Messages;
@@ -26,12 +30,17 @@ import dev.legate.federation.proto.HeartbeatReply;
 import dev.legate.federation.proto.RelayRequest;
 import dev.legate.federation.proto.RelayResponse;
 import dev.legate.federation.proto.SiteAddresses;
+import dev.legate.federation.proto.TunnelPart;
 import dev.legate.federation.site.Blocking;
 import dev.legate.federation.site.LocalSite;
 import dev.legate.federation.site.Topology;
 import dev.legate.storage.scheduler.Scheduler;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.Proxy;
+import java.net.Socket;
 import java.time.Clock;
 import java.time.Duration;
 import java.util.LinkedHashSet;
@@ -56,15 +65,15 @@ public final class Links {
   private static final Logger logger = LoggerFactory.getLogger(Links.class);
   private static final Duration SEAL_CHECK_INTERVAL = Duration.ofMillis(100);
 
-  /** The heap holds each byte twice. The default heap allows 400 ms of 1 Gbit/s. */
-  private final ByteBudget sendBudget = new ByteBudget(Runtime.getRuntime().maxMemory() / 20);
+  /** The heap holds each byte at most once. The default heap allows 700 ms of 1 Gbit/s. */
+  private final ByteBudget sendBudget = new ByteBudget(Runtime.getRuntime().maxMemory() / 12);
 
   private final LocalSite site;
   private final SiteCluster cluster;
   private final FederationConfig config;
   private final Scheduler scheduler;
   private final Clock clock;
-  private final CreditIssuer credits;
+  private final WindowIssuer windows = new WindowIssuer();
   private final MeterRegistry meters;
   private final Map<String, PeerLink> linksByPeer = new ConcurrentHashMap<>();
   private final Map<String, SiteAddresses> addressesByUnknownReplica = new ConcurrentHashMap<>();
@@ -78,18 +87,18 @@ public final class Links {
       FederationConfig config,
       Scheduler scheduler,
       Clock clock,
-      CreditIssuer credits,
       MeterRegistry meters) {
     this.site = site;
     this.cluster = cluster;
     this.config = config;
     this.scheduler = scheduler;
     this.clock = clock;
-    this.credits = credits;
+
     this.meters = meters;
     cluster
         .rpcServer()
         .register(PeerLink.HEARTBEAT, this::answerHeartbeat, this::answerReplacedNode);
+    cluster.rpcServer().registerStream(TunnelPipe.METHOD, this::carryTunnel);
     cluster.rpcServer().register(Relay.METHOD, (_, call) -> relayCall(call));
     cluster
         .rpcServer()
@@ -98,6 +107,9 @@ public final class Links {
   }
 
   public void start() {
+    if (!config.addresses().isEmpty()) {
+      Sockets.checkHost();
+    }
     // The configured links open before the catalog is readable, which takes an election.
     for (String peer : site.topology().listPeers()) {
       Map<String, String> addresses = config.addresses().get(peer);
@@ -107,19 +119,9 @@ public final class Links {
         addGauges(peer);
       }
     }
-    LoadSensor load = new LoadSensor(meters);
     Duration interval = config.heartbeatInterval();
     scheduler.repeat("follow-topology", interval, this::followTopology);
     scheduler.start("ask the other sites for a seal", this::checkSeal);
-    scheduler.repeat(
-        "measure-congestion",
-        interval,
-        () ->
-            credits.closeInterval(
-                list().stream().allMatch(PeerLink::isConnected),
-                cluster.isDiskBehind(),
-                load.measureLevel(),
-                load.getHeadroom()));
   }
 
   /** Returns the links in the order in which their sites joined. */
@@ -301,22 +303,27 @@ public final class Links {
   private void openLink(String peer, Map<String, String> addresses) {
     PeerLink link =
         new PeerLink(
-            site, cluster, config, scheduler, clock, peer, addresses, new FlowControl(sendBudget));
+            site,
+            cluster,
+            config,
+            scheduler,
+            clock,
+            peer,
+            addresses,
+            () -> listTunnelCarriers(peer),
+            new FlowControl(sendBudget));
     linksByPeer.put(peer, link);
     link.start();
   }
 
   private void addGauges(String peer) {
     addGauge("legate.link.connected", peer, current -> current.isConnected() ? 1 : 0);
+    addGauge("legate.link.tunneled", peer, current -> current.findTunnelSite().isPresent() ? 1 : 0);
     addGauge("legate.link.relayed", peer, current -> current.isRelayed() ? 1 : 0);
     addGauge(
         "legate.link.round.trip.seconds",
         peer,
         current -> current.getState().roundTripTime().toNanos() / 1e9);
-    addGauge(
-        "legate.link.credit.bytes.per.second",
-        peer,
-        current -> (double) current.flowControl().getCreditBytesPerSecond());
   }
 
   private void addGauge(String name, String peer, ToDoubleFunction<PeerLink> value) {
@@ -329,6 +336,47 @@ public final class Links {
                     .orElse(Double.NaN))
         .tag("peer", peer)
         .register(meters);
+  }
+
+  /** Only a link that carries records gets a tunnel. */
+  private List<PeerNode> listTunnelCarriers(String peer) {
+    if (!site.topology().listPeers().contains(peer)) {
+      return List.of();
+    }
+    // A copy, because the round-trip times change during the sort.
+    Map<PeerLink, Duration> roundTripTimes =
+        Maps.toMap(linksByPeer.values(), link -> link.getState().roundTripTime());
+    return roundTripTimes.entrySet().stream()
+        .sorted(Map.Entry.comparingByValue())
+        .flatMap(link -> link.getKey().streamCarriers(peer))
+        .toList();
+  }
+
+  /** Connects only to a node whose address this node has for its own link. */
+  private void carryTunnel(NodeIdentity caller, RpcStream<TunnelPart, TunnelPart> stream) {
+    TunnelPart head = stream.receive(config.linkTimeout());
+    if (head == null) {
+      return;
+    }
+    HostAndPort address =
+        findDirect(head.getSite())
+            .filter(_ -> config.tunnelBytesPerSecond() > 0 && findDirect(caller.site()).isPresent())
+            .map(link -> link.addresses().get(head.getNode()))
+            .map(HostAndPort::fromString)
+            .orElseThrow(() ->
+                new RefusedException(
+                    Code.UNAVAILABLE,
+                    "%s carries no tunnel from %s to node %s of %s"
+                        .formatted(site.name(), caller.site(), head.getNode(), head.getSite())));
+    try (Socket socket = new Socket(Proxy.NO_PROXY)) {
+      socket.connect(
+          new InetSocketAddress(address.getHost(), address.getPort()),
+          (int) config.linkTimeout().toMillis());
+      new TunnelPipe(new NodeIdentity(head.getSite(), head.getNode()), socket, stream)
+          .copyBytes(_ -> {});
+    } catch (IOException e) {
+      logger.debug("A tunnel from {} did not reach {}", caller, address, e);
+    }
   }
 
   private RelayResponse relayCall(RelayRequest call) {
@@ -380,12 +428,14 @@ public final class Links {
                     .toList())
             .addAllRemovedNodes(cluster.listRemovedNodes())
             .addAllMemberNodes(Lists.transform(cluster.listNodes(), NodeAddress::name));
-    // Other replicas send no records, so they take no share of the credit.
+    if (config.tunnelBytesPerSecond() > 0) {
+      linksByPeer.values().stream()
+          .filter(PeerLink::isDirect)
+          .forEach(link -> reply.addDirectSites(link.peer()));
+    }
+    // Other replicas send no records, so they take no share of the window.
     if (site.topology().getNextHop(caller.site()).equals(caller.site())) {
-      reply
-          .setCreditBytesPerSecond(
-              credits.issueCredit(sender, heartbeat.getBacklogBytesPerSecond()))
-          .setWindowBytes(credits.issueWindow(sender, heartbeat.getSendingBulk()));
+      reply.setWindowBytes(windows.issueWindow(sender, heartbeat.getSendingBulk()));
     }
     return reply.build();
   }

@@ -14,6 +14,7 @@ import dev.legate.cluster.tls.NodeIdentity;
 import dev.legate.federation.FederationConfig;
 import dev.legate.federation.PeerState;
 import dev.legate.federation.link.PeerNode.Contact;
+import dev.legate.federation.link.TunnelPolicy.OwnPath;
 import dev.legate.federation.proto.Heartbeat;
 import dev.legate.federation.proto.HeartbeatReply;
 import dev.legate.federation.proto.SiteAddresses;
@@ -28,13 +29,13 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.OptionalDouble;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -65,6 +66,7 @@ public final class PeerLink {
   private final String peer;
   private final Map<String, String> addresses;
   private final List<PeerNode> nodes;
+  private final Tunnel tunnel;
   private final Duration heartbeatInterval;
   private final FlowControl flowControl;
   private final Cache<Long, String> holdersByProject =
@@ -95,6 +97,7 @@ public final class PeerLink {
       Clock clock,
       String peer,
       Map<String, String> addresses,
+      Supplier<List<PeerNode>> tunnelCarriers,
       FlowControl flowControl) {
     this.site = site;
     this.cluster = cluster;
@@ -112,8 +115,18 @@ public final class PeerLink {
                     cluster,
                     config,
                     new NodeIdentity(peer, address.getKey()),
-                    HostAndPort.fromString(address.getValue())))
+                    _ -> HostAndPort.fromString(address.getValue())))
             .toList();
+    this.tunnel =
+        new Tunnel(
+            site,
+            cluster,
+            config,
+            addresses.keySet().stream().map(name -> new NodeIdentity(peer, name)).toList(),
+            tunnelCarriers,
+            node ->
+                scheduler.start(
+                    "tunneled heartbeats to " + node.name(), () -> sendTunneledHeartbeats(node)));
     this.flowControl = flowControl;
     this.firstContactDeadline = Deadline.after(config.linkTimeout());
     this.settlingDeadline = firstContactDeadline;
@@ -138,6 +151,11 @@ public final class PeerLink {
     return state.connected();
   }
 
+  /** Returns whether the background requests in flight can still complete, although in a cut. */
+  public boolean isSuspended() {
+    return streamAllNodes().anyMatch(PeerNode::isSuspended);
+  }
+
   /** Like {@link #isConnected}, but a node that has just started first waits for a heartbeat. */
   public boolean awaitConnected() {
     try {
@@ -154,7 +172,7 @@ public final class PeerLink {
    */
   public boolean isSettled() {
     return isConnected()
-        && (settlingDeadline.isExpired() || nodes.stream().allMatch(PeerNode::isReady));
+        && (settlingDeadline.isExpired() || listActiveNodes().stream().allMatch(PeerNode::isReady));
   }
 
   /** Adopts the start of a cut that began before this node did. */
@@ -176,6 +194,19 @@ public final class PeerLink {
     return relayed;
   }
 
+  /** Returns the third site through which this node sends the peer's requests, if any. */
+  public Optional<String> findTunnelSite() {
+    return tunnel.findActiveSite();
+  }
+
+  boolean isDirect() {
+    return nodes.stream().anyMatch(PeerNode::isDirect);
+  }
+
+  Stream<PeerNode> streamCarriers(String otherSite) {
+    return nodes.stream().filter(node -> node.canCarryTunnel(otherSite));
+  }
+
   Optional<PeerNode> findNode(String name) {
     return nodes.stream().filter(node -> node.name().equals(name)).findFirst();
   }
@@ -194,7 +225,7 @@ public final class PeerLink {
   Optional<PeerNode> selectNode(long projectId) {
     String holder = holdersByProject.getIfPresent(projectId);
     int incarnation = site.topology().getIncarnation(peer);
-    return nodes.stream()
+    return listActiveNodes().stream()
         .filter(node -> node.isReachable() && !removedNodes.contains(node.name()))
         .max(
             Comparator.comparing((PeerNode node) -> node.hasIncarnation(incarnation))
@@ -206,8 +237,10 @@ public final class PeerLink {
   }
 
   /** Returns a direct connection for passing a user's request to the peer. */
-  public Optional<RpcChannel> findRelayChannel(long projectId) {
-    return selectNode(projectId).filter(PeerNode::isDirect).map(PeerNode::getRelayChannel);
+  public Optional<RpcChannel> findRelayChannel(long projectId, boolean isTransfer) {
+    return selectNode(projectId)
+        .filter(PeerNode::isDirect)
+        .map(node -> isTransfer ? node.getTransferChannel(projectId) : node.getRelayChannel());
   }
 
   /** Returns the node that the peer has named for the project's requests. */
@@ -233,17 +266,44 @@ public final class PeerLink {
     closed = true;
     nodes.forEach(PeerNode::disconnect);
     nodes.forEach(PeerNode::clearRelay);
+    tunnel.close();
     updateState();
   }
 
   private void sendHeartbeats(PeerNode node) {
     repeatHeartbeat(() -> {
+      boolean wasSuspended = node.isSuspended();
       boolean answered = node.tryHeartbeat(createHeartbeat());
       if (answered) {
         directReplyDeadline = createDirectReplyDeadline();
+      } else if (node.isSuspended()) {
+        scheduler.start("probe the link to " + node.name(), node::probeLink);
+        if (!wasSuspended) {
+          scheduler.start("probe the connections to " + node.name(), () -> startProbes(node));
+        }
       }
       return answered;
     });
+  }
+
+  /**
+   * A suspended connection retransmits once a second. Probes that start at different times on idle
+   * ones therefore notice the link's return within a fraction of that.
+   */
+  private void startProbes(PeerNode node) {
+    List<RpcChannel> channels = node.listProbeChannels();
+    for (RpcChannel channel : channels) {
+      scheduler.start(
+          "probe a connection to " + node.name(),
+          () -> {
+            if (node.tryResume(channel, this::createHeartbeat)) {
+              directReplyDeadline = createDirectReplyDeadline();
+              recordContact();
+              updateState();
+            }
+          });
+      Blocking.sleep(Duration.ofSeconds(1).dividedBy(channels.size()));
+    }
   }
 
   /** Tries the other nodes of this site in turn, while no node of the peer answers directly. */
@@ -267,12 +327,18 @@ public final class PeerLink {
     });
   }
 
+  private void sendTunneledHeartbeats(PeerNode node) {
+    repeatHeartbeat(() -> tunnel.isOpen() && node.tryHeartbeat(createHeartbeat()));
+  }
+
   private void repeatHeartbeat(BooleanSupplier tryHeartbeat) {
     while (!closed && scheduler.isRunning()) {
       Deadline nextHeartbeat = Deadline.after(heartbeatInterval);
       if (tryHeartbeat.getAsBoolean()) {
         recordContact();
+        streamAllNodes().forEach(PeerNode::expectResumption);
       }
+      streamAllNodes().forEach(PeerNode::endExpiredSuspension);
       updateState();
       Blocking.sleep(nextHeartbeat.getRemaining());
     }
@@ -289,8 +355,7 @@ public final class PeerLink {
     return heartbeatTemplate.toBuilder()
         .setNode(cluster.nodeName())
         .setReport(site.getReport(peer))
-        .setSendingBulk(flowControl.isSendingBulk())
-        .setBacklogBytesPerSecond(flowControl.getBacklogBytesPerSecond())
+        .setSendingBulk(flowControl.needsWindowShare())
         .build();
   }
 
@@ -336,19 +401,11 @@ public final class PeerLink {
         .filter(byteCount -> byteCount > 0)
         .min()
         .ifPresent(flowControl::limitWindows);
-    // The harmonic mean, because the unused credit of other nodes would hide one congested node.
-    OptionalDouble secondsPerByte =
-        streamContacts()
-            .filter(last -> last.reply().getCreditBytesPerSecond() > 0)
-            .mapToDouble(last -> 1.0 / last.reply().getCreditBytesPerSecond())
-            .average();
-    Optional<Duration> roundTripTime = findRoundTripTime();
-    if (secondsPerByte.isPresent() && roundTripTime.isPresent()) {
-      flowControl.applyCredit((long) (1 / secondsPerByte.getAsDouble()), roundTripTime.get());
-    }
+    findRoundTripTime().ifPresent(flowControl::recordRoundTripTime);
   }
 
   private synchronized void updateState() {
+    tunnel.updateState(getOwnPath());
     Optional<Duration> roundTripTime = findRoundTripTime();
     boolean connected = roundTripTime.isPresent() && !closed;
     Instant since = state.since();
@@ -359,7 +416,7 @@ public final class PeerLink {
     }
     state = new PeerState(peer, connected, since, roundTripTime.orElse(Duration.ZERO));
     boolean wasRelayed = relayed;
-    relayed = connected && nodes.stream().noneMatch(PeerNode::isDirect);
+    relayed = connected && listActiveNodes().stream().noneMatch(PeerNode::isDirect);
     if (relayed && !wasRelayed) {
       logger.warn("This node reaches site {} only through other nodes of its own site", peer);
     }
@@ -374,6 +431,23 @@ public final class PeerLink {
   }
 
   private Stream<Contact> streamContacts() {
-    return nodes.stream().flatMap(node -> node.findContact().stream());
+    return listActiveNodes().stream().flatMap(node -> node.findContact().stream());
+  }
+
+  private OwnPath getOwnPath() {
+    boolean reachable = nodes.stream().anyMatch(PeerNode::isReachable);
+    // This also gives the first heartbeats of a new link time.
+    if (!directReplyDeadline.isExpired() || (reachable && !isDirect())) {
+      return OwnPath.UP;
+    }
+    return reachable ? OwnPath.LATE : OwnPath.DOWN;
+  }
+
+  private List<PeerNode> listActiveNodes() {
+    return tunnel.isActive() ? tunnel.listNodes() : nodes;
+  }
+
+  private Stream<PeerNode> streamAllNodes() {
+    return Stream.concat(nodes.stream(), tunnel.listNodes().stream());
   }
 }

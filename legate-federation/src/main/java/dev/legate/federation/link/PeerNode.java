@@ -1,10 +1,12 @@
 package dev.legate.federation.link;
 
 import com.google.common.base.Stopwatch;
-import com.google.common.collect.Iterables;
+import com.google.common.collect.Comparators;
 import com.google.common.net.HostAndPort;
 import dev.legate.cluster.SiteRpc;
+import dev.legate.cluster.concurrent.Deadline;
 import dev.legate.cluster.rpc.RpcChannel;
+import dev.legate.cluster.rpc.RpcClient;
 import dev.legate.cluster.rpc.RpcException;
 import dev.legate.cluster.tls.NodeIdentity;
 import dev.legate.core.RefusedException;
@@ -16,11 +18,13 @@ import dev.legate.federation.proto.RelayRequest;
 import dev.legate.federation.proto.RelayResponse;
 import dev.legate.federation.proto.SiteRequest;
 import dev.legate.federation.proto.SiteResponse;
+import dev.legate.federation.site.Blocking;
 import dev.legate.federation.site.LocalSite;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -28,9 +32,12 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The connections to one node of another site. Heartbeats, small requests and bulk data each have
- * their own, so that none waits behind a slower kind in a socket buffer. While they are down,
- * requests go through a {@link Relay}, if one reaches the node.
+ * One node of another site. Heartbeats have their own connection, whose state stands for that of
+ * the {@link DataChannels}. While it is down, requests go through a {@link Relay}, if one reaches
+ * the node.
+ *
+ * <p>A short cut only <em>suspends</em> the connections, so that they keep their congestion
+ * windows. Background requests wait meanwhile, and are then sent again.
  */
 final class PeerNode {
   /** A heartbeat that was answered. */
@@ -38,39 +45,82 @@ final class PeerNode {
 
   private record RelayedContact(Relay relay, Contact contact) {}
 
+  /** The connections are dropped at {@code deadline}, unless the link has returned. */
+  private record Suspension(Deadline deadline, CompletableFuture<Void> end) {}
+
   private static final Logger logger = LoggerFactory.getLogger(PeerNode.class);
+
+  /** A suspended connection retransmits every second, and then needs a round trip. */
+  private static final Duration RESUMPTION_TIMEOUT = Duration.ofMillis(1500);
+
+  private static final int TRANSFER_CONNECTION_COUNT = 4;
 
   private final LocalSite site;
   private final FederationConfig config;
   private final NodeIdentity identity;
   private final RpcChannel controlChannel;
-  private final RpcChannel liveChannel;
+  private final RpcChannel probeChannel;
   private final RpcChannel relayChannel;
-  private final List<RpcChannel> bulkChannels;
-  private final AtomicInteger nextBulkIndex = new AtomicInteger();
+  private final List<RpcChannel> transferChannels;
+  private final RpcChannel liveTunnelChannel;
+  private final RpcChannel bulkTunnelChannel;
+  private final DataChannels dataChannels;
   private volatile Optional<Contact> directContact = Optional.empty();
   private volatile Optional<RelayedContact> relayedContact = Optional.empty();
   private volatile boolean refusesThisNode;
+
+  /** Present while the connections are suspended. */
+  private volatile Optional<Suspension> suspension = Optional.empty();
+
+  private volatile int suspensionCount;
+
+  /** Tests the control connection that carried the last answer. */
+  private BooleanSupplier isResumable = () -> false;
+
+  /** A control connection that has not answered since the last suspension gets no further one. */
+  private int suspensionCountAtAnswer;
+
+  /** The last sample that no cut has prolonged. */
+  private Duration roundTripTime = Duration.ZERO;
+
+  /** Until then, the control connection may still be recovering from a cut. */
+  private Deadline recoveryDeadline = Deadline.after(Duration.ZERO);
 
   PeerNode(
       LocalSite site,
       SiteRpc cluster,
       FederationConfig config,
       NodeIdentity identity,
-      HostAndPort address) {
+      Function<String, HostAndPort> addressesByPurpose) {
     Function<String, RpcChannel> channels =
-        purpose ->
-            cluster.rpcClient().getChannel(identity, address.getHost(), address.getPort(), purpose);
+        purpose -> {
+          HostAndPort address = addressesByPurpose.apply(purpose);
+          return cluster
+              .rpcClient()
+              .getChannel(identity, address.getHost(), address.getPort(), purpose);
+        };
     this.site = site;
     this.config = config;
     this.identity = identity;
     this.controlChannel = channels.apply("control");
-    this.liveChannel = channels.apply("live");
-    this.relayChannel = channels.apply("relay");
-    this.bulkChannels =
-        IntStream.range(0, config.bulkConnections())
-            .mapToObj(i -> channels.apply("bulk-" + i))
+    this.probeChannel = channels.apply("probe");
+    this.relayChannel = channels.apply(RpcClient.PROXY_CHANNEL_PREFIX + "api");
+    this.transferChannels =
+        IntStream.range(0, TRANSFER_CONNECTION_COUNT)
+            .mapToObj(index -> channels.apply(RpcClient.PROXY_CHANNEL_PREFIX + "transfer-" + index))
             .toList();
+    this.liveTunnelChannel = channels.apply("tunnel-live");
+    this.bulkTunnelChannel = channels.apply("tunnel-bulk");
+    this.dataChannels = new DataChannels(config, channels);
+  }
+
+  /** Returns whether the connection with {@code purpose} carries backlog, snapshots or files. */
+  static boolean isBulk(String purpose) {
+    return purpose.startsWith("bulk") || purpose.startsWith("standby");
+  }
+
+  String site() {
+    return identity.site();
   }
 
   String name() {
@@ -88,6 +138,10 @@ final class PeerNode {
 
   boolean isDirect() {
     return directContact.isPresent();
+  }
+
+  boolean isSuspended() {
+    return suspension.isPresent();
   }
 
   /** Returns whether the last direct heartbeat was refused, because this node is not a member. */
@@ -111,12 +165,55 @@ final class PeerNode {
     return relayChannel;
   }
 
-  SiteResponse sendRequest(SiteRequest request, boolean bulk) {
+  /** Like {@link #getRelayChannel}, for packs and LFS objects. */
+  RpcChannel getTransferChannel(long projectId) {
+    return transferChannels.get(Math.floorMod(Long.hashCode(projectId), transferChannels.size()));
+  }
+
+  RpcChannel getLiveTunnelChannel() {
+    return liveTunnelChannel;
+  }
+
+  RpcChannel getBulkTunnelChannel() {
+    return bulkTunnelChannel;
+  }
+
+  /** Returns whether the node answers directly, and itself reaches {@code otherSite} directly. */
+  boolean canCarryTunnel(String otherSite) {
+    return directContact
+        .filter(last -> last.reply().getDirectSitesList().contains(otherSite))
+        .isPresent();
+  }
+
+  SiteResponse sendRequest(Supplier<SiteRequest> request, Traffic traffic) {
+    if (traffic != Traffic.BACKGROUND) {
+      return sendOnce(request.get(), traffic);
+    }
+    while (true) {
+      suspension.ifPresent(present -> Blocking.await(present.end()));
+      int earlierCount = suspensionCount;
+      try {
+        return sendOnce(request.get(), traffic);
+      } catch (RpcException e) {
+        if (suspensionCount == earlierCount) {
+          throw e;
+        }
+      }
+    }
+  }
+
+  private SiteResponse sendOnce(SiteRequest request, Traffic traffic) {
     Optional<RelayedContact> relayed = relayedContact;
     if (relayed.isPresent() && !isDirect()) {
-      return relayed.get().relay().sendRequest(identity, request, bulk);
+      return relayed
+          .get()
+          .relay()
+          .sendRequest(
+              identity,
+              request,
+              traffic != Traffic.LIVE || request.getBody().size() > RpcChannel.MAX_SMALL_BYTES);
     }
-    return sendDirectRequest(request, bulk);
+    return sendDirectRequest(request, traffic);
   }
 
   /** Serves another node's {@link Relay}. It never relays in turn, so no request can loop. */
@@ -124,26 +221,58 @@ final class PeerNode {
     requireDirect();
     RelayResponse.Builder response = RelayResponse.newBuilder();
     return call.hasHeartbeat()
-        ? response.setHeartbeat(sendDirectHeartbeat(call.getHeartbeat())).build()
-        : response.setResponse(sendDirectRequest(call.getRequest(), call.getBulk())).build();
+        ? response.setHeartbeat(sendDirectHeartbeat(controlChannel, call.getHeartbeat())).build()
+        : response
+            .setResponse(
+                sendDirectRequest(call.getRequest(), call.getBulk() ? Traffic.BULK : Traffic.LIVE))
+            .build();
   }
 
   /** Returns whether the node answered. */
   boolean tryHeartbeat(Heartbeat heartbeat) {
-    Optional<Contact> contact = tryContact(() -> sendDirectHeartbeat(heartbeat));
-    if (contact.isEmpty()) {
+    boolean wasSuspended = isSuspended();
+    Optional<Contact> contact = tryContact(() -> sendDirectHeartbeat(controlChannel, heartbeat));
+    contact.ifPresentOrElse(this::recordAnswer, () -> recordSilence(wasSuspended));
+    return contact.isPresent();
+  }
+
+  List<RpcChannel> listProbeChannels() {
+    return dataChannels.listProbeChannels();
+  }
+
+  /** Waits until {@code channel} answers again, and returns whether that ended the suspension. */
+  boolean tryResume(RpcChannel channel, Supplier<Heartbeat> heartbeat) {
+    return isSuspended()
+        && channel.probeServer(config.progressTimeout())
+        && isSuspended()
+        && tryContact(() -> sendDirectHeartbeat(channel, heartbeat.get()))
+            .map(this::resume)
+            .orElse(false);
+  }
+
+  /**
+   * Tries a new connection, which shows whether the link is back although the suspended ones are
+   * silent, as they are after a firewall has forgotten them.
+   */
+  void probeLink() {
+    if (probeChannel.probeServer(config.linkTimeout())) {
+      expectResumption();
+    }
+    probeChannel.reconnect();
+  }
+
+  /** Reports that the link works, so a suspended connection must soon answer or be dropped. */
+  synchronized void expectResumption() {
+    Deadline end = Deadline.after(RESUMPTION_TIMEOUT);
+    suspension =
+        suspension.map(
+            present -> new Suspension(Comparators.min(present.deadline(), end), present.end()));
+  }
+
+  synchronized void endExpiredSuspension() {
+    if (suspension.filter(present -> present.deadline().isExpired()).isPresent()) {
       disconnect();
-      return false;
     }
-    if (!isDirect()) {
-      // A request that raced with the start of the cut may have left a half-open connection.
-      dropDataConnections();
-    }
-    directContact = contact;
-    // Opening a connection takes three round trips, which no request should pay for.
-    // One handshake at a time: a burst can delay the next heartbeat until it drops them all again.
-    var _ = liveChannel.checkConnected() && Iterables.all(bulkChannels, RpcChannel::checkConnected);
-    return true;
   }
 
   /** Returns whether the node answered through {@code relay}. */
@@ -158,13 +287,72 @@ final class PeerNode {
   }
 
   /** Drops the connections: TCP can take minutes to notice a silent cut, and to notice its end. */
-  void disconnect() {
-    boolean wasDirect = isDirect();
+  synchronized void disconnect() {
+    boolean wasOpen = isDirect() || isSuspended();
     directContact = Optional.empty();
+    endSuspension();
     controlChannel.reconnect();
-    if (wasDirect) {
+    if (wasOpen) {
       dropDataConnections();
     }
+  }
+
+  private synchronized void recordAnswer(Contact contact) {
+    if (!resume(contact) && !isDirect()) {
+      // A request that raced with the start of the cut may have left a half-open connection.
+      dropDataConnections();
+    }
+    if (recoveryDeadline.isExpired()) {
+      roundTripTime = contact.roundTripTime();
+    }
+    directContact = Optional.of(new Contact(contact.reply(), roundTripTime));
+    endSuspension();
+    isResumable = controlChannel.watchConnection();
+    suspensionCountAtAnswer = suspensionCount;
+    dataChannels.openConnections(site.topology().listPeers().contains(identity.site()));
+  }
+
+  private synchronized boolean resume(Contact contact) {
+    if (!isSuspended() || !isResumable.getAsBoolean()) {
+      return false;
+    }
+    recoveryDeadline = Deadline.after(RESUMPTION_TIMEOUT.multipliedBy(2));
+    directContact = Optional.of(new Contact(contact.reply(), roundTripTime));
+    endSuspension();
+    return true;
+  }
+
+  /** {@code wasSuspended} is the state at the start of the heartbeat that has failed. */
+  private synchronized void recordSilence(boolean wasSuspended) {
+    boolean isOpen = !refusesThisNode && isResumable.getAsBoolean();
+    if (isOpen && wasSuspended && (isSuspended() || isDirect())) {
+      // Another connection may have ended the suspension, shortly before this one would.
+      if (isSuspended()) {
+        dataChannels.cancelCalls();
+      }
+    } else if (isOpen && isDirect() && suspensionCountAtAnswer == suspensionCount) {
+      suspend();
+    } else {
+      disconnect();
+    }
+  }
+
+  private synchronized void suspend() {
+    suspension =
+        Optional.of(
+            new Suspension(Deadline.after(config.progressTimeout()), new CompletableFuture<>()));
+    directContact = Optional.empty();
+    suspensionCount = suspensionCountAtAnswer + 1;
+    dataChannels.replaceBusyPool();
+    dataChannels.cancelCalls();
+    dataChannels.openStandbyLater();
+    dropStreams();
+  }
+
+  private synchronized void endSuspension() {
+    Optional<Suspension> ended = suspension;
+    suspension = Optional.empty();
+    ended.ifPresent(present -> present.end().complete(null));
   }
 
   private Optional<Contact> tryContact(Supplier<HeartbeatReply> heartbeat) {
@@ -181,11 +369,10 @@ final class PeerNode {
     }
   }
 
-  private HeartbeatReply sendDirectHeartbeat(Heartbeat heartbeat) {
+  private HeartbeatReply sendDirectHeartbeat(RpcChannel channel, Heartbeat heartbeat) {
     boolean refused = false;
     try {
-      HeartbeatReply reply =
-          controlChannel.call(PeerLink.HEARTBEAT, heartbeat, config.linkTimeout());
+      HeartbeatReply reply = channel.call(PeerLink.HEARTBEAT, heartbeat, config.linkTimeout());
       refused = reply.getRefused();
       return reply;
     } catch (RefusedException e) {
@@ -196,13 +383,9 @@ final class PeerNode {
     }
   }
 
-  private SiteResponse sendDirectRequest(SiteRequest request, boolean bulk) {
+  private SiteResponse sendDirectRequest(SiteRequest request, Traffic traffic) {
     requireDirect();
-    RpcChannel channel =
-        bulk
-            ? bulkChannels.get(Math.floorMod(nextBulkIndex.getAndIncrement(), bulkChannels.size()))
-            : liveChannel;
-    return channel.call(SiteTransport.SEND, request, config.progressTimeout());
+    return dataChannels.sendRequest(request, traffic);
   }
 
   private void requireDirect() {
@@ -213,8 +396,13 @@ final class PeerNode {
   }
 
   private void dropDataConnections() {
-    liveChannel.reconnect();
-    relayChannel.reconnect();
-    bulkChannels.forEach(RpcChannel::reconnect);
+    dataChannels.reconnect();
+    dropStreams();
+  }
+
+  /** Unlike a call, a stream is not sent again after a suspension. */
+  private void dropStreams() {
+    List.of(relayChannel, liveTunnelChannel, bulkTunnelChannel).forEach(RpcChannel::reconnect);
+    transferChannels.forEach(RpcChannel::reconnect);
   }
 }

@@ -4,6 +4,7 @@ import com.google.protobuf.Message;
 import dev.legate.cluster.SiteCluster;
 import dev.legate.cluster.rpc.RpcException;
 import dev.legate.cluster.rpc.RpcMethod;
+import dev.legate.cluster.rpc.ServedCall;
 import dev.legate.cluster.tls.NodeIdentity;
 import dev.legate.core.Messages;
 import dev.legate.core.OutcomeUnknownException;
@@ -16,7 +17,6 @@ import dev.legate.federation.proto.SiteIdentity;
 import dev.legate.federation.proto.SiteRequest;
 import dev.legate.federation.proto.SiteResponse;
 import dev.legate.federation.site.LocalSite;
-import dev.legate.federation.site.Topology;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 
@@ -46,6 +46,7 @@ public final class SiteTransport {
   private final SiteCluster cluster;
   private final FederationConfig config;
   private final Links links;
+  private final Fragments fragments;
   private final MethodTable methods = new MethodTable();
   private final Map<String, Callers> callersByMethod = new ConcurrentHashMap<>();
 
@@ -54,6 +55,7 @@ public final class SiteTransport {
     this.cluster = cluster;
     this.config = config;
     this.links = links;
+    this.fragments = new Fragments(config.progressTimeout());
     cluster.rpcServer().register(SEND, this::receive);
   }
 
@@ -76,13 +78,24 @@ public final class SiteTransport {
   private Route openRoute(PeerLink link, String destination, long projectId) {
     PeerNode node =
         link.selectNode(projectId).orElseThrow(() -> links.refuseDisconnected(destination, ""));
-    return new Route(site, link, node, projectId);
+    return new Route(site, link, node, projectId, Traffic.BULK);
   }
 
   /** Runs the handler of {@code method} on a node of this site that holds the project. */
   public <Q extends Message, R extends Message> R sendToLocalHolder(
       long projectId, SiteMethod<Q, R> method, Q request) {
     SiteResponse response = dispatch(createRequest(site, method, projectId, request));
+    return Messages.parse(method.responseParser(), response.getBody());
+  }
+
+  /** Like {@link #sendToLocalHolder}, on the shard's leader if it is known and reachable. */
+  public <Q extends Message, R extends Message> R sendToLocalLeader(
+      long projectId, SiteMethod<Q, R> method, Q request) {
+    SiteRequest message = createRequest(site, method, projectId, request);
+    SiteResponse response =
+        cluster.isLeader(cluster.locate(projectId).shardId())
+            ? runHandler(message)
+            : sendToHolder(message);
     return Messages.parse(method.responseParser(), response.getBody());
   }
 
@@ -99,13 +112,23 @@ public final class SiteTransport {
 
   private SiteResponse receive(NodeIdentity caller, SiteRequest request) {
     if (!caller.site().equals(site.name())) {
-      requireAuthorized(caller.site(), request);
-      return dispatch(request.toBuilder().setSender(caller.site()).build());
+      return fragments
+          .joinRequest(caller, request)
+          .map(whole -> serveOtherSite(caller.site(), whole))
+          .orElse(SiteResponse.getDefaultInstance());
     }
     // A response without a node makes the relaying node try the next holder.
     return cluster.isLocal(request.getProjectId())
         ? runHandler(request)
         : SiteResponse.getDefaultInstance();
+  }
+
+  private SiteResponse serveOtherSite(String sender, SiteRequest request) {
+    requireAuthorized(sender, request);
+    SiteRequest authorized = request.toBuilder().setSender(sender).build();
+    return cluster.isLocal(request.getProjectId())
+        ? runHandler(authorized)
+        : ServedCall.relayCalls(() -> sendToHolder(authorized));
   }
 
   private void requireAuthorized(String sender, SiteRequest request) {
@@ -118,8 +141,13 @@ public final class SiteTransport {
       cluster.syncCatalog();
     }
     if (callers == Callers.LOCAL_NODES || !isCurrentPeer(sender, request)) {
+      // One of two current sites has yet to learn of a switchover, so the sender tries again.
+      boolean current =
+          callers == Callers.PEERS
+              && site.topology().listActiveSites().contains(sender)
+              && hasCurrentIncarnations(sender, request);
       throw new RefusedException(
-          Code.FORBIDDEN,
+          current ? Code.UNAVAILABLE : Code.FORBIDDEN,
           "incarnation %d of %s does not accept %s from incarnation %d of site %s"
               .formatted(
                   site.getIncarnation(site.name()),
@@ -138,16 +166,20 @@ public final class SiteTransport {
     if (identity.getPromotion().getSourcesList().contains(sender)) {
       return true;
     }
-    Topology topology = site.loadTopology();
-    return topology.listPeers().contains(sender)
-        && request.getSenderIncarnation() >= topology.getIncarnation(sender)
-        && request.getReceiverIncarnation() <= identity.getIncarnation();
+    return site.loadTopology().listPeers().contains(sender)
+        && hasCurrentIncarnations(sender, request);
+  }
+
+  private boolean hasCurrentIncarnations(String sender, SiteRequest request) {
+    return request.getSenderIncarnation() >= site.topology().getIncarnation(sender)
+        && request.getReceiverIncarnation() <= site.identity().getIncarnation();
   }
 
   private SiteResponse dispatch(SiteRequest request) {
-    if (cluster.isLocal(request.getProjectId())) {
-      return runHandler(request);
-    }
+    return cluster.isLocal(request.getProjectId()) ? runHandler(request) : sendToHolder(request);
+  }
+
+  private SiteResponse sendToHolder(SiteRequest request) {
     for (String holder : cluster.locate(request.getProjectId()).nodes()) {
       try {
         SiteResponse response =

@@ -112,12 +112,15 @@ public final class BranchClaimer implements RecordListener {
     }
   }
 
-  /** Returns the provisional branches of all sites whose claims can be expected to end soon. */
-  private List<BranchAlias> listRecentClaims(ProjectView view) {
+  /** See {@link dev.legate.federation.Federation#listRecentClaims}. */
+  public List<BranchAlias> listRecentClaims(ProjectView view) {
     long nowMillis = clock.millis();
+    long graceMillis = PendingClaims.GRACE_PERIOD.toMillis();
+    // Rounded down, so that successive fetches read one range, whose emptiness the store caches.
+    long firstMillis = (Math.floorDiv(nowMillis, graceMillis) - 1) * graceMillis;
     return isIsolated()
         ? List.of()
-        : PendingClaims.listSince(view, nowMillis - PendingClaims.GRACE_PERIOD.toMillis()).stream()
+        : PendingClaims.listSince(view, firstMillis).stream()
             .filter(alias -> PendingClaims.isRecent(alias.getCreatedAtMillis(), nowMillis))
             .filter(alias ->
                 links.isReachable(alias.getSite())

@@ -17,6 +17,7 @@ import dev.legate.core.RefusedException;
 import dev.legate.core.SiteSettings;
 import dev.legate.core.catalog.CatalogNames;
 import dev.legate.core.catalog.CatalogView;
+import dev.legate.core.catalog.SubscriptionView;
 import dev.legate.core.lease.Scopes;
 import dev.legate.core.proto.Actor;
 import dev.legate.core.proto.Command;
@@ -25,6 +26,7 @@ import dev.legate.core.proto.LeasePin;
 import dev.legate.core.proto.LocalMutation;
 import dev.legate.core.proto.Project;
 import dev.legate.core.proto.Refusal.Code;
+import dev.legate.core.proto.SubscriptionMode;
 import dev.legate.federation.SiteMethod;
 import dev.legate.federation.link.Links;
 import dev.legate.federation.project.ProjectBatch;
@@ -118,9 +120,7 @@ public final class LeaseDefaults {
   }
 
   public List<LeaseDefault> list(long organizationId) {
-    return calls
-        .call(site.topology().getPrimary(), CATALOG_ID, LIST, Int64Value.of(organizationId))
-        .getDefaultsList();
+    return calls.callPrimary(CATALOG_ID, LIST, Int64Value.of(organizationId)).getDefaultsList();
   }
 
   private Empty putAtPrimary(LeaseDefault leaseDefault) {
@@ -195,8 +195,13 @@ public final class LeaseDefaults {
     int incarnation = site.getIncarnation(site.name());
     LeaseDefaultCursor.Builder cursor =
         Messages.readLocal(cluster.catalog(), key, LeaseDefaultCursor.parser()).toBuilder();
-    if (!cursor.getLeaseDefault().equals(leaseDefault) || cursor.getIncarnation() != incarnation) {
+    SubscriptionView subscriptions = site.catalog().subscriptions();
+    long subscriptionVersion = subscriptions.getVersion(leaseDefault.getSite());
+    if (!cursor.getLeaseDefault().equals(leaseDefault)
+        || cursor.getIncarnation() != incarnation
+        || cursor.getSubscriptionVersion() != subscriptionVersion) {
       cursor
+          .setSubscriptionVersion(subscriptionVersion)
           .setLeaseDefault(leaseDefault)
           .setIncarnation(incarnation)
           .setPosition(ProjectBatch.createCursor(site.catalog()));
@@ -211,6 +216,9 @@ public final class LeaseDefaults {
         batch.projects().stream()
             .filter(project -> project.getOwnerId() == leaseDefault.getOrganizationId())
             .filter(project -> project.getLifecycle() == Project.Lifecycle.ACTIVE)
+            .filter(project ->
+                subscriptions.getMode(leaseDefault.getSite(), project)
+                    == SubscriptionMode.READ_WRITE)
             .toList();
     if (links.isReachable(leaseDefault.getSite())
         && !Parallel.mapAll(projects, project -> tryApply(leaseDefault, project)).contains(false)) {
@@ -243,6 +251,12 @@ public final class LeaseDefaults {
         || cluster.read(
             projectId, view -> new SiteSettings(view).listAtAllSites(key).contains(copy))) {
       return Empty.getDefaultInstance();
+    }
+    if (!cluster.read(
+        projectId, view -> !view.exists() || view.isCurrent(leaseDefault.getSite()))) {
+      throw new RefusedException(
+          Code.UNAVAILABLE,
+          "%s is not admitted in project %d yet".formatted(leaseDefault.getSite(), projectId));
     }
     try {
       if (!isBehindLegacyCursor(project, leaseDefault)) {

@@ -6,11 +6,13 @@ import static dev.legate.core.RefusedException.requireAccepted;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.BoolValue;
 import com.google.protobuf.Empty;
+import com.google.protobuf.Int64Value;
 import dev.legate.cluster.ProjectHandle;
 import dev.legate.cluster.SiteLog;
 import dev.legate.core.OutcomeUnknownException;
 import dev.legate.core.RefusedException;
 import dev.legate.core.catalog.ProjectSpecs;
+import dev.legate.core.catalog.SubscriptionView;
 import dev.legate.core.proto.CatalogCommand;
 import dev.legate.core.proto.Command;
 import dev.legate.core.proto.CommandResult;
@@ -18,6 +20,7 @@ import dev.legate.core.proto.Project;
 import dev.legate.core.proto.Project.Lifecycle;
 import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.proto.RescueNotice;
+import dev.legate.core.proto.SubscriptionMode;
 import dev.legate.core.proto.UpdateProject;
 import dev.legate.federation.SiteMethod;
 import dev.legate.federation.link.Links;
@@ -42,6 +45,10 @@ import org.slf4j.event.Level;
 public final class ProjectReconciler {
   private static final SiteMethod<Empty, BoolValue> RECONCILE =
       new SiteMethod<>("ReconcileProject", Empty.parser(), BoolValue.parser());
+
+  /** A call for the catalog, whose caller waits for no record of the named project. */
+  private static final SiteMethod<Int64Value, BoolValue> RECONCILE_BY_ID =
+      new SiteMethod<>("ReconcileProjectById", Int64Value.parser(), BoolValue.parser());
 
   private static final Logger logger = LoggerFactory.getLogger(ProjectReconciler.class);
   private static final Duration INTERVAL = Duration.ofMillis(250);
@@ -73,6 +80,10 @@ public final class ProjectReconciler {
             scheduler.createWorker("apply-project-specs", INTERVAL, this::applySpecs),
             scheduler.createWorker("resume-closings", INTERVAL, this::resumeClosings));
     calls.register(RECONCILE, (_, projectId, _) -> BoolValue.of(reconcileAtPrimary(projectId)));
+    calls.register(
+        RECONCILE_BY_ID,
+        (_, _, id) ->
+            calls.call(site.name(), id.getValue(), RECONCILE, Empty.getDefaultInstance()));
   }
 
   public void start() {
@@ -85,9 +96,10 @@ public final class ProjectReconciler {
   /** See {@link dev.legate.federation.Federation#reconcileProject}. */
   @CanIgnoreReturnValue
   public boolean reconcileProject(long projectId) {
-    return calls
-        .call(site.topology().getPrimary(), projectId, RECONCILE, Empty.getDefaultInstance())
-        .getValue();
+    if (site.getSubscriptionMode(site.name(), projectId) != SubscriptionMode.READ_WRITE) {
+      return calls.callPrimary(CATALOG_ID, RECONCILE_BY_ID, Int64Value.of(projectId)).getValue();
+    }
+    return calls.callPrimary(projectId, RECONCILE, Empty.getDefaultInstance()).getValue();
   }
 
   /** Returns how many projects may lack their current specification. Zero at a replica. */
@@ -112,8 +124,11 @@ public final class ProjectReconciler {
       return false;
     }
     List<Project> projects = site.catalog().listClosingProjects();
-    if (site.topology().listActiveSites().stream().allMatch(links::isReachable)) {
-      projects.forEach(project -> resumeClosing(project.getId()));
+    SubscriptionView subscriptions = site.catalog().subscriptions();
+    for (Project project : projects) {
+      if (subscriptions.listWriters(project).stream().allMatch(links::isReachable)) {
+        resumeClosing(project.getId());
+      }
     }
     return !projects.isEmpty();
   }
@@ -134,6 +149,10 @@ public final class ProjectReconciler {
   private boolean reconcileAtPrimary(long projectId) {
     cluster.syncCatalog();
     site.requireWritable();
+    if (!site.loadTopology().isPrimary()) {
+      throw RefusedException.forOtherOwner(
+          "the project's specification", site.topology().getPrimary());
+    }
     Command.Builder command = site.newCommand(projectId);
     if (projectId == CATALOG_ID) {
       requireAccepted(
@@ -141,7 +160,8 @@ public final class ProjectReconciler {
       return true;
     }
     Project project = site.catalog().requireProject(projectId);
-    command.setApplySpec(ProjectSpecs.createSpec(scanner.readSharedSpec(), project));
+    command.setApplySpec(
+        ProjectSpecs.createSpec(scanner.readSharedSpec(), project, site.catalog()));
     CommandResult result = cluster.submit(command.build());
     if (result.getRefusal().getCode() == Code.PROJECT_UNKNOWN) {
       throw new RefusedException(Code.NOT_FOUND, "project %d is deleted".formatted(projectId));

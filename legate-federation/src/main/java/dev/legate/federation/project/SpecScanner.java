@@ -87,7 +87,7 @@ public final class SpecScanner {
 
   private Command createCommand(Project project, SpecCursor.Generation generation) {
     return site.newCommand(project.getId())
-        .setApplySpec(ProjectSpecs.createSpec(generation.getSharedSpec(), project))
+        .setApplySpec(ProjectSpecs.createSpec(generation.getSharedSpec(), project, site.catalog()))
         .build();
   }
 
@@ -99,6 +99,7 @@ public final class SpecScanner {
         SpecCursor.Generation.newBuilder()
             .setSharedSpec(readSharedSpec())
             .setIncarnation(incarnation)
+            .setRulesetVersion(site.catalog().getLatestProtectionVersion())
             .build();
     SpecCursor cursor = Messages.readLocal(cluster.catalog(), CURSOR_KEY, SpecCursor.parser());
     return cursor.getGeneration().equals(generation)

@@ -128,6 +128,9 @@ public final class OrphanReceiver {
       hasPurgedObject = hasPurgedObject(catalog, project, received.getObjects());
     }
     for (Orphan.Builder orphan : command.getRescueOrphansBuilder().getOrphansBuilderList()) {
+      if (orphan.getWholeHistory()) {
+        orphan.setNameHolderId(ProjectRescue.getNameHolderId(catalog, projectId));
+      }
       orphan.setWritePermitted(
           Rescue.isWritePermitted(catalog, projectId, orphan.build())
               && !(hasPurgedObject && orphan.getRefChangesCount() > 0));

@@ -3,6 +3,7 @@ package dev.legate.federation.rescue;
 import static dev.legate.core.ProjectView.CATALOG_ID;
 
 import com.google.common.collect.Lists;
+import com.google.protobuf.BoolValue;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Empty;
 import com.google.protobuf.StringValue;
@@ -15,6 +16,7 @@ import dev.legate.core.proto.OrphanBatch;
 import dev.legate.core.proto.VersionVector;
 import dev.legate.core.rescue.Fork;
 import dev.legate.core.rescue.Orphans;
+import dev.legate.core.rescue.ProjectRescue;
 import dev.legate.core.stream.LogView;
 import dev.legate.federation.SiteMethod;
 import dev.legate.federation.link.Route;
@@ -47,6 +49,9 @@ public final class OrphanUploader {
   private static final SiteMethod<StringValue, Empty> RESCUE_RENUMBERED =
       new SiteMethod<>("RescueRenumberedProject", StringValue.parser(), Empty.parser());
 
+  private static final SiteMethod<Empty, BoolValue> IS_EMPTY =
+      new SiteMethod<>("IsProjectEmpty", Empty.parser(), BoolValue.parser());
+
   private static final int MAX_BATCH_ORPHAN_COUNT = 200;
   private static final int MAX_BATCH_BYTES = 256 << 10;
 
@@ -58,6 +63,10 @@ public final class OrphanUploader {
     this.cluster = cluster;
     this.scheduler = scheduler;
     this.transport = transport;
+    transport.register(
+        IS_EMPTY,
+        Callers.LOCAL_NODES,
+        (_, projectId, _) -> BoolValue.of(cluster.read(projectId, ProjectRescue::isEmpty)));
     transport.register(
         RESCUE_RENUMBERED,
         Callers.LOCAL_NODES,
@@ -136,7 +145,10 @@ public final class OrphanUploader {
             OrphanIds.newBuilder().addAllIds(Lists.transform(batch, Orphan::getId)).build());
     Set<String> missingIds = Set.copyOf(missing.getIdsList());
     List<Orphan> selected =
-        batch.stream().filter(orphan -> missingIds.contains(orphan.getId())).toList();
+        batch.stream()
+            .filter(orphan -> missingIds.contains(orphan.getId()))
+            .map(this::markIfProjectIsEmpty)
+            .toList();
     if (selected.isEmpty()) {
       return;
     }
@@ -157,6 +169,17 @@ public final class OrphanUploader {
             .setObjects(payload)
             .build());
     Closures.discardPayload(project.objects(), payload);
+  }
+
+  /** A repeat of the request that created a project can replace it while it has no content. */
+  private Orphan markIfProjectIsEmpty(Orphan orphan) {
+    if (orphan.getRequestId().isEmpty() || orphan.getNewProjectsCount() != 1) {
+      return orphan;
+    }
+    long projectId = orphan.getNewProjects(0).getProject().getId();
+    BoolValue isEmpty =
+        transport.sendToLocalHolder(projectId, IS_EMPTY, Empty.getDefaultInstance());
+    return orphan.toBuilder().setReplaceable(isEmpty.getValue()).build();
   }
 
   private ObjectPayload buildPayload(

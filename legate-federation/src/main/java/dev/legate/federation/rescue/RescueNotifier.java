@@ -6,11 +6,13 @@ import com.google.common.hash.Hashing;
 import dev.legate.cluster.ShardHandle;
 import dev.legate.cluster.ShardLocation;
 import dev.legate.cluster.SiteCluster;
+import dev.legate.cluster.concurrent.Parallel;
 import dev.legate.core.RefusedException;
 import dev.legate.core.proto.CatalogCommand;
 import dev.legate.core.proto.Command;
 import dev.legate.core.proto.RescueNotice;
 import dev.legate.federation.site.LocalSite;
+import dev.legate.federation.write.CommandRouter;
 import dev.legate.storage.scheduler.Scheduler;
 import java.time.Duration;
 import java.util.List;
@@ -27,7 +29,11 @@ public final class RescueNotifier {
   private final SiteCluster cluster;
   private final Scheduler scheduler;
 
-  public RescueNotifier(LocalSite site, SiteCluster cluster, Scheduler scheduler) {
+  private final CommandRouter router;
+
+  public RescueNotifier(
+      LocalSite site, SiteCluster cluster, Scheduler scheduler, CommandRouter router) {
+    this.router = router;
     this.site = site;
     this.cluster = cluster;
     this.scheduler = scheduler;
@@ -38,7 +44,7 @@ public final class RescueNotifier {
   }
 
   private void publishNotices() {
-    if (!site.topology().isPrimary() || site.topology().members().size() < 2) {
+    if (site.topology().members().size() < 2 || !site.hasCurrentDisks()) {
       return;
     }
     cluster.listShards().stream()
@@ -57,12 +63,16 @@ public final class RescueNotifier {
     }
     site.requireWritable();
     // After a crash between the two steps, the request ID keeps a dismissed notice from returning.
-    submitAll(
+    // A switchover can leave notices at a replica, which forwards them.
+    Parallel.runAll(
         notices,
         notice ->
-            site.newCommand(CATALOG_ID)
-                .setRequestId("rescue/" + Hashing.sha256().hashBytes(notice.toByteArray()))
-                .setCatalog(CatalogCommand.newBuilder().setPutRescueNotice(notice)));
+            RefusedException.requireAccepted(
+                router.execute(
+                    site.newCommand(CATALOG_ID)
+                        .setRequestId("rescue/" + Hashing.sha256().hashBytes(notice.toByteArray()))
+                        .setCatalog(CatalogCommand.newBuilder().setPutRescueNotice(notice))
+                        .build())));
     submitAll(
         notices, notice -> site.newCommand(notice.getProjectId()).setDequeueRescueNotice(notice));
   }

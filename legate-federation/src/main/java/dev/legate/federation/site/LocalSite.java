@@ -3,30 +3,41 @@ package dev.legate.federation.site;
 import static dev.legate.core.ProjectView.CATALOG_ID;
 import static dev.legate.core.RefusedException.requireAccepted;
 
+import com.google.common.collect.Lists;
 import com.google.common.collect.Streams;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import com.google.protobuf.ByteString;
 import dev.legate.cluster.SiteCluster;
 import dev.legate.cluster.witness.DiskStatus;
+import dev.legate.core.LocalEntries;
 import dev.legate.core.ProjectView;
 import dev.legate.core.RefusedException;
 import dev.legate.core.catalog.Authorizations;
 import dev.legate.core.catalog.CatalogView;
 import dev.legate.core.proto.Command;
+import dev.legate.core.proto.CommandResult;
 import dev.legate.core.proto.JoinSites;
 import dev.legate.core.proto.LocalMutation;
 import dev.legate.core.proto.LocalWrite;
 import dev.legate.core.proto.Project;
 import dev.legate.core.proto.Refusal.Code;
+import dev.legate.core.proto.SubscriptionMode;
+import dev.legate.core.proto.Term;
+import dev.legate.core.ruleset.Rulesets;
 import dev.legate.core.site.Incarnations;
+import dev.legate.core.site.Terms;
 import dev.legate.federation.FederationConfig;
 import dev.legate.federation.SiteRole;
+import dev.legate.federation.Switchover;
 import dev.legate.federation.proto.OperationProgress;
 import dev.legate.federation.proto.SiteIdentity;
 import dev.legate.federation.proto.SiteReport;
 import java.time.Clock;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -43,6 +54,12 @@ import org.slf4j.LoggerFactory;
  */
 public final class LocalSite {
   private static final Logger logger = LoggerFactory.getLogger(LocalSite.class);
+
+  /** A restore or a rollback gives the disks another reason for being outdated than this one. */
+  private static final String SEAL_REASON_KEY = "federation/seal-reason";
+
+  /** For each shard. A user's write waits for the few milliseconds in which these are applied. */
+  private static final int SWEEP_COMMANDS_PER_COMMIT = 12;
 
   private final SiteCluster cluster;
   private final Clock clock;
@@ -83,6 +100,15 @@ public final class LocalSite {
     }
   }
 
+  /** Follows a new primary, which cannot deliver the handover's record until this site does. */
+  private void followHandover(String sender, Term announced) {
+    if (sender.equals(announced.getSite()) && Terms.isLaterHandover(announced, topology.term())) {
+      synchronized (this) {
+        topology = topology.followHandover(announced);
+      }
+    }
+  }
+
   /** Returns whether this node runs the work that a site does once. */
   public boolean isCoordinator() {
     return cluster.isLeader(SiteCluster.METADATA_SHARD_ID);
@@ -108,9 +134,14 @@ public final class LocalSite {
     return hasCurrentDisks() ? identity().getFirstIncarnation() : Incarnations.NONE;
   }
 
-  /** Returns whether this site follows its primary, with no rejoin or promotion in progress. */
+  /**
+   * Returns whether this site follows its primary, with no rejoin, promotion or switchover in
+   * progress.
+   */
   public boolean isSettled() {
-    return hasCurrentDisks() && !Identities.hasOperation(identity());
+    return hasCurrentDisks()
+        && !Identities.hasOperation(identity())
+        && !topology.switchoverUnfinished();
   }
 
   /** Returns what a heartbeat tells {@code peer}. It never blocks. */
@@ -118,6 +149,7 @@ public final class LocalSite {
     SiteReport.Builder report = loadedReport.toBuilder();
     topology.findMember(peer).ifPresent(report::setReceiver);
     return report
+        .setFormatLevels(cluster.formats().getLevels())
         .mergeFrom(backlogsByPeer.getOrDefault(peer, SiteReport.getDefaultInstance()))
         .build();
   }
@@ -153,7 +185,8 @@ public final class LocalSite {
                 disks == DiskStatus.State.CURRENT
                     && catalog.isAdmitted(identity.getFirstIncarnation()))
             .setTerm(loadTopology(catalog).term())
-            .setProgress(Identities.readProgress(catalog, identity).toBuilder().clearWaitReason())
+            .setProgress(Identities.readProgress(catalog, identity))
+            .setSubscriptionProgress(Identities.readSubscriptionProgress(catalog))
             .build();
   }
 
@@ -174,11 +207,36 @@ public final class LocalSite {
   public void recordReport(String peer, SiteReport report) {
     if (isCredible(peer, report)) {
       reportsByPeer.put(peer, report);
+      if (report.getAdmitted()) {
+        followHandover(peer, report.getTerm());
+      }
     }
   }
 
   public Optional<SiteReport> findReport(String peer) {
     return Optional.ofNullable(reportsByPeer.get(peer)).filter(report -> isCredible(peer, report));
+  }
+
+  /** Continues an upgrade to a new format version, from the peers' last reports. */
+  public void advanceFormatLevels() {
+    Topology current = topology;
+    cluster
+        .formats()
+        .advanceLevels(
+            current.isPrimary() && hasCurrentDisks(),
+            current.listPeers().stream()
+                .map(peer -> findReport(peer).orElse(SiteReport.getDefaultInstance()))
+                .map(SiteReport::getFormatLevels)
+                .toList());
+  }
+
+  /** Returns the report of the peer that knows the roles, if this site's own catalog does not. */
+  public Optional<SiteReport> findCurrentReport() {
+    return reportsByPeer.keySet().stream()
+        .flatMap(peer -> findReport(peer).stream())
+        .filter(
+            report -> report.getAdmitted() && loadedReport.getState() == SiteReport.State.DETACHED)
+        .max(Comparator.comparing(SiteReport::getTerm, Terms.ORDER));
   }
 
   /** Replaced nodes must not pass for their site. Restored or empty disks claim no admission. */
@@ -188,28 +246,47 @@ public final class LocalSite {
 
   /** Stops this site once another reports its seal, unless this site has sealed that one too. */
   public void detachIfSealed() {
-    // A peer can report this site's new incarnation before this node has applied it.
-    if (findSealingSite().isPresent()
-        && syncReport(name()).getState() != SiteReport.State.DETACHED) {
-      findSealingSite()
-          .ifPresent(peer ->
-              cluster
-                  .witness()
-                  .markOutdated(
-                      "%s reports that this incarnation of %s was sealed, and follows the primary %s"
-                          .formatted(peer.getKey(), name(), peer.getValue().getTerm().getSite())));
+    if (findSealingSite(loadedReport).isEmpty()) {
+      return;
     }
+    // A peer can report this site's new incarnation before this node has applied it.
+    SiteReport self = syncReport(name());
+    findSealingSite(self)
+        .ifPresent(peer ->
+            detach(
+                self.getIncarnation(),
+                "%s reports that this incarnation of %s was sealed, and follows the primary %s"
+                    .formatted(peer.getKey(), name(), peer.getValue().getTerm().getSite())));
   }
 
-  private Optional<Map.Entry<String, SiteReport>> findSealingSite() {
-    return loadedReport.getState() == SiteReport.State.DETACHED
+  /** Does not stop a rejoin that has replaced {@code incarnation} meanwhile. */
+  private void detach(int incarnation, String reason) {
+    if (hasCurrentDisks()) {
+      writeLocal(
+          CATALOG_ID, LocalEntries.putValue(SEAL_REASON_KEY, ByteString.copyFromUtf8(reason)));
+    }
+    cluster
+        .witness()
+        .markOutdatedIf(
+            catalog -> Identities.read(catalog).getIncarnation() == incarnation, reason);
+  }
+
+  /** Returns whether this site has every record that it wrote, even if it was sealed since. */
+  public boolean hasIntactDisks() {
+    ByteString reason = ByteString.copyFromUtf8(cluster.witness().getDiskStatus().reason());
+    return hasCurrentDisks()
+        || cluster.catalog().local().find(SEAL_REASON_KEY).filter(reason::equals).isPresent();
+  }
+
+  private Optional<Map.Entry<String, SiteReport>> findSealingSite(SiteReport self) {
+    return self.getState() == SiteReport.State.DETACHED
         ? Optional.empty()
-        : streamSealingReports().filter(peer -> !isSealedHere(peer)).findFirst();
+        : streamSealingReports(self).filter(peer -> !isSealedHere(peer)).findFirst();
   }
 
-  private Stream<Map.Entry<String, SiteReport>> streamSealingReports() {
+  private Stream<Map.Entry<String, SiteReport>> streamSealingReports(SiteReport self) {
     return reportsByPeer.entrySet().stream()
-        .filter(peer -> SealReports.hasSealed(peer.getValue(), loadedReport));
+        .filter(peer -> SealReports.hasSealed(peer.getValue(), self));
   }
 
   private boolean isSealedHere(Map.Entry<String, SiteReport> peer) {
@@ -227,18 +304,32 @@ public final class LocalSite {
     OperationProgress progress = Identities.readProgress(catalog, Identities.read(catalog));
     return new SiteRole(
         report.getState(),
-        report.getTerm().getSite(),
+        findCurrentReport().orElse(report).getTerm().getSite(),
         report.getIncarnation(),
         hasCurrentDisks() ? progress.getWaitReason() : cluster.witness().getDiskStatus().reason(),
         progress.getCompletedProjects(),
         progress.getTotalProjects(),
         report.getAdmitted()
-            ? streamSealingReports()
+            ? streamSealingReports(report)
                 .filter(this::isSealedHere)
                 .map(Map.Entry::getKey)
                 .sorted()
                 .toList()
             : List.of());
+  }
+
+  /** Never waits for another node. */
+  public Optional<Switchover> findSwitchover() {
+    loadReport();
+    Topology current = topology;
+    Term term = current.term();
+    OperationProgress progress =
+        (current.isPrimary() ? Optional.of(loadedReport) : findReport(term.getSite()))
+            .map(SiteReport::getProgress)
+            .filter(reported -> reported.getHandoverCount() == term.getHandoverCount())
+            .orElse(OperationProgress.getDefaultInstance());
+    return Optional.of(new Switchover(term.getFormerSite(), term.getSite(), progress))
+        .filter(_ -> current.switchoverUnfinished());
   }
 
   /** Refuses while this site may lack writes that it acknowledged and that other sites hold. */
@@ -318,6 +409,15 @@ public final class LocalSite {
     return catalog().findProject(projectId).filter(Project::getPurged).isPresent();
   }
 
+  /** Every site stores the catalog. */
+  public SubscriptionMode getSubscriptionMode(String siteName, long projectId) {
+    CatalogView catalog = catalog();
+    return catalog
+        .findProject(projectId)
+        .map(project -> catalog.subscriptions().getMode(siteName, project))
+        .orElse(SubscriptionMode.READ_WRITE);
+  }
+
   public boolean isDeleted(long projectId) {
     return catalog()
         .findProject(projectId)
@@ -327,7 +427,9 @@ public final class LocalSite {
 
   /** Returns a command with the inputs that the state machine may not read for itself. */
   public Command.Builder newCommand(long projectId) {
-    return stamp(Command.newBuilder().setProjectId(projectId));
+    Command.Builder command = Command.newBuilder().setProjectId(projectId);
+    Term term = topology.term();
+    return stamp(term.getHandoverCount() > 0 ? command.setSiteTerm(term) : command);
   }
 
   /** Marks a project's command if this site knows that its actor's access has been revoked. */
@@ -343,6 +445,15 @@ public final class LocalSite {
         && new Authorizations(catalog).isRevoked(command.getActor())) {
       command.getActorBuilder().getAuthorizationBuilder().setRevoked(true);
     }
+    // Only the node that received the request has checked it against the rulesets.
+    if (command.hasForwarding() && (command.hasPush() || command.getReview().hasAdvanceHead())) {
+      Rulesets.findUnchecked(catalog, command.getActor())
+          .ifPresent(ruleset ->
+              command
+                  .getActorBuilder()
+                  .getAuthorizationBuilder()
+                  .setUncheckedRuleset(ruleset.getDefinition().getName()));
+    }
     return command.setCatalogVersion(version);
   }
 
@@ -355,6 +466,26 @@ public final class LocalSite {
   }
 
   /**
+   * Submits one step of each of many projects, in commits that are too small to delay users. A
+   * single command, for which a request may be waiting, passes the other sweeps' commits.
+   */
+  @CanIgnoreReturnValue
+  public List<CommandResult> submitSweep(List<Command> commands) {
+    if (commands.size() == 1) {
+      return cluster.submitAll(commands);
+    }
+    int projectShardCount = Math.max(1, cluster.listShards().size() - 1);
+    List<CommandResult> results = new ArrayList<>();
+    for (List<Command> part :
+        Lists.partition(commands, SWEEP_COMMANDS_PER_COMMIT * projectShardCount)) {
+      try (var _ = cluster.getBackgroundWork().startSweepCommit()) {
+        results.addAll(cluster.submitAll(part));
+      }
+    }
+    return results;
+  }
+
+  /**
    * Submits {@code commands}, of which one project's must not delay the others'. Throws a refusal
    * that a retry can overcome, and logs any other.
    *
@@ -364,7 +495,7 @@ public final class LocalSite {
     Set<Long> failedProjectIds = new TreeSet<>();
     Streams.forEachPair(
         commands.stream(),
-        cluster.submitAll(commands).stream(),
+        submitSweep(commands).stream(),
         (command, result) -> {
           Code code = result.getRefusal().getCode();
           if (code == Code.UNAVAILABLE || code == Code.OVERLOADED) {

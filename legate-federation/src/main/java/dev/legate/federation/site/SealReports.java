@@ -2,6 +2,7 @@ package dev.legate.federation.site;
 
 import dev.legate.core.proto.SiteState;
 import dev.legate.core.site.Incarnations;
+import dev.legate.core.site.Terms;
 import dev.legate.federation.proto.SiteReport;
 
 /** Reads from the reports of two sites whether one has sealed the other. It does no I/O. */
@@ -17,7 +18,7 @@ public final class SealReports {
     if (!judge.hasReceiver()) {
       // A restored primary was promoted without a site that had joined after its backup.
       return subject.getAdmitted()
-          && Incarnations.TERM_ORDER.compare(judge.getTerm(), subject.getTerm()) > 0;
+          && Terms.PROMOTION_ORDER.compare(judge.getTerm(), subject.getTerm()) > 0;
     }
     return isEnded(judge.getReceiver(), subject);
   }

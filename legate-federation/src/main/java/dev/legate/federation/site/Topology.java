@@ -7,6 +7,7 @@ import dev.legate.core.ProjectView;
 import dev.legate.core.proto.JoinSites;
 import dev.legate.core.proto.SiteState;
 import dev.legate.core.proto.Term;
+import dev.legate.core.site.Terms;
 import dev.legate.federation.proto.SiteIdentity;
 import java.util.List;
 import java.util.Optional;
@@ -17,8 +18,11 @@ import java.util.stream.IntStream;
  *
  * @param term the primary, or the site whose promotion has begun
  * @param members in the order of joining, including sealed sites
+ * @param switchoverUnfinished the former primary of {@code term} still has the role in some
+ *     projects, and so keeps its links
  */
-public record Topology(String site, Term term, List<SiteState> members) {
+public record Topology(
+    String site, Term term, List<SiteState> members, boolean switchoverUnfinished) {
   /** Returns the topology to assume until the catalog's first record arrives. */
   static Topology ofConfiguredSites(String site, List<String> sites) {
     checkArgument(
@@ -33,7 +37,8 @@ public record Topology(String site, Term term, List<SiteState> members) {
         IntStream.range(0, names.size())
             .mapToObj(
                 index -> SiteState.newBuilder().setName(names.get(index)).setIndex(index).build())
-            .toList());
+            .toList(),
+        /* switchoverUnfinished= */ false);
   }
 
   /** Returns the topology that {@code catalog} describes, or this one while it describes none. */
@@ -44,7 +49,27 @@ public record Topology(String site, Term term, List<SiteState> members) {
     if (identity.hasRejoin() && !catalog.isAdmitted(identity.getFirstIncarnation())) {
       next = identity.getRejoin();
     }
-    return new Topology(site, next, member ? catalog.state().getSitesList() : members);
+    boolean unfinished =
+        catalog.state().getSwitchoverUnfinished() && next.equals(catalog.getTerm());
+    return new Topology(site, next, member ? catalog.state().getSitesList() : members, unfinished)
+        .followHandover(term);
+  }
+
+  /** Follows {@code announced} if it is a later handover, whose record has yet to arrive. */
+  public Topology followHandover(Term announced) {
+    return Terms.isLaterHandover(announced, term)
+        ? new Topology(site, announced, members, /* switchoverUnfinished= */ true)
+        : this;
+  }
+
+  /** Returns whether this site is the primary of any project. */
+  public boolean relaysRecords() {
+    return isPrimary() || (switchoverUnfinished && site.equals(term.getFormerSite()));
+  }
+
+  /** Returns whether {@code name} can have sent a request on behalf of a third site. */
+  public boolean mayRelayRequests(String name) {
+    return name.equals(getPrimary()) || name.equals(term.getFormerSite());
   }
 
   public String getPrimary() {
@@ -78,8 +103,10 @@ public record Topology(String site, Term term, List<SiteState> members) {
 
   /** Returns the sites that this site exchanges records with. */
   public List<String> listPeers() {
-    if (!isPrimary()) {
-      return List.of(getPrimary());
+    if (!relaysRecords()) {
+      return switchoverUnfinished
+          ? List.of(getPrimary(), term.getFormerSite())
+          : List.of(getPrimary());
     }
     return members.stream()
         .filter(member -> !member.getRetired() || member.getJoiningIncarnation() > 0)
@@ -90,18 +117,35 @@ public record Topology(String site, Term term, List<SiteState> members) {
 
   /** Returns the peer through which this site reaches {@code destination}. */
   public String getNextHop(String destination) {
-    return isPrimary() ? destination : getPrimary();
+    return relaysRecords() || (switchoverUnfinished && destination.equals(term.getFormerSite()))
+        ? destination
+        : getPrimary();
   }
 
   /** Omits the number blocks and flags, which differ between projects. */
   public JoinSites toJoinSites() {
     JoinSites.Builder join = JoinSites.newBuilder().setPrimary(getPrimary());
+    if (term.getHandoverCount() > 0) {
+      join.setTerm(term).setSwitchoverUnfinished(switchoverUnfinished);
+    }
     members.forEach(member ->
         join.addMembersBuilder()
             .setName(member.getName())
             .setIndex(member.getIndex())
             .setIncarnation(member.getIncarnation())
+            .setAdmissionSequence(member.getAdmissionSequence())
             .setRetired(member.getRetired()));
     return join.build();
+  }
+
+  /** Returns the sites as the former primary gives them to a project that it still has. */
+  public JoinSites toFormerJoinSites() {
+    return new Topology(site, getPreviousTerm(), members, /* switchoverUnfinished= */ false)
+        .toJoinSites();
+  }
+
+  /** Returns the term that the last handover has ended. */
+  public Term getPreviousTerm() {
+    return Terms.createPrevious(term, findMember(term.getFormerSite()).orElseThrow());
   }
 }

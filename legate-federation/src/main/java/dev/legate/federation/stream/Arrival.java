@@ -4,9 +4,9 @@ import com.google.protobuf.ByteString;
 import dev.legate.core.Messages;
 import dev.legate.core.proto.ApplyEarly;
 import dev.legate.core.proto.Command;
-import dev.legate.core.proto.ObjectPayload;
 import dev.legate.core.proto.ProjectRecord;
 import dev.legate.core.proto.RecordHeader;
+import dev.legate.core.proto.StoredFile;
 import dev.legate.core.proto.VersionVector;
 import dev.legate.core.stream.ArrivalStamp;
 import dev.legate.core.stream.LoggedRecord;
@@ -50,6 +50,8 @@ final class Arrival {
   /** What this node must have applied before it plans the next step. */
   VersionVector after;
 
+  boolean fallingBehind;
+  boolean urgent;
   long deadlineMillis;
   int committedCount;
 
@@ -99,22 +101,17 @@ final class Arrival {
       }
       steps.add(new Step(command.build(), Optional.of(header).filter(_ -> !delivery.getEarly())));
     }
-    return new Arrival(sender, steps, delivery.getAfter(), catalogVersion);
+    Arrival arrival = new Arrival(sender, steps, delivery.getAfter(), catalogVersion);
+    arrival.fallingBehind = delivery.getFallingBehind();
+    arrival.urgent = delivery.getUrgent();
+    return arrival;
   }
 
-  List<ObjectPayload> listPayloads() {
-    return steps.stream().map(step -> step.command().getObjects()).toList();
-  }
-
-  /** Takes an equivalent of each payload from {@link #listPayloads}. */
-  void replacePayloads(List<ObjectPayload> payloads) {
-    for (ObjectPayload payload : payloads) {
-      Step step = steps.remove();
-      steps.add(
-          step.command().hasObjects()
-              ? new Step(step.command().toBuilder().setObjects(payload).build(), step.header())
-              : step);
-    }
+  List<StoredFile> listFiles() {
+    return steps.stream()
+        .flatMap(step -> step.command().getObjects().getFilesList().stream())
+        .distinct()
+        .toList();
   }
 
   void answer(DeliveryResult.Builder position) {

@@ -1,6 +1,5 @@
 package dev.legate.federation.stream;
 
-import dev.legate.core.policy.BacklogCredit;
 import dev.legate.core.proto.VersionVector;
 import dev.legate.core.stream.LogView;
 import dev.legate.core.stream.LoggedRecord;
@@ -12,20 +11,30 @@ import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * Consecutive records of an outbox that travel in one delivery. It holds no payloads, so thousands
- * of batches can wait for credit.
+ * of batches can wait for the window.
  *
  * @param after what the peer has applied before this batch
  */
 public record Batch(VersionVector after, List<LoggedRecord> records) {
+  /** Bounds the records of a batch, without their payloads. One record may exceed it. */
+  static final int MAX_ENCODED_BYTES = 2 << 20;
+
+  /** What applying one record costs the receiver beyond its size. */
+  private static final int RECORD_COST_BYTES = 16 << 10;
+
   /** Returns the first records that {@code after} does not cover, up to {@code maxCostBytes}. */
   static Optional<Batch> readNext(LogView log, VersionVector after, long maxCostBytes) {
     List<LoggedRecord> records = new ArrayList<>();
     AtomicLong costBytes = new AtomicLong();
+    AtomicLong encodedBytes = new AtomicLong();
     log.scanMissing(
         after,
-        logged ->
-            (costBytes.addAndGet(computeCost(logged)) <= maxCostBytes || records.isEmpty())
-                && records.add(logged));
+        logged -> {
+          boolean fits =
+              costBytes.addAndGet(computeCost(logged)) <= maxCostBytes
+                  && encodedBytes.addAndGet(logged.encoded().size()) <= MAX_ENCODED_BYTES;
+          return (fits || records.isEmpty()) && records.add(logged);
+        });
     return records.isEmpty() ? Optional.empty() : Optional.of(new Batch(after, records));
   }
 
@@ -44,12 +53,12 @@ public record Batch(VersionVector after, List<LoggedRecord> records) {
     return records.getFirst().position();
   }
 
-  /** Returns the credit that the records and their files use. */
+  /** Returns the bytes of the window that the records and their files use. */
   long computeCost() {
     return records.stream().mapToLong(Batch::computeCost).sum();
   }
 
   private static long computeCost(LoggedRecord logged) {
-    return logged.transferBytes() + BacklogCredit.RECORD_COST_BYTES;
+    return logged.transferBytes() + RECORD_COST_BYTES;
   }
 }

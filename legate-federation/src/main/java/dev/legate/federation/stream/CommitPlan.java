@@ -29,6 +29,7 @@ final class CommitPlan {
 
   private final LogState log;
   private final VersionVector received;
+  private final boolean served;
   private final List<Entry> entries = new ArrayList<>();
 
   /**
@@ -47,6 +48,21 @@ final class CommitPlan {
     log = view.log().state();
     received = log.getApplied();
     plannedEnd = received;
+    served = view.isServed(template.getIncarnation());
+  }
+
+  /**
+   * Returns whether a commit of backlog may pause for this site's users. It must not if the backlog
+   * grows, or keeps the site from serving a project that a user has requested.
+   */
+  boolean yieldsToUsers() {
+    return entries.stream()
+        .map(Entry::arrival)
+        .noneMatch(arrival -> arrival.fallingBehind || (arrival.urgent && !served));
+  }
+
+  boolean isServed() {
+    return served;
   }
 
   VersionVector received() {

@@ -13,6 +13,7 @@ import dev.legate.federation.proto.Delivery;
 import dev.legate.federation.proto.MissingContent;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 
 /** I/O that a {@link Replicator} asks of its driver. Each ends with exactly one {@link Reply}. */
 public sealed interface Effect {
@@ -21,8 +22,14 @@ public sealed interface Effect {
    *
    * @param header the message without its records and positions
    * @param repairs by log position, the payloads that replace the stored ones
+   * @param enclosedPacks the packs of backlog that this effect sends too, whole or merged
    */
-  record Deliver(long projectId, Batch batch, Delivery header, Map<Long, ObjectPayload> repairs)
+  record Deliver(
+      long projectId,
+      Batch batch,
+      Delivery header,
+      Map<Long, ObjectPayload> repairs,
+      Set<StoredFile> enclosedPacks)
       implements Effect {
     public Delivery readMessage(LogView log, int partBytes) {
       Delivery.Builder delivery =
@@ -46,7 +53,8 @@ public sealed interface Effect {
   }
 
   /** Ends with {@link Reply.Stored}, whose offset is the size of the peer's partial file. */
-  record SendChunk(long projectId, StoredFile file, long offset, int length) implements Effect {}
+  record SendChunk(long projectId, StoredFile file, long offset, int length, boolean backlog)
+      implements Effect {}
 
   /** Ends with {@link Reply.Stored}, whose offset is the index of the next missing part. */
   record SendPart(long projectId, RecordPart part) implements Effect {}

@@ -11,6 +11,7 @@ import dev.legate.federation.link.Route;
 import dev.legate.federation.link.SendWindow.Flow;
 import dev.legate.federation.link.SiteTransport;
 import dev.legate.federation.proto.DeliveryResult;
+import dev.legate.federation.proto.FileChunk;
 import dev.legate.federation.proto.FileProgress;
 import dev.legate.federation.site.Blocking;
 import dev.legate.storage.scheduler.Scheduler;
@@ -22,6 +23,7 @@ import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentMap;
 import java.util.concurrent.Semaphore;
+import java.util.function.LongConsumer;
 import java.util.function.LongPredicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -67,10 +69,12 @@ final class EffectRunner implements AutoCloseable {
     this.progress = progress;
   }
 
-  Reply run(Effect effect) {
+  /** See {@link Request#progress} for {@code chunkListener}. */
+  Reply run(Effect effect, LongConsumer chunkListener) {
     try {
       return switch (effect) {
-        case Effect.Deliver deliver -> new Reply.Delivered(deliveries.sendDelivery(deliver));
+        case Effect.Deliver deliver ->
+            new Reply.Delivered(deliveries.sendDelivery(deliver, chunkListener));
         case Effect.SendChunk chunk -> new Reply.Stored(sendChunk(chunk));
         case Effect.SendPart(long projectId, RecordPart part) -> {
           meters.countBytes(part.getData().size());
@@ -132,14 +136,19 @@ final class EffectRunner implements AutoCloseable {
       // Ends the transfer, because the delivery will not name the file.
       return send.file().getSize();
     }
-    Route route = openRoute(send.projectId());
+    Route route =
+        send.backlog()
+            ? openRoute(send.projectId())
+            : openRoute(send.projectId()).withPriority(send.file().getSize());
     meters.countBytes(send.length());
     FileProgress stored =
         FileTransfer.transferChunk(
             route,
             cluster.getObjects(send.projectId()).files(),
-            send.file(),
-            send.offset(),
+            FileChunk.newBuilder()
+                .setFile(send.file())
+                .setOffset(send.offset())
+                .setBacklog(send.backlog()),
             send.length());
     // A partial file can have every byte without being verified. The last byte then completes it.
     return stored.getComplete()
@@ -201,6 +210,6 @@ final class EffectRunner implements AutoCloseable {
   }
 
   private Route openRoute(long projectId) {
-    return transport.openRoute(link.peer(), projectId);
+    return transport.openRoute(link.peer(), projectId).inBackground();
   }
 }

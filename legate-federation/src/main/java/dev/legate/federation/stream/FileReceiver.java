@@ -5,6 +5,7 @@ import com.github.benmanes.caffeine.cache.LoadingCache;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
+import dev.legate.cluster.rpc.ServedCall;
 import dev.legate.core.RefusedException;
 import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.proto.StoredFile;
@@ -14,6 +15,7 @@ import dev.legate.federation.proto.FileProgress;
 import dev.legate.federation.site.Blocking;
 import dev.legate.storage.FileStore;
 import dev.legate.storage.io.CorruptDataException;
+import dev.legate.storage.scheduler.BackgroundWork;
 import dev.legate.storage.scheduler.Scheduler;
 import java.io.IOException;
 import java.time.Duration;
@@ -44,11 +46,17 @@ final class FileReceiver {
 
   private final LongFunction<FileStore> stores;
   private final Scheduler scheduler;
+  private final BackgroundWork background;
   private final Duration timeout;
   private final LoadingCache<FileKey, Appender> appenders =
       Caffeine.newBuilder().weakValues().build(Appender::new);
 
-  FileReceiver(LongFunction<FileStore> stores, Scheduler scheduler, Duration timeout) {
+  FileReceiver(
+      LongFunction<FileStore> stores,
+      Scheduler scheduler,
+      BackgroundWork background,
+      Duration timeout) {
+    this.background = background;
     this.stores = stores;
     this.scheduler = scheduler;
     this.timeout = timeout;
@@ -59,11 +67,10 @@ final class FileReceiver {
     Appender appender = appenders.get(new FileKey(projectId, chunk.getFile()));
     Pending pending = new Pending(chunk, beforeWrite, new CompletableFuture<>());
     appender.addChunk(pending);
-    if (!Blocking.awaitDone(pending.result(), timeout) && appender.removeChunk(pending)) {
-      throw new RefusedException(
-          Code.UNAVAILABLE,
-          "the bytes before offset %d of file %s did not arrive"
-              .formatted(chunk.getOffset(), chunk.getFile().getSha256()));
+    // After a lost connection, the chunk would occupy the heap beside its repetition.
+    ServedCall.addEndListener(() -> appender.refuseChunk(pending));
+    if (!Blocking.awaitDone(pending.result(), timeout)) {
+      appender.refuseChunk(pending);
     }
     return Blocking.await(pending.result());
   }
@@ -88,8 +95,17 @@ final class FileReceiver {
       }
     }
 
-    synchronized boolean removeChunk(Pending pending) {
-      return queue.remove(pending);
+    /** Does nothing once the chunk is being written. */
+    synchronized void refuseChunk(Pending pending) {
+      if (queue.remove(pending)) {
+        pending
+            .result()
+            .completeExceptionally(
+                new RefusedException(
+                    Code.UNAVAILABLE,
+                    "the bytes before offset %d of file %s did not arrive"
+                        .formatted(pending.chunk().getOffset(), key.file().getSha256())));
+      }
     }
 
     private synchronized boolean consumeChange() {
@@ -114,6 +130,13 @@ final class FileReceiver {
       return taken;
     }
 
+    private boolean appendData(FileStore files, long offset, ByteString data, boolean backlog)
+        throws IOException {
+      try (var _ = backlog ? background.startProcessing() : null) {
+        return files.receive(key.file(), offset, data.newInput());
+      }
+    }
+
     private void appendWhileChanged() {
       StoredFile file = key.file();
       while (consumeChange()) {
@@ -126,7 +149,9 @@ final class FileReceiver {
           taken.forEach(pending -> pending.beforeWrite().run());
           ByteString data = joinData(taken, offset);
           boolean complete =
-              present || (!taken.isEmpty() && files.receive(file, offset, data.newInput()));
+              present
+                  || (!taken.isEmpty()
+                      && appendData(files, offset, data, taken.getLast().chunk().getBacklog()));
           FileProgress progress =
               FileProgress.newBuilder()
                   .setReceivedBytes(offset + data.size())

@@ -125,7 +125,9 @@ public final class FileTransfer {
 
   private void sendChunk(long offset, int length, Permit permit) {
     try (permit) {
-      FileProgress progress = transferChunk(route, files, file, offset, length);
+      FileProgress progress =
+          transferChunk(
+              route, files, FileChunk.newBuilder().setFile(file).setOffset(offset), length);
       receivedBytes.accumulateAndGet(progress.getReceivedBytes(), Math::max);
       listener.onStored(file.getSha256(), progress.getReceivedBytes());
       if (progress.getComplete()) {
@@ -140,12 +142,13 @@ public final class FileTransfer {
 
   /** Sends one chunk, and starts a repair if this node's copy of the file proves damaged. */
   static FileProgress transferChunk(
-      Route route, FileStore files, StoredFile file, long offset, int length) {
+      Route route, FileStore files, FileChunk.Builder header, int length) {
     IOException failure;
     try {
-      return route.sendBulk(FileReceiver.SEND_CHUNK, readChunk(files, file, offset, length));
-    } catch (IOException e) {
-      failure = e;
+      return route.sendBulkLazily(
+          FileReceiver.SEND_CHUNK, () -> readChunk(files, header.clone(), length));
+    } catch (UncheckedIOException e) {
+      failure = e.getCause();
     } catch (RefusedException e) {
       if (e.getCode() != Code.INVALID) {
         throw e;
@@ -157,17 +160,14 @@ public final class FileTransfer {
     throw new UncheckedIOException(failure);
   }
 
-  private static FileChunk readChunk(FileStore files, StoredFile file, long offset, int length)
-      throws IOException {
+  private static FileChunk readChunk(FileStore files, FileChunk.Builder header, int length) {
     byte[] data = new byte[length];
-    try (InputStream content = files.open(file, offset)) {
+    try (InputStream content = files.open(header.getFile(), header.getOffset())) {
       ByteStreams.readFully(content, data);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
-    return FileChunk.newBuilder()
-        .setFile(file)
-        .setOffset(offset)
-        .setData(UnsafeByteOperations.unsafeWrap(data))
-        .build();
+    return header.setData(UnsafeByteOperations.unsafeWrap(data)).build();
   }
 
   private void releaseReference() {

@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.LongConsumer;
 
 /**
@@ -120,7 +121,8 @@ final class LiveOvertaker {
     Delivery header =
         Delivery.newBuilder().setEarly(true).addAllEncodedPrerequisites(prerequisites).build();
     return Optional.of(
-            new Effect.Deliver(projectId, new Batch(acknowledged, selected), header, Map.of()))
+            new Effect.Deliver(
+                projectId, new Batch(acknowledged, selected), header, Map.of(), Set.of()))
         .filter(_ -> inFlight);
   }
 

@@ -46,18 +46,24 @@ final class ProjectStream {
 
   private static final long MAX_CLOSURE_BYTES = 256 << 20;
 
+  /** A record's cost can include files that the peer has, and that are therefore not sent. */
+  private static final long MAX_DELIVERY_COST_BYTES = 8 << 20;
+
   /** What the next request of a stream must wait for. */
   enum Demand {
     /** There is no request until the next event. */
     NONE,
     IMMEDIATE,
     WINDOW,
-    WINDOW_AND_CREDIT
+    /** What live files leave of the window. */
+    SPARE_WINDOW
   }
 
   /**
    * A batch whose delivery has not left.
    *
+   * @param files what {@code transfers} send
+   * @param enclosedPacks what the delivery sends
    * @param pipelined whether the delivery need not wait for the replies to the transfers
    * @param resumed whether an earlier attempt may have sent most of the transfers
    */
@@ -66,6 +72,7 @@ final class ProjectStream {
       VersionVector acknowledged,
       boolean live,
       List<StoredFile> files,
+      Set<StoredFile> enclosedPacks,
       List<Transfer> transfers,
       boolean pipelined,
       boolean resumed) {
@@ -89,6 +96,8 @@ final class ProjectStream {
   private final RecentAppends appends;
   private final Deque<PlannedBatch> planned = new ArrayDeque<>();
   private LiveOvertaker overtaker;
+  private OutboxTrend trend = new OutboxTrend();
+  private boolean fallingBehind;
   private VersionVector plannedEnd = VersionVector.getDefaultInstance();
   private Map<Long, ObjectPayload> repairs = Map.of();
 
@@ -125,6 +134,7 @@ final class ProjectStream {
   void recordDisconnection() {
     restart();
     close();
+    trend = new OutboxTrend();
     overtaker = new LiveOvertaker(context, projectId, appends, this::expedite);
   }
 
@@ -179,7 +189,7 @@ final class ProjectStream {
     return findActiveBatch()
         .map(next ->
             !next.live()
-                ? Demand.WINDOW_AND_CREDIT
+                ? Demand.SPARE_WINDOW
                 : next.isDeliverable() ? Demand.IMMEDIATE : Demand.WINDOW)
         .orElse(Demand.NONE);
   }
@@ -193,7 +203,7 @@ final class ProjectStream {
     }
     PlannedBatch next = findActiveBatch().orElseThrow();
     return next.findSendable()
-        .map(transfer -> takePiece(next.batch(), transfer, chunkBytes))
+        .map(transfer -> takePiece(next, transfer, chunkBytes))
         .orElseGet(this::takeDelivery);
   }
 
@@ -220,10 +230,13 @@ final class ProjectStream {
       sendSnapshot();
       return;
     }
+    fallingBehind =
+        trend.isFallingBehind(
+            log.getOutbox(context.settings().peer()).getPendingRecords(), context.nowMillis());
     Batch.readNext(log, after, maxBatchBytes)
         .filter(batch -> context.recordBudget().tryReserve(projectId, batch))
         .ifPresent(batch -> {
-          planned.add(planTransfers(log, batch));
+          planned.add(planTransfers(log, batch, maxBatchBytes));
           plannedEnd = batch.computeEnd();
         });
   }
@@ -235,13 +248,30 @@ final class ProjectStream {
         reply -> context.acknowledge(projectId, reply.result().getApplied()));
   }
 
-  private PlannedBatch planTransfers(LogView log, Batch batch) {
+  private PlannedBatch planTransfers(LogView log, Batch batch, long maxBatchBytes) {
+    boolean live = isLive(batch);
+    // An oversized record takes the window chunk by chunk, and resumes at an offset.
+    boolean enclosesPacks = !live && batch.computeCost() <= maxBatchBytes;
     Set<StoredFile> named = new LinkedHashSet<>();
+    Set<StoredFile> enclosed = new LinkedHashSet<>();
     List<Transfer> transfers = new ArrayList<>();
     for (LoggedRecord logged : batch.records()) {
       if (repairs.containsKey(logged.position())
           || !(logged.withoutFiles() || context.wasForwardedByPeer(logged.record()))) {
-        named.addAll(getPayload(log, logged).getFilesList());
+        ObjectPayload payload = getPayload(log, logged);
+        // The batch's cost includes neither a closure nor all of a shared pack.
+        boolean isCharged =
+            payload.getSharedBytes() == 0 && !repairs.containsKey(logged.position());
+        for (StoredFile file : payload.getFilesList()) {
+          boolean isPack = file.getKind() == StoredFile.Kind.PACK;
+          if (isPack && enclosesPacks && isCharged) {
+            enclosed.add(file);
+          } else if (!isPack
+              || payload.getSharedBytes() == 0
+              || context.sharedPacks().addPack(projectId, file)) {
+            named.add(file);
+          }
+        }
       }
       List<RecordPart> parts = RecordParts.split(logged, context.settings().partBytes());
       if (!parts.isEmpty()) {
@@ -249,7 +279,6 @@ final class ProjectStream {
       }
     }
     List<StoredFile> files = List.copyOf(named);
-    boolean live = isLive(batch);
     // Following the files at once saves a round trip. If they fail, the delivery holds its share of
     // the window until it times out.
     boolean pipelined =
@@ -257,22 +286,31 @@ final class ProjectStream {
             && (live
                 || batch.computeCost() - sumSizes(files) <= context.settings().partBytes() / 4);
     // Asking before every batch of files would add a round trip to each pack of a backlog.
-    boolean resumed = (!live || attempt > 0) && (!largeFilePlanned || !transfers.isEmpty());
+    boolean isNew = attempt == 0 && (live || appends.isLive(batch.getFirstPosition()));
+    boolean resumed = !isNew && (!largeFilePlanned || !transfers.isEmpty());
     largeFilePlanned |=
         files.stream().anyMatch(file -> file.getSize() > context.settings().partBytes());
     files.forEach(file -> transfers.add(Transfer.ofFile(projectId, file)));
     return new PlannedBatch(
-        batch, context.getAcknowledged(projectId, log), live, files, transfers, pipelined, resumed);
+        batch,
+        context.getAcknowledged(projectId, log),
+        live,
+        files,
+        enclosed,
+        transfers,
+        pipelined,
+        resumed);
   }
 
-  /** The catalog never waits for credit, because deliveries that hold credit wait for it. */
+  /** The catalog is never backlog, because deliveries that fill the window wait for it. */
   private boolean isLive(Batch batch) {
     return projectId == ProjectView.CATALOG_ID
         || (appends.isLive(batch.getFirstPosition()) && batch.computeCost() <= MAX_LIVE_BYTES);
   }
 
-  private Request takePiece(Batch batch, Transfer transfer, int chunkBytes) {
-    Transfer.Piece piece = transfer.takePiece(chunkBytes);
+  private Request takePiece(PlannedBatch next, Transfer transfer, int chunkBytes) {
+    Batch batch = next.batch();
+    Transfer.Piece piece = transfer.takePiece(chunkBytes, /* backlog= */ !next.live());
     return createRequest(
         piece.effect(),
         piece.byteCount(),
@@ -296,11 +334,13 @@ final class ProjectStream {
     Delivery header =
         Delivery.newBuilder()
             .setBacklog(!next.live())
+            .setFallingBehind(fallingBehind)
+            .setUrgent(batch.getFirstPosition() <= urgentPosition)
             .addAllFilesInFlight(next.pipelined() ? next.files() : List.of())
             .build();
     return createRequest(
-        new Effect.Deliver(projectId, batch, header, repairs),
-        Math.clamp(batch.computeCost() - sumSizes(next.files()), 0, RecordParts.MAX_COMMAND_BYTES),
+        new Effect.Deliver(projectId, batch, header, repairs, next.enclosedPacks()),
+        Math.clamp(batch.computeCost() - sumSizes(next.files()), 0, MAX_DELIVERY_COST_BYTES),
         Reply.Delivered.class,
         reply -> handleResult(batch, reply.result(), next.acknowledged()));
   }
@@ -401,6 +441,7 @@ final class ProjectStream {
     plannedEnd = VersionVector.getDefaultInstance();
     inFlightCount = 0;
     largeFilePlanned = false;
+    context.sharedPacks().removeProject(projectId);
     blocked = false;
     exclusiveRequest = null;
   }

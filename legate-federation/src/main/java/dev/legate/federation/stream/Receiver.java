@@ -7,7 +7,6 @@ import dev.legate.core.RefusedException;
 import dev.legate.core.proto.Acknowledge;
 import dev.legate.core.proto.Command;
 import dev.legate.core.proto.CommandResult;
-import dev.legate.core.proto.ObjectPayload;
 import dev.legate.core.proto.Refusal;
 import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.proto.StoredFile;
@@ -43,6 +42,9 @@ import java.util.function.Supplier;
 public final class Receiver {
   /** The last command of a commit may exceed this. */
   private static final int MAX_COMMIT_COST_BYTES = 96 << 10;
+
+  /** About a dozen records, or 4 ms of the thread that applies users' writes too. */
+  private static final int MAX_BACKLOG_COMMIT_COST_BYTES = 64 << 10;
 
   private record QueueKey(long projectId, boolean backlog) {}
 
@@ -100,10 +102,10 @@ public final class Receiver {
   /** Returns the effects that may start now. */
   public List<ReceiverEffect> poll() {
     while (!changedLive.isEmpty()) {
-      startCommit(changedLive);
+      startCommit(/* backlog= */ false);
     }
     if (committing.stream().noneMatch(QueueKey::backlog)) {
-      startCommit(changedBacklog);
+      startCommit(/* backlog= */ true);
     }
     List<ReceiverEffect> started = List.copyOf(effects);
     effects.clear();
@@ -150,24 +152,18 @@ public final class Receiver {
   private CompletableFuture<DeliveryResult> admitArrival(
       QueueKey key, Arrival arrival, List<StoredFile> filesInFlight) {
     arrival.senderIncarnation = environment.getIncarnation(arrival.sender);
-    List<ObjectPayload> payloads = arrival.listPayloads();
-    if (payloads.isEmpty()) {
+    List<StoredFile> files = arrival.listFiles();
+    if (arrival.steps.isEmpty()) {
       readPosition(key, arrival, position -> arrival.answer(position.toBuilder()));
-    } else if (key.backlog()
-        || payloads.stream().anyMatch(payload -> payload.getFilesCount() > 0)) {
+    } else if (!files.isEmpty()) {
       // Before the wait for predecessors, so that a project's deliveries do this concurrently.
       effects.add(
           new ReceiverEffect.StoreContent(
               key.projectId(),
-              payloads,
+              files,
               filesInFlight,
               key.backlog(),
-              expectResult(
-                  arrival,
-                  stored -> {
-                    arrival.replacePayloads(stored);
-                    enqueueArrival(key, arrival);
-                  })));
+              expectResult(arrival, _ -> enqueueArrival(key, arrival))));
     } else {
       enqueueArrival(key, arrival);
     }
@@ -186,11 +182,12 @@ public final class Receiver {
     }
   }
 
-  /** Takes queues from {@code changed} until a commit is full. */
-  private void startCommit(SequencedSet<QueueKey> changed) {
+  /** Takes changed queues until a commit is full. */
+  private void startCommit(boolean backlog) {
+    SequencedSet<QueueKey> changed = backlog ? changedBacklog : changedLive;
     Map<QueueKey, CommitPlan> plans = new LinkedHashMap<>();
 
-    long remainingBytes = MAX_COMMIT_COST_BYTES;
+    long remainingBytes = backlog ? MAX_BACKLOG_COMMIT_COST_BYTES : MAX_COMMIT_COST_BYTES;
     while (!changed.isEmpty() && remainingBytes > 0) {
       QueueKey key = changed.removeFirst();
       Optional<CommitPlan> plan = tryPlan(key, remainingBytes);
@@ -207,7 +204,9 @@ public final class Receiver {
         plans.values().stream().flatMap(plan -> plan.entries().stream()).toList();
     var commit =
         new ReceiverEffect.Commit(
-            entries.stream().map(CommitPlan.Entry::command).toList(), new CompletableFuture<>());
+            entries.stream().map(CommitPlan.Entry::command).toList(),
+            backlog && plans.values().stream().allMatch(CommitPlan::yieldsToUsers),
+            new CompletableFuture<>());
     var _ =
         commit
             .result()
@@ -220,6 +219,12 @@ public final class Receiver {
                 entries.forEach(entry -> entry.arrival().result.completeExceptionally(failure));
               }
               plans.keySet().forEach(key -> recordProgress(key.projectId()));
+              // An unserved project is useless until it is complete, so it keeps its turn.
+              plans.forEach((key, plan) -> {
+                if (!plan.isServed() && changedBacklog.contains(key)) {
+                  changedBacklog.addFirst(key);
+                }
+              });
             });
     effects.add(commit);
   }

@@ -5,26 +5,29 @@ import static dev.legate.core.ProjectView.CATALOG_ID;
 import com.google.common.base.Stopwatch;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.ByteString;
+import com.google.protobuf.Empty;
 import dev.legate.cluster.ShardHandle;
-import dev.legate.cluster.SiteLog;
+import dev.legate.cluster.SiteCluster;
 import dev.legate.core.OutcomeUnknownException;
 import dev.legate.core.ProjectView;
 import dev.legate.core.placement.ProjectPlacements;
 import dev.legate.core.proto.Command;
+import dev.legate.core.proto.CommandResult;
 import dev.legate.core.proto.ObjectPayload;
 import dev.legate.federation.proto.DeliveryResult;
 import dev.legate.federation.proto.MissingContent;
 import dev.legate.federation.site.Blocking;
+import dev.legate.federation.site.Identities;
 import dev.legate.federation.site.LocalSite;
 import dev.legate.storage.scheduler.Scheduler;
 import java.time.Duration;
-import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 import java.util.function.Supplier;
 
@@ -36,9 +39,12 @@ final class ReceiverDriver implements ReceiverEnvironment {
   /** Covers timeouts, and what no listener reports, such as the installation of a snapshot. */
   private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
 
+  /** Slows backlog to a few small commits a second, until the database has caught up. */
+  private static final Duration DATABASE_DEBT_DELAY = Duration.ofMillis(100);
+
   private final int shardId;
   private final LocalSite site;
-  private final SiteLog log;
+  private final SiteCluster log;
   private final Scheduler scheduler;
   private final ContentStore content;
   private final Receiver receiver;
@@ -47,10 +53,13 @@ final class ReceiverDriver implements ReceiverEnvironment {
   /** A project is added before it is read, so that no commit after the read goes unnoticed. */
   private final Set<Long> watchedProjectIds = ConcurrentHashMap.newKeySet();
 
+  private final Set<Long> signaledProjectIds = ConcurrentHashMap.newKeySet();
+  private final AtomicBoolean isResumeQueued = new AtomicBoolean();
+
   ReceiverDriver(
       int shardId,
       LocalSite site,
-      SiteLog log,
+      SiteCluster log,
       Scheduler scheduler,
       ContentStore content,
       Duration waitTimeout) {
@@ -79,17 +88,17 @@ final class ReceiverDriver implements ReceiverEnvironment {
       if (!scheduler.isRunning()) {
         throw new OutcomeUnknownException("the node is stopping");
       }
-      recordProgress(List.of(projectId));
+      signalProgress(projectId);
     }
     return Blocking.await(result);
   }
 
   /** Takes no lock, because the caller applies the log. */
   void signalCommit(long projectId) {
-    if (projectId == CATALOG_ID && !watchedProjectIds.isEmpty()) {
-      scheduler.start("resume deliveries", () -> recordProgress(watchedProjectIds));
-    } else if (watchedProjectIds.contains(projectId)) {
-      scheduler.start("resume deliveries", () -> recordProgress(List.of(projectId)));
+    if (projectId == CATALOG_ID
+        ? !watchedProjectIds.isEmpty()
+        : watchedProjectIds.contains(projectId)) {
+      signalProgress(projectId);
     }
   }
 
@@ -126,24 +135,53 @@ final class ReceiverDriver implements ReceiverEnvironment {
     return site.isPurged(projectId);
   }
 
-  private void recordProgress(Collection<Long> projectIds) {
-    var _ =
-        callReceiver(_ -> {
-          projectIds.forEach(receiver::recordProgress);
-          return projectIds;
-        });
+  /** Signals share one pass, because a pass for the catalog plans every waiting project. */
+  private void signalProgress(long projectId) {
+    signaledProjectIds.add(projectId);
+    if (isResumeQueued.compareAndSet(false, true)) {
+      scheduler.start("resume deliveries", () -> callReceiver(_ -> recordSignals()));
+    }
+  }
+
+  private boolean recordSignals() {
+    isResumeQueued.set(false);
+    return signaledProjectIds.removeIf(projectId -> {
+      receiver.recordProgress(projectId);
+      if (projectId == CATALOG_ID) {
+        watchedProjectIds.forEach(receiver::recordProgress);
+      }
+      return true;
+    });
   }
 
   private void runEffect(ReceiverEffect effect) {
     switch (effect) {
       case ReceiverEffect.StoreContent store ->
-          completeEffect(store.result(), () -> content.storeContent(store));
+          completeEffect(
+              store.result(),
+              () -> {
+                content.storeContent(store);
+                return Empty.getDefaultInstance();
+              });
       case ReceiverEffect.Commit commit ->
-          completeEffect(commit.result(), () -> log.submitAll(commit.commands()));
+          completeEffect(commit.result(), () -> submitCommands(commit));
       case ReceiverEffect.ReadPosition read ->
           completeEffect(
               read.result(),
               () -> log.read(read.projectId(), ReceiverEffect.ReadPosition::describePosition));
+    }
+  }
+
+  private List<CommandResult> submitCommands(ReceiverEffect.Commit commit) {
+    // In a rejoin or a promotion, a paused commit would delay projects that users wait for.
+    if (!commit.yieldsToUsers() || Identities.hasOperation(site.identity())) {
+      return log.submitAll(commit.commands());
+    }
+    try (var _ = log.getBackgroundWork().startCommit()) {
+      if (log.getBackgroundWork().hasUsers() && log.isDiskBehind()) {
+        Blocking.sleep(DATABASE_DEBT_DELAY);
+      }
+      return log.submitAll(commit.commands());
     }
   }
 

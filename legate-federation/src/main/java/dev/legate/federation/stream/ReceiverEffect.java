@@ -1,10 +1,10 @@
 package dev.legate.federation.stream;
 
+import com.google.protobuf.Empty;
 import dev.legate.core.ProjectView;
 import dev.legate.core.proto.Command;
 import dev.legate.core.proto.CommandResult;
 import dev.legate.core.proto.LogState;
-import dev.legate.core.proto.ObjectPayload;
 import dev.legate.core.proto.StoredFile;
 import dev.legate.federation.proto.DeliveryResult;
 import java.util.List;
@@ -18,20 +18,20 @@ public sealed interface ReceiverEffect {
   CompletableFuture<?> result();
 
   /**
-   * Waits for {@code filesInFlight}, and makes the files that this node has of {@code payloads}
-   * durable in the shard. The result has equivalent payloads, in which the blobs of backlog may
-   * have moved to a pack.
+   * Waits for {@code filesInFlight}, and makes those of {@code files} that this node has durable in
+   * the shard.
    */
   record StoreContent(
       long projectId,
-      List<ObjectPayload> payloads,
+      List<StoredFile> files,
       List<StoredFile> filesInFlight,
       boolean backlog,
-      CompletableFuture<List<ObjectPayload>> result)
+      CompletableFuture<Empty> result)
       implements ReceiverEffect {}
 
   /** Commits the commands in order, and in one log entry if they fit. */
-  record Commit(List<Command> commands, CompletableFuture<List<CommandResult>> result)
+  record Commit(
+      List<Command> commands, boolean yieldsToUsers, CompletableFuture<List<CommandResult>> result)
       implements ReceiverEffect {}
 
   /** Reads linearizably, because a sender takes a position that is too low for a rollback. */

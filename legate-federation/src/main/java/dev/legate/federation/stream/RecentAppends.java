@@ -3,7 +3,7 @@ package dev.legate.federation.stream;
 import java.util.ArrayDeque;
 import java.util.Deque;
 
-/** Tells the live records of one log, which need no credit, from its backlog. */
+/** Tells the live records of one log from its backlog. */
 final class RecentAppends {
   private static final long MAX_LIVE_AGE_MILLIS = 5000;
 

@@ -14,9 +14,6 @@ final class RecordBudget {
 
   private static final long MIN_COUNTED_BYTES = 256 << 10;
 
-  /** Only a single record is larger. Those have their own pool, so that they delay no others. */
-  private static final long MAX_ORDINARY_BYTES = 2 << 20;
-
   private static final class Pool {
     final Map<Long, Long> bytesByProjectId = new HashMap<>();
     final SequencedSet<Long> waitingProjectIds = new LinkedHashSet<>();
@@ -74,8 +71,9 @@ final class RecordBudget {
     return (ordinary.canResumeProject() ? ordinary : large).waitingProjectIds.removeFirst();
   }
 
+  /** Oversized records have their own pool, so that they delay no others. */
   private Pool selectPool(long byteCount) {
-    return byteCount > MAX_ORDINARY_BYTES ? large : ordinary;
+    return byteCount > Batch.MAX_ENCODED_BYTES ? large : ordinary;
   }
 
   /** The catalog never waits, because the deliveries of other projects can wait for it. */

@@ -2,7 +2,6 @@ package dev.legate.federation.stream;
 
 import com.google.common.collect.Maps;
 import com.google.common.primitives.Longs;
-import dev.legate.core.policy.BacklogCredit;
 import dev.legate.core.stream.LogView;
 import dev.legate.federation.link.AdaptiveWindow;
 import dev.legate.federation.stream.ProjectStream.Demand;
@@ -27,18 +26,15 @@ import java.util.function.ToLongFunction;
  * thread-safe.
  *
  * <p>Live deliveries leave at once. The files of live records come next, within the window. Backlog
- * also needs credit: streams that a user waits for share half of it, and otherwise the stream that
- * has sent the least goes first, so a large project cannot delay small ones.
+ * gets the rest: streams that a user waits for share half of it, and otherwise the stream that has
+ * sent the least goes first, so a large project cannot delay small ones.
  */
 public final class Replicator {
-  /** Up to this much unused credit carries over, since timers fire late. */
-  private static final long MAX_BURST_MILLIS = 20;
-
-  /** Bounds what one half of the backlog can catch up after the other had the credit to itself. */
+  /** Bounds what one half of the backlog can catch up after the other had the window to itself. */
   private static final long MAX_LEAD_BYTES = 2 << 20;
 
   /** A faster link uses larger batches, of up to this many times the size of a part. */
-  private static final int MAX_PARTS_PER_REQUEST = 8;
+  private static final int MAX_PARTS_PER_REQUEST = 32;
 
   /** The default heap allocates arrays of two parts or more as humongous objects. */
   private static final double MAX_PARTS_PER_CHUNK = 1.875;
@@ -66,7 +62,7 @@ public final class Replicator {
     boolean isPeerPrimary();
 
     /** Reports the end of a request that used the window. */
-    void countBytes(long costBytes, boolean backlog);
+    void countBytes(long costBytes);
   }
 
   /** A stream, with its keys in the queues. These change only while it is in none of them. */
@@ -86,10 +82,18 @@ public final class Replicator {
   /** A request's share of the window. */
   private static final class Charge {
     final long byteCount;
+
+    /** The part that the peer has stored, which has left the window. */
+    long storedBytes;
+
     boolean released;
 
     Charge(long byteCount) {
       this.byteCount = byteCount;
+    }
+
+    long getHeldBytes() {
+      return byteCount - storedBytes;
     }
   }
 
@@ -103,8 +107,6 @@ public final class Replicator {
   private final NavigableSet<Entry> live = createQueue(entry -> entry.sentBytes);
   private final NavigableSet<Entry> urgent = createQueue(entry -> entry.sentBytes);
   private final NavigableSet<Entry> backlog = createQueue(entry -> entry.sentBytes);
-  private long creditBytesPerSecond = BacklogCredit.INITIAL.bytesPerSecond();
-  private double nextCreditMillis;
   private long urgentLeadBytes;
   private long unchargedBytes;
   private long nextStoreMillis;
@@ -122,10 +124,8 @@ public final class Replicator {
     context.setTime(nowMillis);
   }
 
-  /** Takes the peer's credit, and whether heartbeats show a queue in the link. */
-  public void updateLink(long bytesPerSecond, boolean queueing) {
-    // A link can be up before its first credit is known, and 0 would defer the backlog for ever.
-    creditBytesPerSecond = Math.max(bytesPerSecond, BacklogCredit.MINIMUM_RATE);
+  /** Takes whether heartbeats show a queue in the link. */
+  public void setLinkQueueing(boolean queueing) {
     window.setLinkQueueing(queueing);
   }
 
@@ -157,7 +157,7 @@ public final class Replicator {
 
   /** Reports an outbox that no commit announced: after a cut, an election or a rewind. */
   public void addOutbox(long projectId) {
-    // Its log is read only when it has credit, which paces the start after a cut.
+    // Its log is read only when the window has room, which paces the start after a cut.
     if (!entries.containsKey(projectId)) {
       backlog.add(getEntry(projectId));
     }
@@ -195,9 +195,9 @@ public final class Replicator {
         break;
       } else if (!live.isEmpty()) {
         advanceStream(live.first(), Demand.WINDOW).ifPresent(requests::add);
-      } else if (hasBacklog() && nextCreditMillis <= context.nowMillis()) {
+      } else if (hasBacklog()) {
         boolean urgentTurn = backlog.isEmpty() || (!urgent.isEmpty() && urgentLeadBytes <= 0);
-        advanceStream((urgentTurn ? urgent : backlog).first(), Demand.WINDOW_AND_CREDIT)
+        advanceStream((urgentTurn ? urgent : backlog).first(), Demand.SPARE_WINDOW)
             .ifPresent(requests::add);
       } else {
         break;
@@ -218,9 +218,6 @@ public final class Replicator {
     return Longs.min(
         appended.isEmpty() ? Long.MAX_VALUE : lingerEndMillis,
         paused.isEmpty() ? Long.MAX_VALUE : paused.first().resumeMillis,
-        hasBacklog() && window.hasRoom(context.nowMillis())
-            ? (long) Math.ceil(nextCreditMillis)
-            : Long.MAX_VALUE,
         context.hasUnstoredAcknowledgements() ? nextStoreMillis : Long.MAX_VALUE);
   }
 
@@ -255,10 +252,10 @@ public final class Replicator {
       return Optional.of(request);
     }
     entry.sentBytes += request.costBytes();
-    if (demand == Demand.WINDOW_AND_CREDIT) {
-      chargeCredit(request.costBytes(), wasUrgent);
+    if (demand == Demand.SPARE_WINDOW) {
+      updateUrgentLead(request.costBytes(), wasUrgent);
     }
-    return Optional.of(chargeWindow(entry, request, demand == Demand.WINDOW_AND_CREDIT));
+    return Optional.of(chargeWindow(entry, request));
   }
 
   private Request resumeAfter(Request request, Entry entry) {
@@ -275,7 +272,7 @@ public final class Replicator {
     entry.resumeMillis = entry.stream.getResumeMillis();
     if (demand == Demand.WINDOW) {
       live.add(entry);
-    } else if (demand == Demand.WINDOW_AND_CREDIT) {
+    } else if (demand == Demand.SPARE_WINDOW) {
       (entry.stream.isUrgent() ? urgent : backlog).add(entry);
     } else if (entry.stream.isFinished()) {
       entry.stream.close();
@@ -285,10 +282,7 @@ public final class Replicator {
     }
   }
 
-  private void chargeCredit(long costBytes, boolean wasUrgent) {
-    nextCreditMillis =
-        Math.max(nextCreditMillis, (double) (context.nowMillis() - MAX_BURST_MILLIS))
-            + costBytes * 1e3 / creditBytesPerSecond;
+  private void updateUrgentLead(long costBytes, boolean wasUrgent) {
     urgentLeadBytes =
         Math.clamp(
             urgentLeadBytes + (wasUrgent ? costBytes : -costBytes),
@@ -299,15 +293,15 @@ public final class Replicator {
   /** The deliveries in flight wait at the peer for a closure, which needs the window itself. */
   private void releaseWindow(Entry entry) {
     for (Charge charge : entry.deliveryCharges) {
-      if (!charge.released && unchargedBytes + charge.byteCount <= MAX_UNCHARGED_BYTES) {
+      if (!charge.released && unchargedBytes + charge.getHeldBytes() <= MAX_UNCHARGED_BYTES) {
         charge.released = true;
-        unchargedBytes += charge.byteCount;
-        window.recordRequest(-charge.byteCount);
+        unchargedBytes += charge.getHeldBytes();
+        window.recordRequest(-charge.getHeldBytes());
       }
     }
   }
 
-  private Request chargeWindow(Entry entry, Request request, boolean isBacklog) {
+  private Request chargeWindow(Entry entry, Request request) {
     Charge charge = new Charge(request.costBytes());
     if (request.effect() instanceof Effect.Deliver) {
       entry.deliveryCharges.add(charge);
@@ -315,16 +309,31 @@ public final class Replicator {
     long startMillis = context.nowMillis();
     window.recordRequest(request.costBytes());
     return afterCompletion(
-        request,
+        new Request(
+            request.effect(),
+            request.costBytes(),
+            byteCount -> releaseStoredBytes(entry, charge, byteCount),
+            request.completion()),
         () -> {
           entry.deliveryCharges.remove(charge);
           if (charge.released) {
-            unchargedBytes -= charge.byteCount;
+            unchargedBytes -= charge.getHeldBytes();
           } else {
+            // The window adapts to the whole delivery, so that slow commits shrink it too.
+            window.recordRequest(charge.storedBytes);
             window.recordReply(charge.byteCount, context.nowMillis() - startMillis);
           }
-          environment.countBytes(request.costBytes(), isBacklog);
+          environment.countBytes(request.costBytes());
         });
+  }
+
+  /** A delivery's commits take about as long again as its packs, and need no room in the link. */
+  private void releaseStoredBytes(Entry entry, Charge charge, long byteCount) {
+    if (!charge.released && entry.deliveryCharges.contains(charge)) {
+      long storedBytes = Math.min(byteCount, charge.getHeldBytes());
+      charge.storedBytes += storedBytes;
+      window.recordRequest(-storedBytes);
+    }
   }
 
   private boolean hasBacklog() {
@@ -338,7 +347,10 @@ public final class Replicator {
 
   private static Request afterCompletion(Request request, Runnable action) {
     return new Request(
-        request.effect(), request.costBytes(), request.completion().andThen(_ -> action.run()));
+        request.effect(),
+        request.costBytes(),
+        request.progress(),
+        request.completion().andThen(_ -> action.run()));
   }
 
   private static NavigableSet<Entry> createQueue(ToLongFunction<Entry> key) {

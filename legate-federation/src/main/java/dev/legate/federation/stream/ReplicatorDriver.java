@@ -35,7 +35,7 @@ import org.slf4j.LoggerFactory;
 final class ReplicatorDriver implements Replicator.Environment {
   private static final Logger logger = LoggerFactory.getLogger(ReplicatorDriver.class);
 
-  /** The link reports no events, so its state and its credit are read at least this often. */
+  /** The link reports no events, so its state is read at least this often. */
   private static final long MAX_WAIT_MILLIS = 100;
 
   private final LocalSite site;
@@ -64,7 +64,7 @@ final class ReplicatorDriver implements Replicator.Environment {
     this.cluster = cluster;
     this.scheduler = scheduler;
     this.link = link;
-    this.deliveries = new DeliverySender(cluster, clock, transport, link, meters);
+    this.deliveries = new DeliverySender(cluster, scheduler, clock, transport, link, meters);
     this.window = link.flowControl().createWindow();
     this.effects =
         new EffectRunner(cluster, scheduler, deliveries, transport, link, meters, progress);
@@ -104,11 +104,12 @@ final class ReplicatorDriver implements Replicator.Environment {
         long waitMillis = MAX_WAIT_MILLIS;
         if (link.isConnected() && sending.getAsBoolean()) {
           wasSending = true;
-          replicator.updateLink(
-              link.flowControl().getCreditBytesPerSecond(), link.flowControl().isLinkQueueing());
+          replicator.setLinkQueueing(link.flowControl().isLinkQueueing());
           startRequests(replicator.poll());
           waitMillis =
               Math.min(waitMillis, replicator.getNextPollMillis() - uptime.elapsed().toMillis());
+        } else if (link.isSuspended() && sending.getAsBoolean()) {
+          window.recordOutage(uptime.elapsed().toMillis());
         } else if (wasSending) {
           wasSending = false;
           replicator.recordDisconnection();
@@ -149,8 +150,8 @@ final class ReplicatorDriver implements Replicator.Environment {
   }
 
   @Override
-  public void countBytes(long costBytes, boolean backlog) {
-    link.flowControl().countStreamBytes(costBytes, backlog);
+  public void countBytes(long costBytes) {
+    link.flowControl().countStreamBytes(costBytes);
   }
 
   private void runEvents(long waitMillis) throws InterruptedException {
@@ -216,7 +217,10 @@ final class ReplicatorDriver implements Replicator.Environment {
     scheduler.start(
         "replicate to " + link.peer(),
         () -> {
-          Reply reply = effects.run(request.effect());
+          Reply reply =
+              effects.run(
+                  request.effect(),
+                  byteCount -> events.add(() -> request.progress().accept(byteCount)));
           events.add(() -> request.completion().accept(reply));
         });
   }

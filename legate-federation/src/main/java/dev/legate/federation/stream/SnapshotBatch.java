@@ -28,15 +28,21 @@ record SnapshotBatch(BytesValue request, List<StoredFile> files, ProjectSnapshot
   /** Bounds the commits for which the reply waits. */
   private static final int MAX_CHUNK_COUNT = 16;
 
+  /** A snapshot starts again until its first batch is answered, so that one has few commits. */
+  private static final int MAX_FIRST_BATCH_BYTES = 128 << 10;
+
   static SnapshotBatch encode(SnapshotDelivery first, UnaryOperator<SnapshotDelivery> readNext) {
     ByteString.Output request = ByteString.newOutput();
     List<StoredFile> files = new ArrayList<>();
     SnapshotDelivery delivery = first;
+    long uncompressedBytes = 0;
     try (OutputStream output = new DeflaterOutputStream(request)) {
       for (int count = 1; ; count++) {
         delivery.writeDelimitedTo(output);
         files.addAll(delivery.getObjects().getFilesList());
+        uncompressedBytes += delivery.getSerializedSize();
         if (delivery.getChunk().getLast()
+            || (first.getChunk().getIndex() == 0 && uncompressedBytes >= MAX_FIRST_BATCH_BYTES)
             || hasEmptyRange(delivery.getChunk())
             || count == MAX_CHUNK_COUNT
             || request.size() >= TARGET_REQUEST_BYTES) {

@@ -20,6 +20,7 @@ final class StreamContext {
 
   private final Multiset<Long> indexSizes = HashMultiset.create();
   private final RecordBudget recordBudget = new RecordBudget();
+  private final SharedPacks sharedPacks = new SharedPacks();
   private final Replicator.Settings settings;
   private final Replicator.Environment environment;
   private final StreamProgress progress;
@@ -42,6 +43,10 @@ final class StreamContext {
 
   RecordBudget recordBudget() {
     return recordBudget;
+  }
+
+  SharedPacks sharedPacks() {
+    return sharedPacks;
   }
 
   StreamProgress progress() {

@@ -67,7 +67,7 @@ public final class StreamProgress {
       stream.backlog = outbox.firstPosition() <= stream.outbox.lastPosition();
       stream.outbox = outbox;
     });
-    // While any backlog drains, the other streams may be waiting for credit.
+    // While any backlog drains, the other streams may be waiting for the window.
     if (!completedBacklog && streams.values().stream().noneMatch(this::isDraining)) {
       streams.values().forEach(stream -> stream.idleMillis += connectedTime.toMillis());
     }

@@ -23,6 +23,7 @@ import dev.legate.core.proto.RecordPart;
 import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.proto.RowRange;
 import dev.legate.core.stream.LoggedRecord;
+import dev.legate.core.stream.ProjectSnapshots;
 import dev.legate.core.stream.RecordParts;
 import dev.legate.core.stream.SnapshotRows;
 import dev.legate.federation.FederationConfig;
@@ -45,6 +46,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Future;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Function;
 
 /** Serves the requests of peers' streams, each with the {@link Receiver} of its project's shard. */
@@ -79,6 +82,8 @@ public final class StreamReceiver implements RecordListener {
   private final Scheduler scheduler;
   private final ChunkCopier copier;
   private final LoadingCache<Integer, ReceiverDriver> driversByShard;
+  private final LoadingCache<Long, Lock> snapshotLocks =
+      Caffeine.newBuilder().weakValues().build(_ -> new ReentrantLock());
 
   public StreamReceiver(
       LocalSite site, SiteCluster cluster, FederationConfig config, Scheduler scheduler) {
@@ -89,6 +94,7 @@ public final class StreamReceiver implements RecordListener {
         new FileReceiver(
             projectId -> cluster.getObjects(projectId).files(),
             scheduler,
+            cluster.getBackgroundWork(),
             config.progressTimeout().dividedBy(2));
     this.copier = new ChunkCopier(cluster, scheduler, files);
     ContentStore content = new ContentStore(cluster, copier);
@@ -231,6 +237,18 @@ public final class StreamReceiver implements RecordListener {
     if (delivery.getObjects().getSerializedSize() > 0) {
       command.setObjects(delivery.getObjects());
     }
-    commitCommand(sender, command, /* backlog= */ true);
+    // A batch continues here after a cut has ended its call. If its repeat committed each chunk
+    // again, that would outlast the link's next uptime too.
+    Lock lock = snapshotLocks.get(projectId);
+    lock.lock();
+    try {
+      if (!cluster.readStale(
+          projectId,
+          view -> ProjectSnapshots.isInstalled(view.log().state(), delivery.getChunk()))) {
+        commitCommand(sender, command, /* backlog= */ true);
+      }
+    } finally {
+      lock.unlock();
+    }
   }
 }

@@ -28,6 +28,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongConsumer;
+import java.util.function.Predicate;
 
 /**
  * Tells the {@link Replicator} of each link about the outboxes of the shards that this node leads.
@@ -87,14 +88,18 @@ public final class StreamScheduler implements RecordListener {
     if (!cluster.isLeader(shardId)) {
       return;
     }
-    boolean primary = site.topology().isPrimary();
-    for (PeerLink link : links.list()) {
+    boolean primary = site.topology().relaysRecords();
+    List<PeerLink> peerLinks = links.list();
+    // One read here saves one in the replicator of each site that does not store the project.
+    Predicate<String> hasOutbox =
+        peerLinks.size() > 1 ? readLogState(shardId, projectId)::containsOutboxes : _ -> true;
+    for (PeerLink link : peerLinks) {
       boolean outgoing =
           records.stream()
               .map(logged -> logged.record().getOrigin())
               .anyMatch(
                   origin -> primary ? !origin.equals(link.peer()) : origin.equals(site.name()));
-      if (outgoing && link.isConnected()) {
+      if (outgoing && link.isConnected() && hasOutbox.test(link.peer())) {
         long position = records.getFirst().position();
         getDriver(link).post(replicator -> replicator.recordAppend(projectId, position));
       }
@@ -151,6 +156,13 @@ public final class StreamScheduler implements RecordListener {
   /** Finds the outboxes that no commit announces: after a cut, an election or a rewind. */
   public void startScans() {
     scheduler.start("scan outboxes", this::scanOutboxes);
+  }
+
+  /** Unlike a read of the project, it does not wait for a move. */
+  private LogState readLogState(int shardId, long projectId) {
+    try (ShardHandle shard = cluster.readShardStale(shardId)) {
+      return shard.project(projectId).log().state();
+    }
   }
 
   private void scanOutboxes() {

@@ -60,7 +60,7 @@ final class Transfer {
   }
 
   /** Starts at offset 0 without asking, which saves a round trip. */
-  Piece takePiece(int chunkBytes) {
+  Piece takePiece(int chunkBytes, boolean backlog) {
     started = true;
     inFlightCount++;
     if (!parts.isEmpty()) {
@@ -69,7 +69,8 @@ final class Transfer {
     }
     int length = (int) Math.min(chunkBytes, endOffset - nextOffset);
     nextOffset += length;
-    return new Piece(new Effect.SendChunk(projectId, file, nextOffset - length, length), length);
+    return new Piece(
+        new Effect.SendChunk(projectId, file, nextOffset - length, length, backlog), length);
   }
 
   /** Skips ahead if the peer has more from an earlier attempt. */

@@ -25,6 +25,7 @@ import dev.legate.federation.link.Links;
 import dev.legate.federation.link.PeerLink;
 import dev.legate.federation.link.SiteTransport;
 import dev.legate.federation.site.LocalSite;
+import dev.legate.storage.admission.Admission;
 import dev.legate.storage.scheduler.Scheduler;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
@@ -32,6 +33,8 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Clock;
 import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Set;
 import java.util.UUID;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
@@ -57,6 +60,7 @@ public final class CommandRouter {
   private final SiteCalls calls;
   private final NodeEnvironment environment;
   private final NumberRefills numbers;
+  private final Admission admission;
   private final Timer forwardTimer;
 
   public CommandRouter(
@@ -70,6 +74,7 @@ public final class CommandRouter {
       SiteCalls calls,
       LeaseSteps leaseSteps,
       LongConsumer projectReconciler,
+      Admission admission,
       MeterRegistry meters) {
     this.site = site;
     this.cluster = cluster;
@@ -81,6 +86,7 @@ public final class CommandRouter {
     this.loans = new LeaseLoans(site, cluster, calls, leaseSteps, this::execute);
     this.projectReconciler = projectReconciler;
     this.calls = calls;
+    this.admission = admission;
     this.environment = new NodeEnvironment(site, links);
     this.numbers = new NumberRefills(site, cluster, config, scheduler, links, this::execute);
     this.forwardTimer =
@@ -118,8 +124,10 @@ public final class CommandRouter {
   }
 
   /** See {@link dev.legate.federation.Federation#borrowLease}. */
-  public void borrowLease(long projectId, String scope) {
-    Preparation.run(() -> requireAccepted(loans.requestLoan(projectId, scope)));
+  public void borrowLease(long projectId, String scope, Set<String> answeredSites) {
+    LeaseSteps.runWithoutProbes(
+        answeredSites,
+        () -> Preparation.run(() -> requireAccepted(loans.requestLoan(projectId, scope))));
   }
 
   /**
@@ -167,11 +175,22 @@ public final class CommandRouter {
     long projectId = command.getProjectId();
     String requestId = command.getRequestId();
     CommandResult result = requireAccepted(leaseSteps.submit(command));
-    for (Attempt attempt :
-        cluster.read(projectId, view -> view.requests().listUnanswered(requestId))) {
+    for (Attempt attempt : cluster.read(projectId, view -> listAttemptsToCancel(view, requestId))) {
       cancelAttempt(projectId, attempt.getCallee(), attempt.getId());
     }
     return result;
+  }
+
+  /** Throws if a rescue can apply an attempt of a step that has had no effect so far. */
+  private static List<Attempt> listAttemptsToCancel(ProjectView view, String requestId) {
+    List<Attempt> attempts = view.requests().listUnanswered(requestId);
+    if (attempts.stream()
+        .anyMatch(attempt ->
+            RequestTable.awaitsRescue(view, attempt)
+                && !view.requests().hasEffect(attempt.getRequestId()))) {
+      throw new OutcomeUnknownException(RequestTable.AWAITING_RESCUE_MESSAGE);
+    }
+    return attempts.stream().filter(attempt -> RequestTable.isCancelable(view, attempt)).toList();
   }
 
   /** See {@link Routing#closeRequest}. */
@@ -274,6 +293,7 @@ public final class CommandRouter {
   }
 
   private CommandResult forwardCommand(Forward forward, RoutingStep.Send send) {
+    admission.getCurrentTask().releaseSlot();
     try {
       CommandResult result = forward.sendCommand();
       forwardTimer.record(forward.getElapsed());
@@ -286,10 +306,7 @@ public final class CommandRouter {
   }
 
   private void cancelAttempt(long projectId, String callee, String attemptId) {
-    // A retired site cannot answer, and its late records are only rescued.
-    if (!site.topology().listRetiredSites().contains(callee)) {
-      calls.call(callee, projectId, CANCEL, StringValue.of(attemptId));
-    }
+    calls.call(callee, projectId, CANCEL, StringValue.of(attemptId));
   }
 
   private Empty serveCancellation(long projectId, StringValue attemptId) {

@@ -64,7 +64,10 @@ final class Forward {
    * OutgoingCall#sendRequest}.
    */
   CommandResult sendCommand() {
-    CallResponse response = call.sendRequest(command.getObjects().getFilesList());
+    CallResponse response =
+        call.sendRequest(
+            command.getObjects().getFilesList(),
+            refusal -> command.hasPush() && refusal.getCode() == Code.CONFLICT);
     ForwardResult result = Messages.parse(ForwardResult.parser(), response.getBody());
     if (!result.hasAccepted()) {
       supplyContent(result.getMissing());

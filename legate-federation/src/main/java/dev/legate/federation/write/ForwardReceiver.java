@@ -28,6 +28,7 @@ public final class ForwardReceiver {
           Command.KindCase.PUSH,
           Command.KindCase.REVIEW,
           Command.KindCase.CATALOG,
+          Command.KindCase.EDIT_SUBSCRIPTION,
           Command.KindCase.PROTECT,
           Command.KindCase.PROTECT_DEFAULT_BRANCH,
           Command.KindCase.UNPROTECT_PATTERN,
@@ -80,7 +81,7 @@ public final class ForwardReceiver {
     }
     // Only the primary forwards on behalf of another site.
     String writer =
-        sender.equals(site.topology().getPrimary()) ? received.getForwarding().getSite() : sender;
+        site.topology().mayRelayRequests(sender) ? received.getForwarding().getSite() : sender;
     Command.Builder command =
         received.toBuilder()
             .setProjectId(projectId)

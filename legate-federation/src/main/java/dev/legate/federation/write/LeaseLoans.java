@@ -9,11 +9,13 @@ import com.google.protobuf.Empty;
 import dev.legate.cluster.SiteCluster;
 import dev.legate.cluster.concurrent.Parallel;
 import dev.legate.core.OutcomeUnknownException;
+import dev.legate.core.ProjectView;
 import dev.legate.core.RefusedException;
 import dev.legate.core.lease.Placement;
 import dev.legate.core.proto.Command;
 import dev.legate.core.proto.CommandResult;
 import dev.legate.core.proto.Lease;
+import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.proto.ScopeList;
 import dev.legate.federation.SiteMethod;
 import dev.legate.federation.site.LocalSite;
@@ -63,13 +65,17 @@ final class LeaseLoans {
     long projectId = command.getProjectId();
     steps.probePeer(projectId, command.getGrantLease().getSite(), scopes);
     Map<String, List<String>> scopesByOwner = steps.probeOwners(projectId, scopes);
-    if (!site.topology().isPrimary()) {
+    if (!isPrimary(projectId)) {
       borrowFromPrimary(projectId, scopes);
       return;
     }
     try {
       steps.recallAll(projectId, scopesByOwner);
     } catch (RefusedException e) {
+      // The role has moved, and the next round borrows from the new primary.
+      if (e.getCode() == Code.NOT_OWNER) {
+        return;
+      }
       throw new OutcomeUnknownException(
           "%s was recalled, but its release has not arrived: %s"
               .formatted(scopes.getFirst(), e.getMessage()),
@@ -80,11 +86,15 @@ final class LeaseLoans {
   /** Returns once the site to which each scope belongs can write it. */
   void returnAll(long projectId, List<String> scopes) {
     ScopeList request = ScopeList.newBuilder().addAllScopes(scopes).build();
-    String primary = site.topology().getPrimary();
-    if (!site.topology().isPrimary()) {
-      steps.advanceMoves(projectId, primary, scopes);
+    if (!isPrimary(projectId)) {
+      steps.advanceMoves(projectId, site.topology().getPrimary(), scopes);
     }
-    calls.call(primary, projectId, RETURN, request, scopes.toArray(String[]::new));
+    calls.callPrimary(projectId, RETURN, request, scopes.toArray(String[]::new));
+  }
+
+  /** During a switchover, a project's primary can differ from the catalog's. */
+  private boolean isPrimary(long projectId) {
+    return cluster.read(projectId, ProjectView::isPrimary);
   }
 
   private void borrowFromPrimary(long projectId, List<String> scopes) {
@@ -116,6 +126,9 @@ final class LeaseLoans {
       steps.synchronizeAll(projectId, steps.groupByOtherOwner(projectId, scopes));
       scopesByPeer = planMoves(projectId, scopes);
     } while (!scopesByPeer.isEmpty() && ++stepCount < MAX_RETURN_STEP_COUNT);
+    if (!isPrimary(projectId)) {
+      throw RefusedException.forOtherOwner("the lease table", site.topology().getPrimary());
+    }
     return Empty.getDefaultInstance();
   }
 

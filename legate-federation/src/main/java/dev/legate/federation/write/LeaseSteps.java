@@ -6,6 +6,7 @@ import static java.util.stream.Collectors.toList;
 
 import com.google.common.collect.Lists;
 import dev.legate.cluster.SiteLog;
+import dev.legate.cluster.concurrent.Parallel;
 import dev.legate.core.ProjectView;
 import dev.legate.core.lease.Placement;
 import dev.legate.core.lease.ScopeQueries;
@@ -21,7 +22,9 @@ import dev.legate.federation.site.LocalSite;
 import dev.legate.federation.stream.StreamScheduler;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
 
 /**
  * Starts grants, recalls and releases, none of them while the other site is disconnected. A cut
@@ -31,6 +34,8 @@ import java.util.TreeMap;
 public final class LeaseSteps {
   /** Keeps a command with scopes of the maximum length well below the size limit. */
   private static final int MAX_SCOPES_PER_COMMAND = 500;
+
+  private static final ScopedValue<Set<String>> ANSWERED_PEERS = ScopedValue.newInstance();
 
   private final LocalSite site;
   private final SiteLog cluster;
@@ -55,6 +60,11 @@ public final class LeaseSteps {
     this.streams = streams;
     this.calls = calls;
     this.delegations = new DelegationGuard(site, cluster, config, links, calls);
+  }
+
+  /** Runs {@code request} without a second round trip to the peers that have just answered it. */
+  static void runWithoutProbes(Set<String> answeredPeers, Runnable request) {
+    ScopedValue.where(ANSWERED_PEERS, answeredPeers).run(request);
   }
 
   /** Submits any command at this site, after the precautions that its kind needs. */
@@ -104,12 +114,14 @@ public final class LeaseSteps {
   /** Returns the scopes of each other site, or refuses without effect if one does not answer. */
   Map<String, List<String>> probeOwners(long projectId, List<String> scopes) {
     Map<String, List<String>> scopesByOwner = groupByOtherOwner(projectId, scopes);
-    scopesByOwner.forEach((owner, ownedScopes) -> {
-      if (links.findTo(owner).filter(PeerLink::awaitConnected).isEmpty()) {
-        throw links.refuseDisconnected(owner, ownedScopes.getFirst());
-      }
-      probePeer(projectId, site.topology().getNextHop(owner), ownedScopes);
-    });
+    forEachOwner(
+        scopesByOwner,
+        (owner, ownedScopes) -> {
+          if (links.findTo(owner).filter(PeerLink::awaitConnected).isEmpty()) {
+            throw links.refuseDisconnected(owner, ownedScopes.getFirst());
+          }
+          probePeer(projectId, site.topology().getNextHop(owner), ownedScopes);
+        });
     return scopesByOwner;
   }
 
@@ -125,13 +137,26 @@ public final class LeaseSteps {
   }
 
   void synchronizeAll(long projectId, Map<String, List<String>> scopesByOwner) {
-    scopesByOwner.forEach(
+    forEachOwner(
+        scopesByOwner,
         (owner, scopes) -> calls.synchronize(owner, projectId, scopes.toArray(String[]::new)));
   }
 
-  /** Refuses unless {@code peer} answers now. Does nothing for a site that is not a peer. */
+  /** Calls all owners at once. */
+  private static void forEachOwner(
+      Map<String, List<String>> scopesByOwner, BiConsumer<String, List<String>> call) {
+    Parallel.runAll(
+        scopesByOwner.entrySet(), entry -> call.accept(entry.getKey(), entry.getValue()));
+  }
+
+  /**
+   * Refuses unless {@code peer} answers now. Does nothing for a site that is not a peer, or to
+   * which the state machine gives no lease.
+   */
   void probePeer(long projectId, String peer, List<String> scopes) {
-    if (site.loadTopology().listPeers().contains(peer)) {
+    if (site.loadTopology().listPeers().contains(peer)
+        && !ANSWERED_PEERS.orElse(Set.of()).contains(peer)
+        && cluster.read(projectId, view -> !view.exists() || view.listWriters().contains(peer))) {
       Preparation.run(() -> calls.synchronize(peer, projectId, scopes.toArray(String[]::new)));
     }
   }

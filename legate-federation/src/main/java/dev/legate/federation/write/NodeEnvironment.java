@@ -25,11 +25,6 @@ final class NodeEnvironment implements Routing.Environment {
   }
 
   @Override
-  public String getPrimary() {
-    return site.topology().getPrimary();
-  }
-
-  @Override
   public String createAttemptId() {
     return attemptIdPrefix + attemptCount.incrementAndGet();
   }

@@ -28,6 +28,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 
 /**
  * One call to another site. It keeps its progress between sends, which {@link
@@ -104,8 +105,10 @@ final class OutgoingCall {
   /**
    * Sends {@code files} and the request once. Returns a response with a body, or throws a refusal,
    * which may be {@link #requestResend}.
+   *
+   * @param isFinal selects the refusals that the caller only reports, without reading their cause
    */
-  CallResponse sendRequest(List<StoredFile> files) {
+  CallResponse sendRequest(List<StoredFile> files, Predicate<Refusal> isFinal) {
     if (progressDeadline.isExpired()) {
       throw new RefusedException(
           Code.UNAVAILABLE,
@@ -131,7 +134,11 @@ final class OutgoingCall {
     }
     if (response.hasRefusal()) {
       // The state that caused the refusal, such as a handoff, decides what the caller does next.
-      boolean _ = tryAwaitRecords(response.getApplied());
+      if (isFinal.test(response.getRefusal())) {
+        replyRecords.awaitBriefly(projectId, response.getApplied(), connected);
+      } else {
+        boolean _ = tryAwaitRecords(response.getApplied());
+      }
       throw new RefusedException(response.getRefusal());
     }
     return response;
@@ -242,7 +249,7 @@ final class OutgoingCall {
         FileTransfer.sendAll(
             cluster,
             scheduler,
-            route,
+            route.withPriority(files.stream().mapToLong(StoredFile::getSize).sum()),
             files,
             byteCount -> {
               // Repeating bytes of an earlier attempt is not progress.

@@ -98,6 +98,14 @@ final class ReplyRecords {
     return true;
   }
 
+  /** Gives the records of {@code target} a limited time, however much else is ahead of them. */
+  void awaitBriefly(long projectId, VersionVector target, BooleanSupplier connected) {
+    watcher.awaitCondition(
+        projectId,
+        progressTimeout.dividedBy(2),
+        view -> ProjectWatcher.countMissing(view, target) == 0 || !connected.getAsBoolean());
+  }
+
   private void pollProgress(String callee, long projectId, LongConsumer observer) {
     try {
       long count =

@@ -6,6 +6,7 @@ import com.google.protobuf.BytesValue;
 import com.google.protobuf.Empty;
 import com.google.protobuf.Message;
 import dev.legate.cluster.SiteLog;
+import dev.legate.cluster.concurrent.Deadline;
 import dev.legate.core.Messages;
 import dev.legate.core.OutcomeUnknownException;
 import dev.legate.core.RefusedException;
@@ -24,10 +25,12 @@ import dev.legate.federation.link.SiteTransport.Callers;
 import dev.legate.federation.proto.CallRequest;
 import dev.legate.federation.proto.CallResponse;
 import dev.legate.federation.proto.ReadKeys;
+import dev.legate.federation.site.Blocking;
 import dev.legate.federation.site.LocalSite;
 import dev.legate.federation.site.ProjectWatcher;
 import dev.legate.federation.stream.EarlyDelivery;
 import dev.legate.storage.scheduler.Scheduler;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.LongPredicate;
@@ -47,6 +50,8 @@ public final class SiteCalls {
 
   private static final SiteMethod<Empty, Empty> SYNCHRONIZE =
       new SiteMethod<>("Synchronize", Empty.parser(), Empty.parser());
+
+  private static final Duration HANDOVER_POLL_INTERVAL = Duration.ofMillis(50);
 
   private final LocalSite site;
   private final SiteLog cluster;
@@ -115,6 +120,33 @@ public final class SiteCalls {
     return Messages.parse(method.responseParser(), body.getValue());
   }
 
+  /**
+   * Like {@link #call} to the primary, and repeats a request that has met the move of that role.
+   */
+  @CanIgnoreReturnValue
+  public <Q extends Message, R extends Message> R callPrimary(
+      long projectId, SiteMethod<Q, R> method, Q request, String... subjects) {
+    Deadline deadline = Deadline.after(config.progressTimeout());
+    while (true) {
+      try {
+        return call(site.topology().getPrimary(), projectId, method, request, subjects);
+      } catch (RefusedException e) {
+        // The refusal can arrive before this site has heard of the first handover.
+        if (e.getCode() != Code.NOT_OWNER) {
+          throw e;
+        }
+        if (deadline.isExpired() || !servesProject.test(projectId)) {
+          throw new RefusedException(
+              Code.UNAVAILABLE,
+              "the primary role is moving to %s; try again"
+                  .formatted(site.topology().getPrimary()));
+        }
+        Blocking.sleep(HANDOVER_POLL_INTERVAL);
+        site.loadTopology();
+      }
+    }
+  }
+
   /** Returns when each site has applied what the other had of the project. */
   public void synchronize(String callee, long projectId, String... subjects) {
     call(callee, projectId, SYNCHRONIZE, Empty.getDefaultInstance(), subjects);
@@ -177,7 +209,8 @@ public final class SiteCalls {
             site.name(),
             Routing.callIdempotent(request.getCallee()),
             _ -> {
-              response.mergeFrom(call.sendRequest(/* files= */ List.of()));
+              response.mergeFrom(
+                  call.sendRequest(/* files= */ List.of(), /* isFinal= */ _ -> false));
               call.awaitRecords(response.getApplied());
               return CommandResult.getDefaultInstance();
             }));
@@ -185,18 +218,16 @@ public final class SiteCalls {
   }
 
   private CallResponse serveCall(String sender, long projectId, CallRequest request) {
-    if (site.topology().isPrimary() && !request.getCaller().equals(sender)) {
+    if (site.topology().isPrimary()
+        && !request.getCaller().equals(sender)
+        && !site.topology().mayRelayRequests(sender)) {
       throw new RefusedException(
           Code.FORBIDDEN, "%s cannot call on behalf of %s".formatted(sender, request.getCaller()));
     }
-    if (!site.isSettled() && !servesProject.test(projectId)) {
-      // A thrown refusal would only make the caller try another node.
-      return CallResponse.newBuilder()
-          .setRefusal(
-              Refusal.newBuilder()
-                  .setCode(Code.UNAVAILABLE)
-                  .setMessage("%s has yet to receive the project".formatted(site.name())))
-          .build();
+    boolean isAbsent = !site.isSettled() && !servesProject.test(projectId);
+    // A replica's Admit can still be in transit, among the records that the call waits for.
+    if (isAbsent && site.topology().isPrimary()) {
+      return refuseAbsentProject();
     }
     if (!watcher.awaitCondition(
         projectId,
@@ -206,6 +237,9 @@ public final class SiteCalls {
       return CallResponse.newBuilder()
           .setMissingRecordCount(watcher.countMissing(projectId, request.getAfter()))
           .build();
+    }
+    if (isAbsent && !servesProject.test(projectId)) {
+      return refuseAbsentProject();
     }
     Optional<ReadKeys> uncovered = ordering.findUncoveredReads(projectId, request);
     if (uncovered.isPresent()) {
@@ -230,6 +264,16 @@ public final class SiteCalls {
     } catch (RefusedException e) {
       throw new OutcomeUnknownException("the project became unavailable after the call", e);
     }
+  }
+
+  /** A thrown refusal would only make the caller try another node. */
+  private CallResponse refuseAbsentProject() {
+    return CallResponse.newBuilder()
+        .setRefusal(
+            Refusal.newBuilder()
+                .setCode(Code.UNAVAILABLE)
+                .setMessage("%s has yet to receive the project".formatted(site.name())))
+        .build();
   }
 
   /**

@@ -3,7 +3,6 @@ package dev.legate.federation.link;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.legate.cluster.tls.NodeIdentity;
-import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -25,6 +24,61 @@ class AdaptiveWindowTest {
   }
 
   @Test
+  void shrinksOnlyInPartWhenRepliesAreSlightlyLate() {
+    runRoundTrips(window, 3, 200);
+
+    runRoundTrips(window, 1, 2500);
+
+    assertThat(window.sizeBytes()).isEqualTo(BUDGET_BYTES / 2);
+  }
+
+  @Test
+  void keepsItsSizeThroughACutThatItsRequestsOutlast() {
+    runRoundTrips(window, 3, 200);
+    int chunkCount = fillWindow(window);
+
+    // fillWindow polls at time 0.
+    window.recordOutage(-6000);
+    IntStream.range(0, chunkCount).forEach(_ -> window.recordReply(CHUNK_BYTES, 10_000));
+    assertThat(window.sizeBytes()).isEqualTo(BUDGET_BYTES);
+
+    runRoundTrips(window, 1, 5000);
+    assertThat(window.sizeBytes()).isEqualTo(4 * CHUNK_BYTES);
+  }
+
+  @Test
+  void growsAfterACutAlthoughEarlierRequestsAreUnanswered() {
+    window.recordRequest(3 * CHUNK_BYTES);
+    window.recordOutage(-1000);
+
+    runRoundTrips(window, 1, 200);
+    assertThat(window.sizeBytes()).isEqualTo(7 * CHUNK_BYTES);
+
+    window.recordReply(3 * CHUNK_BYTES, 10_000);
+    assertThat(window.sizeBytes()).isEqualTo(7 * CHUNK_BYTES);
+  }
+
+  @Test
+  void restartsAfterAPauseWithATenthOfItsPeakRate() {
+    runRoundTrips(window, 3, 200);
+    long bytesPerSecond = window.bytesPerSecond();
+
+    assertThat(window.hasRoom(60_000)).isTrue();
+
+    assertThat(window.sizeBytes()).isEqualTo(bytesPerSecond / 10).isGreaterThan(4 * CHUNK_BYTES);
+  }
+
+  @Test
+  void restartsWithItsMinimumAfterLateReplies() {
+    runRoundTrips(window, 3, 200);
+    runRoundTrips(window, 1, 2500);
+
+    assertThat(window.hasRoom(60_000)).isTrue();
+
+    assertThat(window.sizeBytes()).isEqualTo(4 * CHUNK_BYTES);
+  }
+
+  @Test
   void sharesBudgetButKeepsItsMinimum() {
     AdaptiveWindow other = new AdaptiveWindow(4 * CHUNK_BYTES, budgets);
     runRoundTrips(window, 3, 200);
@@ -38,7 +92,7 @@ class AdaptiveWindowTest {
 
   @Test
   void receiverDividesItsBudgetAmongActiveSenders() {
-    CreditIssuer issuer = new CreditIssuer(new SimpleMeterRegistry());
+    WindowIssuer issuer = new WindowIssuer();
     NodeIdentity first = new NodeIdentity("bangalore", "bangalore-1");
     NodeIdentity second = new NodeIdentity("austin", "austin-1");
     long totalBytes = issuer.issueWindow(first, /* sendingBulk= */ true);

@@ -53,7 +53,8 @@ class FileReceiverTest {
 
   @Test
   void assemblesReorderedRepeatedAndOverlappingChunks() throws IOException {
-    FileReceiver receiver = new FileReceiver(_ -> files, scheduler, Duration.ofMinutes(3));
+    FileReceiver receiver =
+        new FileReceiver(_ -> files, scheduler, store.getBackgroundWork(), Duration.ofMinutes(3));
     for (int round = 0; round < 20; round++) {
       StoredFile file = generateFile();
       List<FileChunk> chunks = new ArrayList<>();
@@ -81,7 +82,8 @@ class FileReceiverTest {
 
   @Test
   void refusesChunkWhosePredecessorDoesNotArrive() throws IOException {
-    FileReceiver receiver = new FileReceiver(_ -> files, scheduler, Duration.ofMillis(50));
+    FileReceiver receiver =
+        new FileReceiver(_ -> files, scheduler, store.getBackgroundWork(), Duration.ofMillis(50));
     StoredFile file = generateFile();
 
     assertThatThrownBy(() -> receiver.receiveChunk(1, createChunk(file, CHUNK_BYTES), () -> {}))

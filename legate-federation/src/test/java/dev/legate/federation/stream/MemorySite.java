@@ -13,7 +13,6 @@ import dev.legate.core.kv.WriteBuffer;
 import dev.legate.core.proto.Command;
 import dev.legate.core.proto.CommandResult;
 import dev.legate.core.proto.JoinSites;
-import dev.legate.core.proto.ObjectPayload;
 import dev.legate.core.proto.StoredFile;
 import dev.legate.core.stream.LogView;
 import java.util.List;
@@ -37,6 +36,13 @@ final class MemorySite {
     return commitFile(projectId, size, Command.newBuilder());
   }
 
+  /** Writes a record with {@code pack}, of which {@code sharedBytes} belong to other records. */
+  void addPack(long projectId, StoredFile pack, long sharedBytes) {
+    Command.Builder command = Command.newBuilder();
+    command.getObjectsBuilder().addFiles(pack).setSharedBytes(sharedBytes);
+    commitFile(projectId, 0, command);
+  }
+
   /** Writes a record of more than {@code recordBytes}. */
   void addLargeRecord(long projectId, int recordBytes) {
     Command.Builder command = Command.newBuilder();
@@ -56,9 +62,8 @@ final class MemorySite {
         projectId,
         Command.newBuilder()
             .setJoinSites(JoinSites.newBuilder().addSites(PRIMARY).addSites(REPLICA)));
-    commit(
-        projectId,
-        command.setAddLfsObjects(true).setObjects(ObjectPayload.newBuilder().addFiles(file)));
+    command.getObjectsBuilder().addFiles(file);
+    commit(projectId, command.setAddLfsObjects(true));
     return file;
   }
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
+import com.google.protobuf.Empty;
 import dev.legate.core.ProjectView;
 import dev.legate.core.proto.Command;
 import dev.legate.core.proto.ObjectPayload;
@@ -132,6 +133,49 @@ class ReceiverTest implements ReceiverEnvironment {
     assertThat(commitSizes).allMatch(size -> size <= 48);
   }
 
+  @Example
+  void backlogYieldsToUsersUnlessItIsFallingBehind() {
+    for (boolean fallingBehind : List.of(false, true)) {
+      var _ = receive(1, writeRecords(1, 1).setBacklog(true).setFallingBehind(fallingBehind));
+      receiver.poll().forEach(this::runEffect);
+      var commit = (ReceiverEffect.Commit) Iterables.getOnlyElement(receiver.poll());
+
+      assertThat(commit.yieldsToUsers()).isEqualTo(!fallingBehind);
+      runEffect(commit);
+    }
+  }
+
+  @Example
+  void urgentBacklogYieldsToUsersOnlyOnceItsProjectIsServed() {
+    for (boolean served : List.of(false, true)) {
+      var _ = receive(1, writeRecords(1, 1).setBacklog(true).setUrgent(true));
+      receiver.poll().forEach(this::runEffect);
+      var commit = (ReceiverEffect.Commit) Iterables.getOnlyElement(receiver.poll());
+
+      assertThat(site.readProject(1).isServed()).isEqualTo(served);
+      assertThat(commit.yieldsToUsers()).isEqualTo(served);
+      runEffect(commit);
+    }
+  }
+
+  @Example
+  void backlogKeepsItsTurnUntilItsProjectIsServed() {
+    for (long projectId : List.of(1L, 2L)) {
+      var _ = receive(projectId, writeRecords(projectId, 100).setBacklog(true));
+    }
+    receiver.poll().forEach(this::runEffect);
+    List<Long> projectIds = new ArrayList<>();
+
+    for (int index = 0; index < 5; index++) {
+      var commit = (ReceiverEffect.Commit) Iterables.getOnlyElement(receiver.poll());
+      projectIds.add(commit.commands().getFirst().getProjectId());
+      runEffect(commit);
+    }
+
+    // Each project is served after its first commit.
+    assertThat(projectIds).containsExactly(1L, 1L, 2L, 2L, 1L);
+  }
+
   @Override
   public <T> T readProject(long projectId, Function<ProjectView, T> reader) {
     checkState(!unreadableProjectIds.contains(projectId));
@@ -171,7 +215,8 @@ class ReceiverTest implements ReceiverEnvironment {
             projectId,
             Batch.readNext(log, after, Long.MAX_VALUE).orElseThrow(),
             Delivery.getDefaultInstance(),
-            Map.of())
+            Map.of(),
+            Set.of())
         .readMessage(log, RecordParts.PART_BYTES).toBuilder();
   }
 
@@ -196,7 +241,7 @@ class ReceiverTest implements ReceiverEnvironment {
                     .map(command -> site.commit(command.getProjectId(), command.toBuilder()))
                     .toList());
       }
-      case ReceiverEffect.StoreContent store -> store.result().complete(store.payloads());
+      case ReceiverEffect.StoreContent store -> store.result().complete(Empty.getDefaultInstance());
       case ReceiverEffect.ReadPosition read ->
           read.result()
               .complete(

@@ -25,6 +25,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import net.jqwik.api.Example;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
@@ -32,6 +33,7 @@ import net.jqwik.api.Property;
 class ReplicatorTest {
   private static final String PEER = MemorySite.REPLICA;
   private static final int CHUNK_BYTES = 100_000;
+  private static final long MIN_WINDOW_BYTES = 4L * CHUNK_BYTES;
 
   @Property(tries = 200)
   void deliversEveryRecordAfterItsFilesDespiteLossAndReordering(@ForAll long seed) {
@@ -43,6 +45,9 @@ class ReplicatorTest {
             1 + random.nextInt(3),
             random.nextInt(4) * random.nextLong(900_000),
             random.nextBoolean());
+      }
+      if (random.nextInt(10) == 0) {
+        link.site.addPack(1 + random.nextInt(3), createPack(step, random.nextLong(900_000)), 0);
       }
       link.poll(random.nextInt(200));
       Collections.shuffle(link.inFlight, random);
@@ -62,24 +67,116 @@ class ReplicatorTest {
   }
 
   @Example
-  void backlogFollowsCreditAndLiveRecordsDoNot() {
-    Link link = new Link();
-    link.replicator.updateLink(1 << 20, /* queueing= */ false);
+  void backlogFollowsTheWindowAndYieldsToLiveFiles() {
+    Link link = new Link(MIN_WINDOW_BYTES);
     link.addFile(1, 50_000_000, /* live= */ false);
-    link.runRoundTrips(50, _ -> true);
-    assertThat(link.receivedBytes).isBetween(4_900_000L, 10_700_000L);
+    link.runRoundTrips(20, _ -> true);
+    assertThat(link.receivedBytes).isBetween(8_000_000L, 12_000_000L);
 
     link.addFile(2, 20_000_000, /* live= */ true);
     link.addFile(3, 200_000, /* live= */ false);
-    link.runRoundTrips(20, _ -> true);
-
+    link.runRoundTrips(60, _ -> true);
     assertThat(link.listPendingProjects()).containsExactly(1L);
+  }
+
+  @Example
+  void deliveriesEncloseSmallPacksWithinTheWindowAndNoOversizedOne() {
+    Link link = new Link(MIN_WINDOW_BYTES);
+    IntStream.range(0, 40).forEach(index -> link.site.addPack(1, createPack(index, 60_000), 0));
+    link.site.addPack(1, createPack(40, 5_000_000), 0);
+    Set<StoredFile> chunkedPacks = new HashSet<>();
+
+    link.runRoundTrips(
+        200,
+        effect -> {
+          if (effect instanceof Effect.SendChunk chunk && chunk.length() > 0) {
+            chunkedPacks.add(chunk.file());
+          }
+          assertThat(link.inFlight.stream().mapToLong(Request::costBytes).sum())
+              .isLessThan(4 * MIN_WINDOW_BYTES);
+          return true;
+        });
+
+    assertThat(link.listPendingProjects()).isEmpty();
+    assertThat(chunkedPacks).containsExactly(createPack(40, 5_000_000));
+    assertThat(link.receivedBytes).isGreaterThan(40 * 60_000 + 5_000_000);
+  }
+
+  @Example
+  void storedPacksLeaveTheWindowBeforeTheirRecordsCommit() {
+    Link link = new Link(MIN_WINDOW_BYTES);
+    IntStream.range(0, 100).forEach(index -> link.site.addPack(1, createPack(index, 60_000), 0));
+    for (int round = 0; round < 5; round++) {
+      link.poll(200);
+      link.inFlight.removeIf(request -> {
+        if (request.effect() instanceof Effect.Deliver) {
+          return false;
+        }
+        request.completion().accept(link.answer(request.effect()));
+        return true;
+      });
+    }
+    List<Request> deliveries = List.copyOf(link.inFlight);
+    link.poll(0);
+    assertThat(link.inFlight).isEqualTo(deliveries);
+
+    deliveries.forEach(request -> request.progress().accept(60_000));
+    link.poll(0);
+
+    assertThat(link.inFlight).hasSizeGreaterThan(deliveries.size());
+    link.runRoundTrips(200, _ -> true);
+    assertThat(link.listPendingProjects()).isEmpty();
+    assertThat(link.budget.getUsedBytes()).isZero();
+  }
+
+  @Example
+  void sendsAPackThatManyBatchesShareOnce() {
+    Link link = new Link(MIN_WINDOW_BYTES);
+    List<Long> sentOffsets = new ArrayList<>();
+
+    // The stream ends after each round.
+    for (int round = 0; round < 2; round++) {
+      IntStream.range(0, 50)
+          .forEach(_ -> link.site.addPack(1, createPack(0, 2_000_000), 1_980_000));
+      link.runRoundTrips(
+          100,
+          effect ->
+              !(effect instanceof Effect.SendChunk chunk && chunk.length() > 0)
+                  || sentOffsets.add(chunk.offset()));
+    }
+
+    assertThat(link.listPendingProjects()).isEmpty();
+    assertThat(sentOffsets).isNotEmpty().doesNotHaveDuplicates();
+  }
+
+  private static StoredFile createPack(int index, long size) {
+    return StoredFile.newBuilder().setSha256("pack" + index).setSize(size).build();
+  }
+
+  @Example
+  void reportsABacklogThatGrowsUntilItHasHalved() {
+    Link link = new Link(MIN_WINDOW_BYTES);
+    List<Boolean> flags = new ArrayList<>();
+    Predicate<Effect> recordFlag =
+        effect ->
+            !(effect instanceof Effect.Deliver deliver)
+                || flags.add(deliver.header().getFallingBehind());
+    IntStream.range(0, 100).forEach(_ -> link.addFile(1, 1_000_000, /* live= */ false));
+
+    for (int round = 0; round < 200; round++) {
+      link.addFile(1, 1_000_000, /* live= */ true);
+      link.runRoundTrips(1, recordFlag);
+    }
+    assertThat(flags).startsWith(false).endsWith(true);
+
+    link.runRoundTrips(2000, recordFlag);
+    assertThat(link.listPendingProjects()).isEmpty();
+    assertThat(flags).endsWith(false);
   }
 
   @Example
   void boundsTheRecordsThatAllStreamsRetain() {
     Link link = new Link();
-    link.replicator.updateLink(100 << 20, /* queueing= */ false);
     for (int index = 0; index < 20; index++) {
       link.site.addLargeRecord(1 + index % 10, 4 << 20);
     }
@@ -108,8 +205,7 @@ class ReplicatorTest {
 
   @Example
   void largeRecordDelaysNoOrdinaryBatchOfAnotherProject() {
-    Link link = new Link();
-    link.replicator.updateLink(1 << 20, /* queueing= */ false);
+    Link link = new Link(MIN_WINDOW_BYTES);
     link.site.addLargeRecord(1, 17 << 20);
     link.runRoundTrips(2, _ -> true);
 
@@ -117,19 +213,6 @@ class ReplicatorTest {
     link.runRoundTrips(15, _ -> true);
 
     assertThat(link.listPendingProjects()).containsExactly(1L);
-  }
-
-  @Example
-  void backlogContinuesAfterPollWithoutCredit() {
-    Link link = new Link();
-    link.addFile(1, 1_000_000, /* live= */ false);
-    link.replicator.updateLink(0, /* queueing= */ false);
-    link.runRoundTrips(1, _ -> true);
-
-    link.replicator.updateLink(4 << 20, /* queueing= */ false);
-    link.runRoundTrips(40, _ -> true);
-
-    assertThat(link.listPendingProjects()).isEmpty();
   }
 
   @Example
@@ -274,15 +357,13 @@ class ReplicatorTest {
   }
 
   @Example
-  void projectThatUserWaitsForGetsHalfOfCredit() {
-    Link link = new Link();
+  void projectThatUserWaitsForGetsHalfOfTheWindow() {
+    Link link = new Link(MIN_WINDOW_BYTES);
     for (int projectId = 1; projectId <= 10; projectId++) {
       link.addFile(projectId, 2_000_000, /* live= */ false);
     }
-    link.replicator.updateLink(4 << 20, /* queueing= */ false);
     link.replicator.expedite(10, Long.MAX_VALUE);
-
-    link.runRoundTrips(60, _ -> true);
+    link.runRoundTrips(15, _ -> true);
 
     assertThat(link.listPendingProjects()).hasSize(9).doesNotContain(10L);
   }
@@ -290,12 +371,8 @@ class ReplicatorTest {
   /** A primary's state machine and replicator, and a peer that keeps only positions and sizes. */
   private static final class Link implements Replicator.Environment {
     final MemorySite site = new MemorySite(MemorySite.PRIMARY);
-    final Replicator replicator =
-        new Replicator(
-            new Replicator.Settings(PEER, CHUNK_BYTES, Duration.ofMillis(250)),
-            this,
-            new AdaptiveWindow(4L * CHUNK_BYTES, List.of(new ByteBudget(48 << 20))),
-            new StreamProgress(Duration.ofMinutes(1)));
+    final ByteBudget budget;
+    final Replicator replicator;
     final List<Request> inFlight = new ArrayList<>();
     final Map<StoredFile, Long> storedBytes = new HashMap<>();
     final Map<Long, VersionVector> positions = new HashMap<>();
@@ -303,6 +380,20 @@ class ReplicatorTest {
     long receivedBytes;
     int storedPartCount;
     boolean snapshotIncomplete;
+
+    Link() {
+      this(/* maxWindowBytes= */ 48 << 20);
+    }
+
+    Link(long maxWindowBytes) {
+      budget = new ByteBudget(maxWindowBytes);
+      replicator =
+          new Replicator(
+              new Replicator.Settings(PEER, CHUNK_BYTES, Duration.ofMillis(250)),
+              this,
+              new AdaptiveWindow(MIN_WINDOW_BYTES, List.of(budget)),
+              new StreamProgress(Duration.ofMinutes(1)));
+    }
 
     @CanIgnoreReturnValue
     StoredFile addFile(long projectId, long size, boolean live) {
@@ -385,7 +476,7 @@ class ReplicatorTest {
     }
 
     @Override
-    public void countBytes(long costBytes, boolean backlog) {
+    public void countBytes(long costBytes) {
       receivedBytes += costBytes;
     }
 
@@ -397,6 +488,7 @@ class ReplicatorTest {
     }
 
     private Reply applyDelivery(Effect.Deliver deliver) {
+      deliver.enclosedPacks().forEach(pack -> storedBytes.put(pack, pack.getSize()));
       List<StoredFile> missingFiles =
           deliver.batch().records().stream()
               .flatMap(

@@ -8,6 +8,7 @@ import com.google.common.base.Ascii;
 import dev.legate.core.SiteSettings;
 import dev.legate.core.catalog.CatalogNames;
 import dev.legate.core.catalog.CatalogView;
+import dev.legate.core.catalog.DisconnectedMerges;
 import dev.legate.core.catalog.ProvisionalCredentials;
 import dev.legate.core.proto.Account;
 import dev.legate.core.proto.CatalogChange;
@@ -27,10 +28,13 @@ import dev.legate.core.proto.ReviewUpdate;
 import dev.legate.core.proto.SiteChange;
 import dev.legate.core.proto.SiteSetting;
 import dev.legate.core.proto.StatusReporter;
+import dev.legate.core.proto.SubscriptionRule;
 import dev.legate.core.proto.Team;
 import dev.legate.server.catalog.DeployKeyService;
 import dev.legate.server.http.Json;
+import dev.legate.server.ruleset.RulesetJson;
 import dev.legate.server.webhook.PeriodStore;
+import java.time.Instant;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -83,6 +87,11 @@ final class AuditEvents {
                   .put("owner", change.getLfsLock().getOwner().getLogin()));
       case RESCUE_MARKER ->
           Stream.of(createEvent("site.rescue").put("orphan", change.getRescueMarker().getId()));
+      case REVIEW_IMPORT ->
+          Stream.of(
+              createEvent("review.import")
+                  .put("number", change.getReviewImport().getState().getNumber()));
+      case MIRROR -> Stream.of(createEvent("project." + formatEnum(change.getMirror())));
       case REVIEW -> describeReview(change.getReview());
       // An early record has an entry of its own.
       case ALIAS, NUMBERS, DRAFT, LFS_OBJECT, EARLY_RECORD, KIND_NOT_SET -> Stream.empty();
@@ -124,11 +133,23 @@ final class AuditEvents {
           case RETIRED, SEALED ->
               change.getSealed().getJoiningIncarnation() > 0 ? "rejoin" : "retire";
           case ADMITTED -> "admit";
-          case PROMOTED -> "promote";
+          case PROMOTED ->
+              change.hasCredentialExpiry() ? "promote_and_expire_credentials" : "promote";
+          case HANDED_OVER -> "switchover";
+          case SWITCHOVER_FINISHED -> "finish_switchover";
           case RESCUED_SEQUENCE -> "rescue";
+          case SUBSCRIPTION_RULE -> "edit_subscription";
+          case SUBSCRIBED -> "subscribe";
+          case LEAVING -> "leave";
+          case READ_ONLY -> "make_read_only";
+          case UNSUBSCRIBED -> "unsubscribe";
           case KIND_NOT_SET -> "change";
         };
-    return createEvent("site." + action).put("site", change.getSite());
+    ObjectNode event = createEvent("site." + action).put("site", change.getSite());
+    SubscriptionRule rule = change.getSubscriptionRule();
+    return change.hasSubscriptionRule()
+        ? event.put("pattern", rule.getPattern()).put("mode", formatEnum(rule.getMode()))
+        : event;
   }
 
   private ObjectNode describeProtection(ProtectionChange change) {
@@ -275,6 +296,9 @@ final class AuditEvents {
               .put("allow_squash_merge", !change.getProject().getSquashDisabled())
               .put("allow_rebase_merge", !change.getProject().getRebaseDisabled())
               .put("max_blob_bytes", change.getProject().getMaxBlobBytes())
+              .put(
+                  "disconnected_merges",
+                  formatDisconnectedMerges(change.getProject().getDisconnectedMergesUntilMillis()))
               .put("lifecycle", formatEnum(change.getProject().getLifecycle()));
       case GRANT ->
           event
@@ -287,6 +311,11 @@ final class AuditEvents {
               .put(
                   "name",
                   change.getFormerName().getOwnerLogin() + "/" + change.getFormerName().getName());
+      case RULESET ->
+          event
+              .put("id", change.getRuleset().getId())
+              .put("organization", getName(change.getRuleset().getOrganizationId()))
+              .setAll(RulesetJson.renderMessage(change.getRuleset().getDefinition()));
       case ENTITY_NOT_SET -> event;
     };
   }
@@ -299,7 +328,20 @@ final class AuditEvents {
             .put("suspended", account.getSuspended())
             .put("email", account.getEmail())
             .put("external_id", account.getExternalId())
-        : event.put("member_permission", formatEnum(account.getMemberRole()));
+        : event
+            .put("member_permission", formatEnum(account.getMemberRole()))
+            .put(
+                "disconnected_merges",
+                formatDisconnectedMerges(account.getDisconnectedMergesUntilMillis()));
+  }
+
+  private static String formatDisconnectedMerges(long untilMillis) {
+    if (untilMillis == DisconnectedMerges.REFUSED) {
+      return "refused";
+    }
+    return untilMillis == DisconnectedMerges.NO_EXPIRY
+        ? "allowed"
+        : "allowed until " + Instant.ofEpochMilli(untilMillis);
   }
 
   private ObjectNode putMembership(ObjectNode event, Membership membership) {

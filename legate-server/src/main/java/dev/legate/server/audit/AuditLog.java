@@ -19,6 +19,7 @@ import dev.legate.server.http.RequestContext;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.BiFunction;
 
 /** Reads a log newest first. Pages are addressed by position, so new records do not shift them. */
@@ -88,6 +89,7 @@ public final class AuditLog {
     private final LogCursor ownLog;
     private final LogCursor catalogLog;
     private final AuditEntries ownEntries;
+    private final Set<String> actorLogins;
     private final AuditEntries catalogEntries;
     private final RevokedWrites revokedWrites;
     private final List<ObjectNode> entries = new ArrayList<>();
@@ -103,6 +105,7 @@ public final class AuditLog {
       this.ownLog = new LogCursor(project.log(), query.start().before());
       this.catalogLog = new LogCursor(catalog.log(), query.start().catalogBefore());
       this.ownEntries = new AuditEntries(view, project);
+      this.actorLogins = view.expandLogins(List.of(query.actor()));
       this.catalogEntries = new AuditEntries(view, catalog);
       this.revokedWrites = new RevokedWrites(view, new ConcurrentWrites(catalog));
     }
@@ -132,7 +135,7 @@ public final class AuditLog {
       for (ProjectRecord record :
           EarlyRecords.listWithUndelivered(project, logged.record()).reversed()) {
         if (!query.actor().isEmpty()
-            && !query.actor().equalsIgnoreCase(record.getActor().getLogin())) {
+            && actorLogins.stream().noneMatch(record.getActor().getLogin()::equalsIgnoreCase)) {
           continue;
         }
         renderer

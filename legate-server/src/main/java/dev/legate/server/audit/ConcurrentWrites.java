@@ -4,10 +4,12 @@ import com.google.protobuf.ByteString;
 import dev.legate.core.LocalEntries;
 import dev.legate.core.ProjectView;
 import dev.legate.core.SiteSettings;
+import dev.legate.core.catalog.CatalogView;
 import dev.legate.core.proto.LocalMutation;
 import dev.legate.core.proto.ProjectRecord;
 import dev.legate.core.proto.Revocation;
 import dev.legate.core.stream.ArrivalStamp;
+import dev.legate.core.stream.Streams;
 import java.util.Optional;
 
 /**
@@ -26,13 +28,13 @@ final class ConcurrentWrites {
   }
 
   boolean isUnknownAtRevocation(ProjectRecord record, ArrivalStamp arrival, Revocation revocation) {
-    return isDeliveredAfter(arrival, revocation) || isPublished(record, revocation);
+    return isDeliveredAfter(record, arrival, revocation) || isPublished(record, revocation);
   }
 
   /** Returns the setting that other sites need to agree with {@link #isUnknownAtRevocation}. */
   Optional<LocalMutation> planPublication(
       ProjectRecord record, ArrivalStamp arrival, Revocation revocation) {
-    return isDeliveredAfter(arrival, revocation) && !isPublished(record, revocation)
+    return isDeliveredAfter(record, arrival, revocation) && !isPublished(record, revocation)
         ? Optional.of(
             LocalEntries.putValue(
                     formatKey(record, revocation), LocalEntries.encodeCounter(record.getSequence()))
@@ -41,8 +43,19 @@ final class ConcurrentWrites {
         : Optional.empty();
   }
 
-  private boolean isDeliveredAfter(ArrivalStamp arrival, Revocation revocation) {
-    return catalog.isPrimary() && arrival.catalogVersion() >= revocation.getCatalogVersion();
+  /**
+   * An arrival orders a record only against the revocations of this primary's own term. An earlier
+   * primary can have had the record long before, and a site's own records precede its later ones.
+   */
+  private boolean isDeliveredAfter(
+      ProjectRecord record, ArrivalStamp arrival, Revocation revocation) {
+    String site = catalog.site();
+    return catalog.isPrimary()
+        && arrival.catalogVersion() >= revocation.getCatalogVersion()
+        && revocation.getCatalogVersion() > catalog.state().getHandover().getVersion()
+        && !record.getOrigin().equals(site)
+        && Streams.getName(site, revocation.getCatalogVersion())
+            .equals(Streams.getName(site, new CatalogView(catalog).getVersion()));
   }
 
   private boolean isPublished(ProjectRecord record, Revocation revocation) {

@@ -2,6 +2,7 @@ package dev.legate.server.audit;
 
 import static dev.legate.core.ProjectView.CATALOG_ID;
 
+import dev.legate.core.ProjectView;
 import dev.legate.core.SiteSettings;
 import dev.legate.core.catalog.Authorizations;
 import dev.legate.core.catalog.CatalogView;
@@ -9,12 +10,13 @@ import dev.legate.core.proto.Change;
 import dev.legate.core.proto.ProjectRecord;
 import dev.legate.core.proto.Revocation;
 import dev.legate.core.stream.ArrivalStamp;
+import dev.legate.core.stream.LogView;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
 /** Recognizes writes that a site accepted because a revocation had not reached it. */
-final class RevokedWrites {
+public final class RevokedWrites {
   private record Authorization(long userId, long resourceId, long catalogVersion) {}
 
   private final CatalogView catalog;
@@ -25,6 +27,20 @@ final class RevokedWrites {
   RevokedWrites(CatalogView catalog, ConcurrentWrites concurrentWrites) {
     this.concurrentWrites = concurrentWrites;
     this.catalog = catalog;
+  }
+
+  /**
+   * Returns false only if {@code log} has the record {@code sequence} of {@code origin}, and that
+   * record missed no revocation of its actor's access.
+   */
+  public static boolean mayHaveMissedRevocation(
+      ProjectView catalog, LogView log, String origin, long sequence) {
+    var checker = new RevokedWrites(new CatalogView(catalog), new ConcurrentWrites(catalog));
+    return log.findIndexEntry(origin, sequence)
+        .flatMap(entry -> log.find(entry.getPosition()))
+        .filter(
+            logged -> checker.listMissedRevocations(logged.record(), logged.arrival()).isEmpty())
+        .isEmpty();
   }
 
   /** Returns the project that {@code record} changes or, for a setting, its project or account. */
@@ -53,7 +69,7 @@ final class RevokedWrites {
                 record.getActor().getUserId(), getResourceId(record), record.getCatalogVersion()),
             this::listLaterRevocations)
         .stream()
-        // Clocks only add flags: for the primary's own records, and those of earlier formats.
+        // Clocks only add flags: for the primary's own records, and across formats and terms.
         .filter(revocation ->
             revocation.getTimeMillis() <= record.getTimeMillis()
                 || concurrentWrites.isUnknownAtRevocation(record, arrival, revocation))

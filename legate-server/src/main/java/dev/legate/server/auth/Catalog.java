@@ -27,6 +27,7 @@ import dev.legate.core.proto.CatalogCommand;
 import dev.legate.core.proto.CatalogResult;
 import dev.legate.core.proto.Change;
 import dev.legate.core.proto.Command;
+import dev.legate.core.proto.CommandResult;
 import dev.legate.core.proto.LocalMutation;
 import dev.legate.core.proto.LocalWrite;
 import dev.legate.core.proto.Project;
@@ -135,13 +136,15 @@ public final class Catalog {
     if (actor.getUserId() != 0) {
       addReplicaExpectation(command);
     }
-    CatalogResult result = executeStep(actor, command.build(), requestId);
+    CommandResult first = executeStep(actor, command.build(), requestId);
+    CatalogResult result = first.getCatalog();
     boolean revocation = result.getRevocation() || Revocations.isRequested(command);
     for (int step = 1; result.hasNextStep(); step++) {
       try {
         result =
             executeStep(
-                actor, result.getNextStep(), requestId.isEmpty() ? "" : requestId + "/" + step);
+                    actor, result.getNextStep(), requestId.isEmpty() ? "" : requestId + "/" + step)
+                .getCatalog();
       } catch (RefusedException e) {
         throw new OutcomeUnknownException(
             "the deletion is incomplete; repeat the request to complete it: " + e.getMessage(), e);
@@ -157,7 +160,7 @@ public final class Catalog {
       syncAllNodes();
     }
     if (revocation) {
-      RevocationDelivery.awaitSecondSite(federation);
+      RevocationDelivery.awaitOtherSites(federation, first.getSite());
     }
     return createdId;
   }
@@ -233,6 +236,11 @@ public final class Catalog {
     syncAllNodes();
   }
 
+  /** Treats the settings that this site has written as a revocation, which every site must keep. */
+  public void awaitRevokedSetting() {
+    RevocationDelivery.awaitOtherSites(federation, federation.site());
+  }
+
   /** Returns whether an earlier request with this ID changed the catalog or a setting. */
   public boolean isApplied(String requestId) {
     return cluster.syncCatalog().log().findRecord(requestId).isPresent();
@@ -261,10 +269,9 @@ public final class Catalog {
     }
   }
 
-  private CatalogResult executeStep(Actor actor, CatalogCommand command, String requestId) {
+  private CommandResult executeStep(Actor actor, CatalogCommand command, String requestId) {
     return requireAccepted(
-            federation.execute(newCommand(actor, requestId).setCatalog(command).build()))
-        .getCatalog();
+        federation.execute(newCommand(actor, requestId).setCatalog(command).build()));
   }
 
   private static Command.Builder newCommand(Actor actor, String requestId) {

@@ -49,7 +49,17 @@ final class OidcClient {
 
   /** What the provider asserts. {@code verifiedEmail} is empty unless the provider verified it. */
   record Identity(
-      String externalId, String login, String name, String verifiedEmail, GroupsClaim groups) {}
+      String externalId,
+      String login,
+      String name,
+      String verifiedEmail,
+      GroupsClaim groups,
+      long issuedAtMillis) {
+    /** The provider's clock orders sign-ins at different sites, but it has only whole seconds. */
+    long getSignInMillis(long localMillis) {
+      return Math.clamp(localMillis, issuedAtMillis, issuedAtMillis + 999);
+    }
+  }
 
   OidcClient(OidcConfig config) {
     this.config = config;
@@ -81,7 +91,8 @@ final class OidcClient {
           nullToEmpty(claims.getStringClaim(config.loginClaim())),
           nullToEmpty(claims.getStringClaim("name")),
           emailVerified ? nullToEmpty(claims.getStringClaim("email")) : "",
-          new GroupsClaim(claims.toJSONObject(), requireNonNull(config.groupsClaim())));
+          new GroupsClaim(claims.toJSONObject(), requireNonNull(config.groupsClaim())),
+          claims.getIssueTime().toInstant().toEpochMilli());
     } catch (IOException e) {
       throw describeUnavailability(e);
     } catch (GeneralException | BadJOSEException | JOSEException e) {

@@ -43,6 +43,7 @@ public final class OidcService {
 
   /** Handles the provider's redirect. Only a user's first sign-in needs the primary. */
   public Principal finishSignIn(URI callback, String flowSecret, String state, String code) {
+    long precedingVersion = catalog.syncView().getVersion();
     OidcClient.Identity identity = client.redeemCode(callback, flowSecret, state, code);
     if (catalog
         .findInInstallation(view -> view.findUserByExternalId(identity.externalId()))
@@ -54,11 +55,22 @@ public final class OidcService {
             .authenticateCredential(
                 Credential.newBuilder().setExternalId(identity.externalId()).build())
             .orElseThrow(() -> new RefusedException(Code.FORBIDDEN, "this account is suspended"));
-    teams.reportGroups(principal, identity.groups(), clock.millis());
+    teams.reportGroups(
+        principal, identity.groups(), identity.getSignInMillis(clock.millis()), precedingVersion);
     return principal;
   }
 
   private void createOrLinkUser(OidcClient.Identity identity) {
+    // The directory has named this account's person itself, so no address need be verified.
+    Optional<Account> provisioned =
+        catalog
+            .view()
+            .findUserByDirectoryName(identity.login())
+            .filter(user -> user.getExternalId().isEmpty());
+    if (provisioned.isPresent()) {
+      linkUser(provisioned.get(), identity);
+      return;
+    }
     // Many providers use the email address as the user name.
     String login = Splitter.on('@').splitToList(identity.login()).getFirst();
     CatalogView view = catalog.view();
@@ -91,6 +103,10 @@ public final class OidcService {
           "the account %s already exists; if it is yours, ask an administrator to set its external_id to %s"
               .formatted(login, identity.externalId()));
     }
+    linkUser(account, identity);
+  }
+
+  private void linkUser(Account account, OidcClient.Identity identity) {
     execute(
         CatalogCommand.newBuilder()
             .setUpdateAccount(

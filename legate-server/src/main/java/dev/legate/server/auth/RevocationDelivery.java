@@ -3,27 +3,29 @@ package dev.legate.server.auth;
 import static dev.legate.core.ProjectView.CATALOG_ID;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import com.google.common.collect.Maps;
 import dev.legate.core.OutcomeUnknownException;
 import dev.legate.core.RefusedException;
 import dev.legate.federation.Federation;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicInteger;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Delays the answer to a revocation until a second site has it. Until then the revoked access works
- * at every replica, and would return if the primary were lost.
+ * Delays the answer to a revocation until every site has it. The revoked access works at a site
+ * that lacks it, and returns if that site is promoted.
  */
 public final class RevocationDelivery {
   private static final Logger logger = LoggerFactory.getLogger(RevocationDelivery.class);
   private static final Duration TIMEOUT = Duration.ofSeconds(5);
 
-  /** The sites that lack the current request's revocation, if no replica has it. */
+  /** The sites that lack the current request's revocation. */
   private static final ScopedValue<List<String>> LACKING_SITES = ScopedValue.newInstance();
 
   /** The handler of a write. */
@@ -33,7 +35,9 @@ public final class RevocationDelivery {
 
   private RevocationDelivery() {}
 
-  /** Runs {@code handler}, and returns all replicas if it made a revocation that none confirmed. */
+  /**
+   * Runs {@code handler}, and returns the sites that have not confirmed a revocation that it made.
+   */
   public static List<String> runRequest(Handler handler) throws IOException {
     List<String> lackingSites = new ArrayList<>();
     return ScopedValue.where(LACKING_SITES, lackingSites)
@@ -43,37 +47,41 @@ public final class RevocationDelivery {
         });
   }
 
-  /** Waits until any replica has the catalog's present version, if a user awaits the answer. */
-  static void awaitSecondSite(Federation federation) {
-    // A replica answers a forwarded command only after it has applied the record itself.
-    if (!LACKING_SITES.isBound() || !federation.isPrimary()) {
+  /**
+   * Waits until every other site has this site's catalog, if a user awaits the answer.
+   *
+   * @param originSite wrote the revocation, and so has it
+   */
+  static void awaitOtherSites(Federation federation, String originSite) {
+    if (!LACKING_SITES.isBound()) {
       return;
     }
-    List<String> replicas =
-        federation.sites().stream().filter(site -> !site.equals(federation.site())).toList();
-    LACKING_SITES.get().clear();
-    if (!deliverToAnySite(federation, replicas.stream().filter(federation::isConnected).toList())) {
-      LACKING_SITES.get().addAll(replicas);
+    Map<String, CompletableFuture<Boolean>> deliveries = new LinkedHashMap<>();
+    for (String site : federation.sites()) {
+      if (!site.equals(federation.site()) && !site.equals(originSite)) {
+        deliveries.put(
+            site,
+            CompletableFuture.supplyAsync(
+                    () -> tryDeliver(federation, site), Thread::startVirtualThread)
+                .completeOnTimeout(false, TIMEOUT.toMillis(), MILLISECONDS));
+      }
     }
+    LACKING_SITES.get().clear();
+    LACKING_SITES
+        .get()
+        .addAll(Maps.filterValues(deliveries, delivered -> !delivered.join()).keySet());
   }
 
-  private static boolean deliverToAnySite(Federation federation, List<String> sites) {
-    CompletableFuture<Boolean> delivered = new CompletableFuture<>();
-    AtomicInteger failureCount = new AtomicInteger();
-    for (String site : sites) {
-      Thread.startVirtualThread(() -> {
-        try {
-          federation.synchronize(site, CATALOG_ID);
-          delivered.complete(true);
-        } catch (RefusedException | OutcomeUnknownException e) {
-          logger.debug("A revocation is undelivered: site={}", site, e);
-          if (failureCount.incrementAndGet() == sites.size()) {
-            delivered.complete(false);
-          }
-        }
-      });
+  private static boolean tryDeliver(Federation federation, String site) {
+    if (!federation.isConnected(site)) {
+      return false;
     }
-    return !sites.isEmpty()
-        && delivered.completeOnTimeout(false, TIMEOUT.toMillis(), MILLISECONDS).join();
+    try {
+      federation.synchronize(site, CATALOG_ID);
+      return true;
+    } catch (RefusedException | OutcomeUnknownException e) {
+      logger.debug("A revocation is undelivered: site={}", site, e);
+      return false;
+    }
   }
 }

@@ -89,6 +89,7 @@ public final class SessionService {
         .authenticateCredential(session.getCredential())
         .filter(principal ->
             principal.id() == session.getUserId()
+                && principal.user().getSessionEpoch() == session.getSessionEpoch()
                 && (!session.getCredential().hasSshKeyFingerprint()
                     || principal.credential().equals(session.getCredential())))
         .map(principal ->
@@ -140,6 +141,7 @@ public final class SessionService {
             .setCredential(
                 principal.credential().toBuilder().setKeyExpiresAtMillis(keyExpiresAtMillis))
             .setUserId(principal.id())
+            .setSessionEpoch(principal.user().getSessionEpoch())
             .addAllKeyScopes(
                 principal.credential().hasSshKeyFingerprint()
                     ? principal.scopes().stream().map(TokenScope::toString).toList()

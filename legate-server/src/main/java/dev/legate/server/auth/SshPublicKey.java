@@ -56,7 +56,7 @@ public record SshPublicKey(String encoded, String fingerprint, String comment) {
         .setTitle(title.isBlank() ? comment : title.strip());
   }
 
-  static String computeFingerprint(PublicKey key) {
+  public static String computeFingerprint(PublicKey key) {
     return KeyUtils.getFingerPrint(BuiltinDigests.sha256, key);
   }
 

@@ -2,6 +2,7 @@ package dev.legate.server.auth;
 
 import static dev.legate.core.ProjectView.CATALOG_ID;
 
+import com.google.protobuf.ByteString;
 import com.google.protobuf.Empty;
 import dev.legate.core.LocalEntries;
 import dev.legate.core.LocalView;
@@ -18,7 +19,6 @@ import dev.legate.core.proto.Team;
 import dev.legate.federation.Federation;
 import dev.legate.federation.SiteMethod;
 import dev.legate.server.auth.proto.GroupReport;
-import java.time.Clock;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -48,12 +48,13 @@ public final class TeamMirror {
   /** At the primary: the time of each user's latest report of a complete claim. */
   private static final String LATEST_COMPLETE_PREFIX = "groups/latest-complete/";
 
+  /** Beside each of those times: the catalog version when the primary received the report. */
+  private static final String VERSION_SUFFIX = "/version";
+
   private final Catalog catalog;
   private final Federation federation;
-  private final Clock clock;
 
-  public TeamMirror(Catalog catalog, Federation federation, Clock clock) {
-    this.clock = clock;
+  public TeamMirror(Catalog catalog, Federation federation) {
     this.catalog = catalog;
     this.federation = federation;
     federation.register(APPLY, (_, _, report) -> applyReport(report));
@@ -66,13 +67,12 @@ public final class TeamMirror {
           .local()
           .list(PENDING_PREFIX)
           .values()
-          .forEach(value ->
-              deliverReport(Messages.parse(GroupReport.parser(), value), /* delayed= */ true));
+          .forEach(value -> deliverReport(Messages.parse(GroupReport.parser(), value), value));
     }
   }
 
   /** Stores the groups of a sign-in, and waits for the primary only if a team must change. */
-  void reportGroups(Principal user, GroupsClaim claim, long timeMillis) {
+  void reportGroups(Principal user, GroupsClaim claim, long timeMillis, long precedingVersion) {
     CatalogView view = catalog.syncView();
     Set<String> mirroredGroups =
         streamMirroredTeams(view).map(Team::getExternalGroup).collect(Collectors.toSet());
@@ -93,6 +93,8 @@ public final class TeamMirror {
             .addAllGroups(groups.get())
             .setClaimOmitted(claim.isOmitted())
             .setTimeMillis(timeMillis)
+            .setPrecedingVersion(precedingVersion)
+            .setCatalogVersion(view.getVersion())
             .build();
     catalog.writeLocal(
         List.of(
@@ -100,19 +102,18 @@ public final class TeamMirror {
             LocalEntries.putMessage(formatPendingKey(report), report).build()));
     if (!listOutdatedTeams(view, report).isEmpty()
         || !listConfirmedDepartures(view, report).stream().allMatch(RetainedGrants::isEmpty)) {
-      deliverReport(report, /* delayed= */ false);
+      deliverReport(report, report.toByteString());
     }
   }
 
-  private void deliverReport(GroupReport report, boolean delayed) {
+  private void deliverReport(GroupReport report, ByteString stored) {
     try {
-      federation.call(
-          federation.primary(), CATALOG_ID, APPLY, report.toBuilder().setDelayed(delayed).build());
+      federation.call(federation.primary(), CATALOG_ID, APPLY, report);
       catalog.writeLocal(
           List.of(
               LocalMutation.newBuilder()
                   .setKey(formatPendingKey(report))
-                  .setExpectedValue(report.toByteString())
+                  .setExpectedValue(stored)
                   .build()));
     } catch (RefusedException | OutcomeUnknownException e) {
       logger.warn(
@@ -126,39 +127,44 @@ public final class TeamMirror {
     // A restored catalog may lack the membership that this report ends.
     federation.requireReadable();
     LocalView local = catalog.syncLocal();
-    long pendingMillis =
+    GroupReport pending =
         local
             .find(PENDING_PREFIX + report.getUserId())
-            .map(value -> Messages.parse(GroupReport.parser(), value).getTimeMillis())
-            .orElse(0L);
-    if (isSuperseded(report, pendingMillis)) {
+            .map(value -> Messages.parse(GroupReport.parser(), value))
+            .orElse(GroupReport.getDefaultInstance());
+    if (isSuperseded(report, pending.getTimeMillis(), pending.getCatalogVersion())) {
       return Empty.getDefaultInstance();
     }
     // Concurrent reports conflict on the counters, so both are written in one command.
-    Optional<LocalMutation> latest = planLatestTime(local, LATEST_PREFIX, report);
-    Optional<LocalMutation> latestComplete =
-        planLatestTime(local, LATEST_COMPLETE_PREFIX, report)
-            .filter(_ -> !report.getClaimOmitted());
-    if (latest.isPresent() || latestComplete.isPresent()) {
+    List<LocalMutation> latest = planLatestReport(local, LATEST_PREFIX, report);
+    List<LocalMutation> latestComplete =
+        report.getClaimOmitted()
+            ? List.of()
+            : planLatestReport(local, LATEST_COMPLETE_PREFIX, report);
+    if (!latest.isEmpty() || !latestComplete.isEmpty()) {
       catalog.writeLocal(Stream.concat(latest.stream(), latestComplete.stream()).toList());
     }
-    if (latest.isPresent()) {
+    if (!latest.isEmpty()) {
       listOutdatedTeams(catalog.syncView(), report).forEach(team -> updateMembership(team, report));
     }
-    if (latestComplete.isPresent()) {
+    if (!latestComplete.isEmpty()) {
       listConfirmedDepartures(catalog.syncView(), report).forEach(RetainedGrants::removeGrants);
     }
     return Empty.getDefaultInstance();
   }
 
-  /** Returns empty if the user's time under {@code prefix} supersedes {@code report}. */
-  private Optional<LocalMutation> planLatestTime(
-      LocalView local, String prefix, GroupReport report) {
-    String key = prefix + report.getUserId();
-    long appliedMillis = LocalEntries.readCounter(local, key);
-    return isSuperseded(report, appliedMillis)
-        ? Optional.empty()
-        : Optional.of(LocalEntries.replaceCounter(key, appliedMillis, report.getTimeMillis()));
+  /** Returns no mutation if the user's report under {@code prefix} supersedes {@code report}. */
+  private List<LocalMutation> planLatestReport(LocalView local, String prefix, GroupReport report) {
+    String timeKey = prefix + report.getUserId();
+    String versionKey = timeKey + VERSION_SUFFIX;
+    long appliedMillis = LocalEntries.readCounter(local, timeKey);
+    long appliedVersion = LocalEntries.readCounter(local, versionKey);
+    return isSuperseded(report, appliedMillis, appliedVersion)
+        ? List.of()
+        : List.of(
+            LocalEntries.replaceCounter(timeKey, appliedMillis, report.getTimeMillis()),
+            LocalEntries.replaceCounter(
+                versionKey, appliedVersion, catalog.syncView().getVersion()));
   }
 
   private static String formatPendingKey(GroupReport report) {
@@ -208,26 +214,27 @@ public final class TeamMirror {
   }
 
   /**
-   * Even a first attempt can spend a cut in the network. It disregards an event in the future, so
-   * that a clock that was wrong cannot block sign-ins.
+   * Returns whether another sign-in, which had reached the primary by the catalog version {@code
+   * otherVersion}, is the later one. A report whose site had a later record certainly follows it.
+   * Otherwise the provider's times decide, and no site's clock does.
    */
-  private boolean isSuperseded(GroupReport report, long eventMillis) {
-    return eventMillis > report.getTimeMillis()
-        && (report.getDelayed() || eventMillis <= clock.millis());
+  private static boolean isSuperseded(GroupReport report, long otherMillis, long otherVersion) {
+    boolean followsOther = otherVersion != 0 && report.getPrecedingVersion() > otherVersion;
+    return !followsOther && otherMillis > report.getTimeMillis();
   }
 
-  /** A report must not undo an owner's later removal of the user. */
-  private boolean isRemovedSince(CatalogView view, Team team, GroupReport report) {
-    return view.listRevocationsAfter(report.getUserId(), 0).stream()
+  /** A report must not undo a removal of the user that its site did not have. */
+  private static boolean isRemovedSince(CatalogView view, Team team, GroupReport report) {
+    return view.listRevocationsAfter(report.getUserId(), report.getCatalogVersion()).stream()
         .anyMatch(revocation ->
             revocation.getResourceId() == team.getOrganizationId()
                 && (revocation.getTeamId() == 0 || revocation.getTeamId() == team.getId())
-                && !revocation.getDemotion()
-                && isSuperseded(report, revocation.getTimeMillis()));
+                && !revocation.getDemotion());
   }
 
   private static Stream<Team> streamMirroredTeams(CatalogView view) {
-    return view.streamTeams().filter(team -> !team.getExternalGroup().isEmpty());
+    return view.streamTeams()
+        .filter(team -> !team.getExternalGroup().isEmpty() && !team.hasDirectoryEntry());
   }
 
   private static boolean isInGroup(Team team, GroupReport report) {
@@ -237,11 +244,8 @@ public final class TeamMirror {
   /** A member who leaves the last team leaves the organization too, and so loses its base role. */
   private static CatalogCommand.Builder describeDeparture(
       CatalogView view, Membership.Builder team) {
-    boolean staysInOrganization =
-        view.listMemberships(team.getUserId(), team.getOrganizationId()).stream()
-            .anyMatch(held ->
-                held.getAdmin() || (held.getTeamId() != 0 && held.getTeamId() != team.getTeamId()));
     return CatalogCommand.newBuilder()
-        .setDeleteMembership(staysInOrganization ? team : team.clearTeamId());
+        .setDeleteMembership(
+            view.isLastReasonForMembership(team.build()) ? team.clearTeamId() : team);
   }
 }

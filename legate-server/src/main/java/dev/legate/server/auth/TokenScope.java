@@ -22,6 +22,8 @@ public enum TokenScope {
   ADMIN_ORG("admin:org"),
   /** Read the metrics, if the user is an administrator of the installation. */
   METRICS("metrics"),
+  /** Manage users and teams through SCIM, if the user is an administrator of the installation. */
+  SCIM("scim:enterprise"),
   /** Act as an administrator of the installation, if the user is one. */
   SITE_ADMIN("site_admin");
 
@@ -36,6 +38,7 @@ public enum TokenScope {
           .put("user", ImmutableSet.of(READ_ORG, USER))
           .put("admin:org", ImmutableSet.of(READ_ORG, ADMIN_ORG))
           .put("metrics", ImmutableSet.of(METRICS))
+          .put("scim:enterprise", ImmutableSet.of(SCIM))
           .put("site_admin", ALL)
           .put("admin:public_key", ImmutableSet.of(READ_ORG, USER))
           .put("write:public_key", ImmutableSet.of(READ_ORG, USER))

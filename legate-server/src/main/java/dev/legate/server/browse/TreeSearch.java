@@ -21,7 +21,7 @@ import org.eclipse.jgit.treewalk.TreeWalk;
 
 /** Searches the paths or the text of one commit's files, without an index and ignoring case. */
 public record TreeSearch(Repository repository, ObjectId treeId) {
-  private static final int MAX_PATH_COUNT = 50;
+  public static final int MAX_PATH_COUNT = 50;
   private static final int MAX_LINE_COUNT = 500;
   private static final int MAX_EXCERPT_LENGTH = 300;
   private static final Duration TIMEOUT = Duration.ofSeconds(10);
@@ -38,7 +38,10 @@ public record TreeSearch(Repository repository, ObjectId treeId) {
     boolean visitFile(TreeWalk walk) throws IOException;
   }
 
-  /** Returns the paths that contain each word of {@code query}, matching file names first. */
+  /**
+   * Returns the paths that contain each word of {@code query}, matching file names first. One more
+   * than {@link #MAX_PATH_COUNT} means that there are further ones.
+   */
   public Result<String> findPaths(String query) throws IOException {
     List<String> words = Splitter.on(' ').omitEmptyStrings().splitToList(foldCase(query));
     NavigableSet<String> best =
@@ -54,7 +57,7 @@ public record TreeSearch(Repository repository, ObjectId treeId) {
                 .reserveTemporary(MAX_PATH_COUNT * ReaderMemory.estimateHeapBytes(walk));
             best.add(walk.getPathString());
           }
-          if (best.size() > MAX_PATH_COUNT) {
+          if (best.size() > MAX_PATH_COUNT + 1) {
             best.pollLast();
           }
           return true;

@@ -68,7 +68,10 @@ public final class AdminRecovery {
     if (federation.getRole().state() != SiteReport.State.PROMOTING) {
       // A mistyped login must not start a promotion, which cannot be undone.
       var _ = requireActiveAdmin(request.getLogin());
-      federation.promoteSite(Actor.getDefaultInstance(), Set.copyOf(request.getLostSitesList()));
+      federation.promoteSite(
+          Actor.getDefaultInstance(),
+          Set.copyOf(request.getLostSitesList()),
+          request.getKeepCredentials());
     }
     SiteRole role = federation.getRole();
     return StringValue.of(

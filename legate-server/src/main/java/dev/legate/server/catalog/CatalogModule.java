@@ -10,6 +10,9 @@ import dev.legate.server.auth.OidcService;
 import dev.legate.server.auth.SessionService;
 import dev.legate.server.auth.TeamMirror;
 import dev.legate.server.http.Routes;
+import dev.legate.server.ruleset.RulesetRoutes;
+import dev.legate.server.ruleset.RulesetService;
+import dev.legate.server.scim.ScimRoutes;
 import dev.legate.storage.scheduler.PeriodicTask;
 import dev.legate.storage.scheduler.Scheduler;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -30,9 +33,13 @@ public final class CatalogModule implements AutoCloseable {
   private final DefaultBranches defaultBranches;
   private final ProjectService projects;
   private final ProjectStatisticsReader statistics;
+  private final UnservedProjects unservedProjects;
   private final ProtectionService protection;
+  private final DisconnectedMergeService disconnectedMerges;
+  private final RulesetService rulesets;
   private final CatalogMaintenance maintenance;
   private final PeriodicTask groupDelivery;
+  private final Federation federation;
   private final Clock clock;
 
   public CatalogModule(
@@ -42,6 +49,7 @@ public final class CatalogModule implements AutoCloseable {
       Scheduler scheduler,
       MeterRegistry meters,
       Clock clock) {
+    this.federation = federation;
     this.clock = clock;
     catalog = new Catalog(cluster, federation);
     suspensions = new LocalSuspensions(catalog, federation);
@@ -56,11 +64,14 @@ public final class CatalogModule implements AutoCloseable {
         .register(AdminRecovery.PROMOTE_SITE, (_, request) -> recovery.promoteSite(request));
     organizations = new OrganizationService(catalog);
     defaultBranches = new DefaultBranches(catalog, cluster, federation);
-    projects = new ProjectService(catalog, federation, defaultBranches);
-    statistics = new ProjectStatisticsReader(cluster);
+    projects = new ProjectService(catalog, cluster, federation, defaultBranches);
+    statistics = new ProjectStatisticsReader(cluster, federation);
+    unservedProjects = new UnservedProjects(catalog, federation, statistics);
     protection = new ProtectionService(catalog, cluster, federation);
+    disconnectedMerges = new DisconnectedMergeService(catalog, projects, organizations, clock);
+    rulesets = new RulesetService(catalog, cluster);
     maintenance = new CatalogMaintenance(catalog, cluster, federation, config, scheduler);
-    TeamMirror teams = new TeamMirror(catalog, federation, clock);
+    TeamMirror teams = new TeamMirror(catalog, federation);
     groupDelivery =
         scheduler.createTask(
             "deliver-groups",
@@ -104,6 +115,10 @@ public final class CatalogModule implements AutoCloseable {
     return users;
   }
 
+  public ProjectStatisticsReader statistics() {
+    return statistics;
+  }
+
   public OrganizationService organizations() {
     return organizations;
   }
@@ -120,16 +135,31 @@ public final class CatalogModule implements AutoCloseable {
     return protection;
   }
 
+  public DisconnectedMergeService disconnectedMerges() {
+    return disconnectedMerges;
+  }
+
+  public RulesetService rulesets() {
+    return rulesets;
+  }
+
+  public UnservedProjects unservedProjects() {
+    return unservedProjects;
+  }
+
   public void registerRoutes(Routes routes) {
     new MetaRoutes(clock).register(routes);
     new UserRoutes(catalog, users, suspensions).register(routes);
     new CredentialRoutes(catalog, users, sessions).register(routes);
     new DeployKeyRoutes(new DeployKeyService(catalog)).register(routes);
     new OrganizationRoutes(catalog, organizations).register(routes);
+    new RulesetRoutes(catalog, rulesets).register(routes);
+    ScimRoutes.register(routes, catalog, federation);
     ProjectResponses responses = new ProjectResponses(catalog, statistics);
     new TeamRoutes(catalog, organizations, projects, responses).register(routes);
     new ProjectRoutes(catalog, projects, responses).register(routes);
     new ProjectListRoutes(catalog, projects, statistics, responses).register(routes);
+    new DisconnectedMergeRoutes(catalog, disconnectedMerges).register(routes);
     new CollaboratorRoutes(catalog, projects).register(routes);
   }
 

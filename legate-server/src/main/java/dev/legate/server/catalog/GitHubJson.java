@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.base.Strings;
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.ImmutableMap;
+import com.google.common.net.UrlEscapers;
 import dev.legate.core.catalog.CatalogNames;
 import dev.legate.core.proto.Account;
 import dev.legate.core.proto.Project;
@@ -19,7 +20,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Renders accounts and projects with every field that GitHub's schemas require. */
 public final class GitHubJson {
-  public static final String LABEL_COLOR = "ededed";
 
   private static final ImmutableList<String> REPOSITORY_COLLECTIONS =
       ImmutableList.of(
@@ -132,15 +132,17 @@ public final class GitHubJson {
 
   /** Renders a "simple user" from what a record stores about its actor. */
   public ObjectNode renderUser(long id, String login) {
-    String url = getApiUrl() + "/users/" + login;
+    // An imported user without an account has any name.
+    String segment = UrlEscapers.urlPathSegmentEscaper().escape(login);
+    String url = getApiUrl() + "/users/" + segment;
     return createObject()
         .put("login", login)
         .put("id", id)
         .put("node_id", formatNodeId("Account", id))
-        .put("avatar_url", baseUrl + "/avatars/" + login)
+        .put("avatar_url", baseUrl + "/avatars/" + segment)
         .put("gravatar_id", "")
         .put("url", url)
-        .put("html_url", baseUrl + "/" + login)
+        .put("html_url", baseUrl + "/" + segment)
         .put("followers_url", url + "/followers")
         .put("following_url", url + "/following{/other_user}")
         .put("gists_url", url + "/gists{/gist_id}")
@@ -200,7 +202,7 @@ public final class GitHubJson {
   }
 
   /** As on GitHub, a project without a push reports the time of its creation. */
-  static long getPushTime(Project project, ProjectStatistics statistics) {
+  public static long getPushTime(Project project, ProjectStatistics statistics) {
     return Math.max(project.getCreatedAtMillis(), statistics.getPushedAtMillis());
   }
 

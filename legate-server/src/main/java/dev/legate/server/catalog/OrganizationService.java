@@ -116,18 +116,27 @@ public final class OrganizationService {
         requestId);
   }
 
-  public static void requireOwner(CatalogView view, Principal caller, long organizationId) {
-    if (!caller.isSiteAdmin()
-        && view.findMembership(caller.id(), organizationId, 0)
+  public void requireMember(Principal caller, long organizationId) {
+    var _ = readAsMember(caller, organizationId);
+  }
+
+  /** Site administrators count as owners of every organization. */
+  public static boolean isOwner(CatalogView view, Principal caller, long organizationId) {
+    return caller.isSiteAdmin()
+        || view.findMembership(caller.id(), organizationId, 0)
             .filter(Membership::getAdmin)
-            .isEmpty()) {
+            .isPresent();
+  }
+
+  public static void requireOwner(CatalogView view, Principal caller, long organizationId) {
+    if (!isOwner(view, caller, organizationId)) {
       throw new RefusedException(
           Code.FORBIDDEN, caller.login() + " is not an owner of the organization");
     }
     caller.requireScope(TokenScope.ADMIN_ORG);
   }
 
-  private CatalogView readAsMember(Principal caller, long organizationId) {
+  CatalogView readAsMember(Principal caller, long organizationId) {
     caller.requireScope(TokenScope.READ_ORG);
     CatalogView view = catalog.syncView();
     if (!caller.isSiteAdmin() && view.findMembership(caller.id(), organizationId, 0).isEmpty()) {
@@ -138,7 +147,7 @@ public final class OrganizationService {
   }
 
   @CanIgnoreReturnValue
-  private long executeAsOwner(
+  long executeAsOwner(
       Principal caller, long organizationId, CatalogCommand.Builder command, String requestId) {
     requireOwner(catalog.syncView(), caller, organizationId);
     return catalog.execute(caller.toOwnerActor(organizationId), command, requestId);

@@ -167,7 +167,7 @@ final class ProjectListRoutes {
           if (found == null) {
             throw new RefusedException(
                 Code.UNAVAILABLE,
-                "sort=pushed needs the shard of %s, which is unavailable"
+                "sort=pushed needs the shard of %s, which is unavailable or at a disconnected site"
                     .formatted(CatalogNames.formatFullName(project)));
           }
           return Map.entry(GitHubJson.getPushTime(project, found), project);

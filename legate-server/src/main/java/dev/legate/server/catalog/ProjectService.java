@@ -2,6 +2,8 @@ package dev.legate.server.catalog;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import com.google.protobuf.Empty;
+import dev.legate.cluster.SiteLog;
 import dev.legate.cluster.concurrent.Deadline;
 import dev.legate.core.OutcomeUnknownException;
 import dev.legate.core.RefusedException;
@@ -11,17 +13,22 @@ import dev.legate.core.proto.Actor;
 import dev.legate.core.proto.CatalogCommand;
 import dev.legate.core.proto.FormerName;
 import dev.legate.core.proto.Grant;
+import dev.legate.core.proto.Label;
 import dev.legate.core.proto.Project;
 import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.proto.Team;
 import dev.legate.core.proto.UpdateProject;
+import dev.legate.core.proto.VersionVector;
+import dev.legate.core.stream.VersionVectors;
 import dev.legate.federation.Federation;
+import dev.legate.federation.SiteMethod;
 import dev.legate.server.auth.Catalog;
 import dev.legate.server.auth.Permission;
 import dev.legate.server.auth.Principal;
 import dev.legate.server.auth.ProjectAccess;
 import dev.legate.server.auth.ProjectPermissions;
 import dev.legate.server.auth.TokenScope;
+import dev.legate.server.ruleset.RulesetService;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -35,6 +42,10 @@ public final class ProjectService {
   private static final Duration CLOSING_TIMEOUT = Duration.ofSeconds(5);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
 
+  /** A request about a project's catalog entry can run on a node that does not hold the project. */
+  private static final SiteMethod<Empty, VersionVector> READ_APPLIED =
+      new SiteMethod<>("ReadApplied", Empty.parser(), VersionVector.parser());
+
   private final Catalog catalog;
   private final Federation federation;
   private final DefaultBranches defaultBranches;
@@ -42,10 +53,14 @@ public final class ProjectService {
   /** A direct grant. {@code name} is a user's login or a team's slug. */
   public record Member(long id, String name, boolean team, Permission permission) {}
 
-  ProjectService(Catalog catalog, Federation federation, DefaultBranches defaultBranches) {
+  ProjectService(
+      Catalog catalog, SiteLog cluster, Federation federation, DefaultBranches defaultBranches) {
     this.catalog = catalog;
     this.federation = federation;
     this.defaultBranches = defaultBranches;
+    federation.register(
+        READ_APPLIED,
+        (_, projectId, _) -> cluster.read(projectId, view -> view.log().getApplied()));
   }
 
   /** Creates a project from the owner login, name, description, visibility and default branch. */
@@ -108,6 +123,19 @@ public final class ProjectService {
     return executeUpdate(access, access.toCatalogActor(), command, requestId);
   }
 
+  /** Unlike the other settings, labels need only a writer. */
+  public Project putLabel(ProjectAccess access, Label label, boolean isNew, String requestId) {
+    access.require(Permission.WRITE);
+    CatalogCommand.Builder command = CatalogCommand.newBuilder();
+    command
+        .getUpdateProjectBuilder()
+        .setId(access.projectId())
+        .setLabel(label)
+        .setCreatesLabel(isNew);
+    catalog.execute(access.toCatalogActor(), command, requestId);
+    return catalog.syncView().requireProject(access.projectId());
+  }
+
   public List<FormerName> listFormerNames(ProjectAccess access) {
     return catalog.syncView().listFormerNames(access.projectId());
   }
@@ -128,11 +156,16 @@ public final class ProjectService {
   /** Moves a project to an owner for which the caller could create one. Teams lose their grants. */
   public Project transferProject(ProjectAccess access, String ownerLogin, String requestId) {
     Account owner = requireCreationRight(access.principal(), ownerLogin);
+    UpdateProject.Builder update = UpdateProject.newBuilder().setOwnerId(owner.getId());
+    VersionVector applied =
+        federation.call(
+            federation.site(), access.projectId(), READ_APPLIED, Empty.getDefaultInstance());
+    update.putAllTransferSequences(
+        VersionVectors.getOtherSequences(applied, /* excludedStream= */ ""));
     return executeUpdate(
         access,
         addCreationRight(access.toCatalogActor(), owner),
-        CatalogCommand.newBuilder()
-            .setUpdateProject(UpdateProject.newBuilder().setOwnerId(owner.getId())),
+        CatalogCommand.newBuilder().setUpdateProject(update),
         requestId);
   }
 
@@ -232,7 +265,8 @@ public final class ProjectService {
   private Project awaitReconciliation(Project project) {
     Deadline deadline = Deadline.after(CLOSING_TIMEOUT);
     while (!tryReconcile(project)
-        && federation.sites().stream().allMatch(federation::isConnected)
+        && catalog.view().subscriptions().listWriters(project).stream()
+            .allMatch(federation::isConnected)
         && !deadline.isExpired()) {
       Uninterruptibles.sleepUninterruptibly(POLL_INTERVAL);
     }
@@ -274,6 +308,7 @@ public final class ProjectService {
       ProjectAccess access, Actor actor, CatalogCommand.Builder command, String requestId) {
     access.require(Permission.ADMIN);
     command.getUpdateProjectBuilder().setId(access.projectId());
+    RulesetService.requireUpdateAllowed(catalog.syncView(), access, command.getUpdateProject());
     // A change of the default branch brings this site's catalog up to date before the write.
     catalog.addReplicaExpectation(command);
     defaultBranches.executeUpdate(access, actor, command, requestId);

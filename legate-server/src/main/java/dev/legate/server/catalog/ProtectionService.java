@@ -10,6 +10,7 @@ import dev.legate.core.proto.ProtectionRule;
 import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.proto.StatusReporter;
 import dev.legate.core.ref.BranchPattern;
+import dev.legate.core.ref.Protection;
 import dev.legate.core.ref.RefNames;
 import dev.legate.federation.Federation;
 import dev.legate.server.auth.Catalog;
@@ -50,7 +51,7 @@ public final class ProtectionService {
   /** Must run on a node that holds the project. */
   public List<ProtectionRule> listRules(ProjectAccess access) {
     try (ProjectHandle handle = cluster.read(access.projectId())) {
-      return handle.view().state().getProtectionRulesList();
+      return Protection.listOwnRules(handle.view());
     }
   }
 
@@ -148,7 +149,7 @@ public final class ProtectionService {
   }
 
   /** Refuses a pattern that would not protect what its author means. */
-  private static void checkSyntax(String text) {
+  public static void checkSyntax(String text) {
     BranchPattern pattern = new BranchPattern(text);
     String masked = WILDCARD.matcher(text).replaceAll("?");
     if (text.startsWith("refs/") && !pattern.isForTags()) {

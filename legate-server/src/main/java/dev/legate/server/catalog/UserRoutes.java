@@ -29,6 +29,8 @@ final class UserRoutes {
   private record NewUser(
       @Nullable String login, @Nullable String email, @Nullable String name, boolean suspended) {}
 
+  private record Rename(@Nullable String login) {}
+
   private record ProfileUpdate(
       @Nullable String name,
       @Nullable String email,
@@ -51,6 +53,7 @@ final class UserRoutes {
         request -> updateProfile(request, request.principal().user()));
     routes.get("/api/v3/users", AUTHENTICATED, this::listUsers);
     routes.post("/api/v3/admin/users", SITE_ADMIN, this::createUser);
+    routes.patch("/api/v3/admin/users/{username}", SITE_ADMIN, this::renameUser);
     routes.patch(
         "/api/legate/v1/users/{username}",
         SITE_ADMIN,
@@ -101,6 +104,21 @@ final class UserRoutes {
             .build();
     Account created = users.createUser(request.principal(), user, request.requestId());
     request.respond(201, new AccountJson(request).renderProfile(created));
+  }
+
+  /** GitHub queues a job, and so answers 202. Here the rename is complete by then. */
+  private void renameUser(RequestContext request) {
+    UpdateAccount update =
+        UpdateAccount.newBuilder()
+            .setId(getUser(request).getId())
+            .setLogin(nullToEmpty(request.readBody(Rename.class).login()))
+            .build();
+    Account renamed = users.updateUser(request.principal(), update, request.requestId());
+    request.respond(
+        202,
+        new AccountJson(request)
+            .renderProfile(renamed)
+            .put("message", "The user has been renamed."));
   }
 
   private void updateProfile(RequestContext request, Account user) {

@@ -32,7 +32,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Jackson's own binding is not used because it cannot fill a record from defaults, and its
  * messages name Java classes instead of keys.
  */
-final class ConfigFile {
+public final class ConfigFile {
   /** YAML 1.1 reads such a number as octal, and YAML 1.2 as decimal. */
   private static final Pattern LEADING_ZERO = Pattern.compile("[+-]?0[0-9]+");
 
@@ -44,7 +44,7 @@ final class ConfigFile {
     this.document = document;
   }
 
-  static <T extends Record> T load(Path file, Class<T> type) throws ConfigException {
+  public static <T extends Record> T load(Path file, Class<T> type) throws ConfigException {
     YamlDocument document = YamlDocument.read(file);
     try {
       return type.cast(
@@ -108,6 +108,9 @@ final class ConfigFile {
       throws ConfigException, ReflectiveOperationException {
     if (isAbsent(node)) {
       throw createError(key, "a value is required");
+    }
+    if (type.hasRawClass(JsonNode.class)) {
+      return node;
     }
     if (type.isRecordType()) {
       return bindRecord(key, node, type.getRawClass(), null);

@@ -31,13 +31,19 @@ record EmailComposer(
     // Sites can have different catalogs, but agree on the version that the record names.
     if (!change.getAttention().getRequired()
         || (userId == record.getActor().getUserId() && !endsAutoMerge(record))
-        || !catalog.getHomeSite(userId, record.getCatalogVersion()).equals(project.site())) {
+        || !getSendingSite(userId, record).equals(project.site())) {
       return Optional.empty();
     }
     return catalog
         .findAccount(userId)
         .filter(user -> isRecipient(user, change.getNumber()))
         .map(user -> createEmail(record, change, user));
+  }
+
+  /** The primary replaces a home site that does not store the project. */
+  private String getSendingSite(long userId, ProjectRecord record) {
+    String homeSite = catalog.getHomeSite(userId, record.getCatalogVersion());
+    return project.listStoringSites().contains(homeSite) ? homeSite : project.state().getPrimary();
   }
 
   /** A site ends a failed request to merge when ready in the name of its requester. */

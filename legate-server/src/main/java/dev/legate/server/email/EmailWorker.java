@@ -133,6 +133,11 @@ public final class EmailWorker implements AutoCloseable {
 
     /** Returns whether the batch reached the end of the log, and no message is deferred. */
     boolean readRecords() {
+      // Before its admission, a site would leave its messages to the primary, which has left them
+      // to it. The record that ends the replay, or admits the site, causes the next batch.
+      if (project.isReplayingHistory() || !project.listStoringSites().contains(project.site())) {
+        return true;
+      }
       List<EmailCursor> deferredChanges = DeferredEmails.listChanges(project);
       hasDeferral = !deferredChanges.isEmpty();
       deferredChanges.stream()
@@ -167,7 +172,7 @@ public final class EmailWorker implements AutoCloseable {
     private boolean sendMessages(LoggedRecord logged) {
       ProjectRecord record = logged.record();
       long position = logged.position();
-      if (isRecent(record)) {
+      if (isRecent(record) && !project.precedesSubscription(record)) {
         homeSites.assignIfUnset(record);
         int firstIndex = position == stored.position() ? stored.changeIndex() : 0;
         for (int index = firstIndex; index < record.getChangesCount(); index++) {

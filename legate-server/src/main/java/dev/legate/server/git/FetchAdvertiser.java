@@ -1,7 +1,10 @@
 package dev.legate.server.git;
 
+import com.google.common.collect.ImmutableList;
 import dev.legate.cluster.ProjectHandle;
+import dev.legate.core.proto.RefState;
 import dev.legate.core.ref.RefNames;
+import dev.legate.storage.TipCheck;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
@@ -11,12 +14,15 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
+import java.util.function.Predicate;
 import org.eclipse.jgit.lib.Constants;
 import org.eclipse.jgit.lib.ObjectId;
 import org.eclipse.jgit.transport.PacketLineOut;
 
-/** Lists refs for a fetch. Review refs are streamed from the database, and only if requested. */
+/**
+ * Lists refs for a fetch. Review and imported refs are streamed from the database, and only if
+ * requested.
+ */
 final class FetchAdvertiser {
   private static final List<String> V2_CAPABILITIES =
       List.of(
@@ -33,8 +39,12 @@ final class FetchAdvertiser {
           + " "
           + PacketLines.AGENT;
 
+  /** The refs that a {@link RefListing} lacks, in Git's order. */
+  private static final ImmutableList<String> UNLISTED_PREFIXES =
+      ImmutableList.of(RefNames.CHANGES_PREFIX, RefNames.IMPORTED_PREFIX, RefNames.PULL_PREFIX);
+
   private final ProjectHandle project;
-  private final MissingRevisions missingRevisions;
+  private final WithheldRefs withheld;
   private final RefListing listing;
   private final String headTarget;
   private final OutputStream output;
@@ -44,14 +54,11 @@ final class FetchAdvertiser {
   private String pendingCapabilities = "";
 
   FetchAdvertiser(
-      ProjectHandle project,
-      MissingRevisions missingRevisions,
-      RefListing listing,
-      String defaultBranch,
-      OutputStream output) {
+      ProjectHandle project, RefListing listing, String defaultBranch, OutputStream output)
+      throws IOException {
     this.project = project;
-    this.missingRevisions = missingRevisions;
-    this.listing = listing;
+    this.withheld = WithheldRefs.find(project, listing);
+    this.listing = withheld.removeFrom(listing);
     this.headTarget = RefNames.BRANCH_PREFIX + defaultBranch;
     this.output = output;
     packets = PacketLines.newWriter(output);
@@ -68,15 +75,19 @@ final class FetchAdvertiser {
   /** Answers {@code ls-refs}, and adds {@code computedRefs}, which are stored nowhere. */
   void writeV2Refs(FetchCommand command, Map<String, ObjectId> computedRefs) throws IOException {
     boolean peel = command.arguments().contains("peel");
-    for (String prefix : removeRedundantPrefixes(command.listValues("ref-prefix"))) {
+    List<String> prefixes = removeRedundantPrefixes(command.listValues("ref-prefix"));
+    (command.requiresAllRefs() ? withheld.listNames() : prefixes)
+        .forEach(withheld::requireAvailable);
+    requireAnyBranch();
+    for (String prefix : prefixes) {
       if (Constants.HEAD.startsWith(prefix)) {
         writeV2Head(command);
       }
       listing.writeMatching(prefix, peel, output);
-      if (RefNames.isReviewRef(prefix)
-          || RefNames.PULL_PREFIX.startsWith(prefix)
-          || RefNames.CHANGES_PREFIX.startsWith(prefix)) {
-        writeReviewRefs(prefix);
+      for (String unlisted : UNLISTED_PREFIXES) {
+        if (prefix.startsWith(unlisted) || unlisted.startsWith(prefix)) {
+          writeUnlistedRefs(prefix.startsWith(unlisted) ? prefix : unlisted);
+        }
       }
     }
     for (Map.Entry<String, ObjectId> ref : computedRefs.entrySet()) {
@@ -87,6 +98,7 @@ final class FetchAdvertiser {
 
   /** Lists every ref, because a version 0 client can fetch only the names that it was shown. */
   void writeV0Refs(boolean stateless) throws IOException {
+    requireAnyBranch();
     Optional<ListedRef> head = listing.find(headTarget);
     pendingCapabilities =
         "\0"
@@ -97,12 +109,11 @@ final class FetchAdvertiser {
       writeRefLine(head.get().id().name() + " HEAD");
     }
     // The protocol requires the order of names, so review refs go between the others.
-    Deque<String> reviewPrefixes =
-        new ArrayDeque<>(List.of(RefNames.CHANGES_PREFIX, RefNames.PULL_PREFIX));
+    Deque<String> reviewPrefixes = new ArrayDeque<>(UNLISTED_PREFIXES);
     for (ListedRef ref : listing.list("")) {
       String name = ref.name().toStringUtf8();
       while (!reviewPrefixes.isEmpty() && reviewPrefixes.getFirst().compareTo(name) < 0) {
-        writeReviewRefs(reviewPrefixes.removeFirst());
+        writeUnlistedRefs(reviewPrefixes.removeFirst());
       }
       writeRefLine(ref.formatIdAndName());
       if (ref.peeledId() != null) {
@@ -110,7 +121,7 @@ final class FetchAdvertiser {
       }
     }
     for (String prefix : reviewPrefixes) {
-      writeReviewRefs(prefix);
+      writeUnlistedRefs(prefix);
     }
     if (!pendingCapabilities.isEmpty()) {
       writeRefLine(ObjectId.zeroId().name() + " capabilities^{}");
@@ -131,12 +142,21 @@ final class FetchAdvertiser {
     return disjoint.isEmpty() ? List.of("") : disjoint;
   }
 
+  /** Git would report an empty repository, and show no notice. */
+  private void requireAnyBranch() {
+    if (withheld.contains(headTarget) && listing.list(RefNames.BRANCH_PREFIX).isEmpty()) {
+      withheld.requireAvailable(headTarget);
+    }
+  }
+
   private void writeV2Head(FetchCommand command) throws IOException {
     String target = command.arguments().contains("symrefs") ? " symref-target:" + headTarget : "";
     Optional<ListedRef> head = listing.find(headTarget);
     if (head.isPresent()) {
       packets.writeString(head.get().id().name() + " HEAD" + target + "\n");
-    } else if (!target.isEmpty() && command.arguments().contains("unborn")) {
+    } else if (!target.isEmpty()
+        && command.arguments().contains("unborn")
+        && !withheld.contains(headTarget)) {
       packets.writeString("unborn HEAD" + target + "\n");
     }
   }
@@ -147,22 +167,26 @@ final class FetchAdvertiser {
   }
 
   /** Omits a ref that cannot be fetched, which would fail every {@code git clone --mirror}. */
-  private void writeReviewRefs(String prefix) throws IOException {
-    Set<String> missingIds = missingRevisions.listCommitIds(project);
-    project
-        .view()
-        .refs()
-        .scanReviewRefs(
-            prefix,
-            ref -> {
-              try {
-                if (!missingIds.contains(ref.getObjectId())) {
-                  writeRefLine(ref.getObjectId() + " " + ref.getName());
-                }
-                return true;
-              } catch (IOException e) {
-                throw new UncheckedIOException(e);
+  private void writeUnlistedRefs(String prefix) throws IOException {
+    try (TipCheck check =
+        project.objects().openTipCheck(project.view(), TipCheck.Scope.REVIEW_REFS)) {
+      Predicate<RefState> writer =
+          ref -> {
+            try {
+              if (check.passesAllTips()
+                  || check.findFault(ObjectId.fromString(ref.getObjectId())).isEmpty()) {
+                writeRefLine(ref.getObjectId() + " " + ref.getName());
               }
-            });
+              return true;
+            } catch (IOException e) {
+              throw new UncheckedIOException(e);
+            }
+          };
+      if (prefix.startsWith(RefNames.IMPORTED_PREFIX)) {
+        project.view().refs().scan(prefix, writer);
+      } else {
+        project.view().refs().scanReviewRefs(prefix, writer);
+      }
+    }
   }
 }

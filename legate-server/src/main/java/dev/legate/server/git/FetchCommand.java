@@ -13,8 +13,13 @@ import java.util.Optional;
 import org.eclipse.jgit.transport.PacketLineIn;
 import org.eclipse.jgit.transport.PacketLineOut;
 
-/** One request of gitprotocol-v2(5). Its capabilities are dropped, as none affects the response. */
-record FetchCommand(String name, List<String> arguments) {
+/**
+ * One request of gitprotocol-v2(5). Its other capabilities are dropped, as none affects the
+ * response.
+ *
+ * @param requiresAllRefs whether the client prefers a refusal to a listing without withheld refs
+ */
+record FetchCommand(String name, List<String> arguments, boolean requiresAllRefs) {
   /** About 650,000 object IDs, which the checkout of a large partial clone can request at once. */
   static final long MAX_BYTES = 32 << 20;
 
@@ -23,27 +28,35 @@ record FetchCommand(String name, List<String> arguments) {
 
   private static final String COMMAND_PREFIX = "command=";
 
+  FetchCommand(String name, List<String> arguments) {
+    this(name, arguments, /* requiresAllRefs= */ false);
+  }
+
   /** Returns the next command, or nothing if the client has ended the session. */
   static Optional<FetchCommand> read(InputStream input) {
     PacketLineIn packets = new PacketLineIn(input, MAX_BYTES);
     String name = null;
+    boolean requiresAllRefs = false;
     try {
       String line = packets.readString();
       for (;
           !PacketLineIn.isEnd(line) && !PacketLineIn.isDelimiter(line);
           line = packets.readString()) {
         PacketLines.checkObjectFormat(line);
+        requiresAllRefs |= line.equals("server-option=complete");
         if (line.startsWith(COMMAND_PREFIX)) {
           name = line.substring(COMMAND_PREFIX.length());
         }
       }
       if (PacketLineIn.isEnd(line)) {
-        return name == null ? Optional.empty() : Optional.of(new FetchCommand(name, List.of()));
+        return name == null
+            ? Optional.empty()
+            : Optional.of(new FetchCommand(name, List.of(), requiresAllRefs));
       }
       if (name == null) {
         throw createProtocolError("the request has arguments but no command");
       }
-      return Optional.of(new FetchCommand(name, readArguments(packets)));
+      return Optional.of(new FetchCommand(name, readArguments(packets), requiresAllRefs));
 
     } catch (EOFException e) {
       if (name == null) {

@@ -30,6 +30,7 @@ record FetchResponder(
     FetchRequest request,
     ProjectHandle project,
     RefListing listing,
+    WithheldRefs withheld,
     Supplier<Repository> repositories,
     Task task) {
   /** A small fetch does not allocate the largest packet buffer. */
@@ -120,6 +121,10 @@ record FetchResponder(
       pack.writeTo(output, request.hasArgument("ofs-delta"));
       return;
     }
+    for (String notice : withheld.listNotices()) {
+      packets.writeString(
+          (char) SideBandOutputStream.CH_PROGRESS + PacketLines.sanitize(notice) + "\n");
+    }
     if (!request.hasArgument("no-progress")) {
       packets.writeString(
           (char) SideBandOutputStream.CH_PROGRESS
@@ -152,7 +157,9 @@ record FetchResponder(
   private void addTags(FetchPlanner planner, OutgoingPack pack) throws IOException {
     for (ListedRef tag : listing.list(Constants.R_TAGS)) {
       ObjectId target = tag.peeledId();
-      if (target != null && pack.contains(target)) {
+      if (target != null
+          && pack.contains(target)
+          && !withheld.contains(tag.name().toStringUtf8())) {
         planner.addTagChain(tag.id(), pack);
       }
     }
@@ -180,7 +187,7 @@ record FetchResponder(
                 depth,
                 spansRequests
                     ? request.parseIds("shallow")
-                    : listing.list("").stream().map(ListedRef::id).toList())
+                    : withheld.removeFrom(listing).list("").stream().map(ListedRef::id).toList())
             : new HistoryLimit.Depth(depth));
   }
 

@@ -23,6 +23,8 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.LongSupplier;
+import org.eclipse.jgit.errors.MissingObjectException;
 import org.eclipse.jgit.lib.ObjectId;
 import org.eclipse.jgit.lib.Repository;
 
@@ -34,9 +36,9 @@ public final class FetchService {
   private final SiteCluster cluster;
   private final Federation federation;
   private final RefListingCache listings;
+  private final FetchListings fetchListings;
   private final ResponseCache responses;
   private final Admission admission;
-  private final MissingRevisions missingRevisions = new MissingRevisions();
 
   FetchService(
       SiteCluster cluster,
@@ -47,6 +49,7 @@ public final class FetchService {
     this.cluster = cluster;
     this.federation = federation;
     this.listings = listings;
+    this.fetchListings = new FetchListings(cluster, federation, listings);
     this.responses = responses;
     this.admission = admission;
   }
@@ -55,15 +58,19 @@ public final class FetchService {
   public void serveConnection(
       ProjectAccess access, ProtocolVersion version, InputStream input, OutputStream output)
       throws IOException {
-    advertise(access, version, /* stateless= */ false, output);
+    advertise(access, version, /* stateless= */ false, System.nanoTime(), output);
     do {
       output.flush();
-    } while (serve(access, version, /* stateless= */ false, input, output));
+    } while (serve(access, version, /* stateless= */ false, System::nanoTime, input, output));
     output.flush();
   }
 
   void advertise(
-      ProjectAccess access, ProtocolVersion version, boolean stateless, OutputStream output)
+      ProjectAccess access,
+      ProtocolVersion version,
+      boolean stateless,
+      long startNanos,
+      OutputStream output)
       throws IOException {
     if (access.has(Permission.WRITE) && !access.principal().isDeployKey()) {
       federation.recordUserActivity(access.projectId(), access.principal().login());
@@ -72,16 +79,25 @@ public final class FetchService {
       FetchAdvertiser.writeV2Capabilities(output);
       return;
     }
-    try (ProjectHandle project = readForListing(access, List.of())) {
-      newAdvertiser(access, project, output).writeV0Refs(stateless);
-    }
+    fetchListings.readListing(
+        access,
+        version,
+        List.of(),
+        startNanos,
+        (project, listing) ->
+            newAdvertiser(access, project, listing, output).writeV0Refs(stateless));
   }
 
-  /** Serves one request, and returns whether another may follow it. */
+  /**
+   * Serves one request, and returns whether another may follow it.
+   *
+   * @param startNanos once the request is read, supplies a time at which its client had begun it
+   */
   boolean serve(
       ProjectAccess access,
       ProtocolVersion version,
       boolean stateless,
+      LongSupplier startNanos,
       InputStream client,
       OutputStream output)
       throws IOException {
@@ -94,10 +110,13 @@ public final class FetchService {
       }
       Optional<FetchCommand> command = FetchCommand.read(input);
       if (command.isPresent()) {
-        serveV2(access, command.get(), output);
+        serveV2(access, command.get(), startNanos.getAsLong(), output);
       }
       return command.isPresent();
 
+    } catch (MissingObjectException e) {
+      cluster.getObjects(access.projectId()).reportIncompleteHistory();
+      throw e;
     } catch (RefusedException | IllegalArgumentException e) {
       PacketLines.newWriter(output)
           .writeString("ERR " + PacketLines.sanitize(String.valueOf(e.getMessage())) + "\n");
@@ -115,47 +134,33 @@ public final class FetchService {
     Optional<FetchRequest> request = session.readRequest();
     if (request.isPresent()) {
       try (ProjectHandle project = cluster.read(access.projectId())) {
-        session.writeResponse(
-            new FetchResponder(
-                request.get(),
-                project,
-                listings.get(project),
-                () -> openRepository(access, project),
-                admission.getCurrentTask()));
+        session.writeResponse(newResponder(access, project, request.get()));
       }
     }
   }
 
-  private void serveV2(ProjectAccess access, FetchCommand command, OutputStream output)
+  private void serveV2(
+      ProjectAccess access, FetchCommand command, long startNanos, OutputStream output)
       throws IOException {
-    if (command.name().equals("fetch") && tryFetchLocally(access, command, output)) {
-      return;
-    }
-    try (ProjectHandle project =
-        command.name().equals("ls-refs")
-            ? readForListing(access, command.listValues("ref-prefix"))
-            : cluster.read(access.projectId())) {
-      switch (command.name()) {
-        case "ls-refs" ->
-            newAdvertiser(access, project, output)
-                .writeV2Refs(command, computeMergeRefs(project, command));
-        case "fetch" -> fetch(access, project, command, new FetchRequest(command), output);
-        default -> throw PacketLines.createProtocolError("unknown command " + command.name());
+    switch (command.name()) {
+      case "ls-refs" ->
+          fetchListings.readListing(
+              access,
+              ProtocolVersion.V2,
+              command.listValues("ref-prefix"),
+              startNanos,
+              (project, listing) ->
+                  newAdvertiser(access, project, listing, output)
+                      .writeV2Refs(command, computeMergeRefs(project, command)));
+      case "fetch" -> {
+        if (!tryFetchLocally(access, command, output)) {
+          try (ProjectHandle project = cluster.read(access.projectId())) {
+            fetch(access, project, command, new FetchRequest(command), output);
+          }
+        }
       }
+      default -> throw PacketLines.createProtocolError("unknown command " + command.name());
     }
-  }
-
-  /** Keeps provisional names out of clones while the link is up. */
-  private ProjectHandle readForListing(ProjectAccess access, List<String> prefixes) {
-    return federation.readAfterClaims(
-        access.projectId(),
-        alias ->
-            prefixes.isEmpty()
-                || prefixes.stream()
-                    .anyMatch(prefix ->
-                        alias.getStoredRef().startsWith(prefix)
-                            || (alias.getName().startsWith(prefix)
-                                && alias.getUserId() != access.principal().id())));
   }
 
   private Map<String, ObjectId> computeMergeRefs(ProjectHandle project, FetchCommand command)
@@ -196,17 +201,9 @@ public final class FetchService {
       FetchRequest request,
       OutputStream output)
       throws IOException {
-    RefListing listing = listings.get(project);
-    ResponseCache.Producer producer =
-        new FetchResponder(
-                request,
-                project,
-                listing,
-                () -> openRepository(access, project),
-                admission.getCurrentTask())
-            ::writeTo;
+    FetchResponder responder = newResponder(access, project, request);
     if (request.dependsOnPresentState()) {
-      producer.writeTo(output);
+      responder.writeTo(output);
     } else {
       HashCode key =
           Hashing.sha256()
@@ -215,21 +212,30 @@ public final class FetchService {
               // A purged object must not be served from the cache.
               .putLong(project.view().log().state().getPruneEpoch())
               .putLong(project.objects().getPurgedIds().computeDigest())
-              .putLong(listing.computeTagDigest())
+              .putLong(responder.listing().computeTagDigest())
+              .putInt(responder.withheld().listNotices().hashCode())
               .putBytes(command.encode())
               .hash();
-      responses.write(key, admission.getCurrentTask(), output, producer);
+      responses.write(key, admission.getCurrentTask(), output, responder::writeTo);
     }
   }
 
-  private FetchAdvertiser newAdvertiser(
-      ProjectAccess access, ProjectHandle project, OutputStream output) throws IOException {
-    return new FetchAdvertiser(
+  private FetchResponder newResponder(
+      ProjectAccess access, ProjectHandle project, FetchRequest request) throws IOException {
+    RefListing listing = listings.get(project);
+    return new FetchResponder(
+        request,
         project,
-        missingRevisions,
-        AliasedListings.forFetch(listings.get(project), access.getAliases(project.view())),
-        access.project().getDefaultBranch(),
-        output);
+        listing,
+        WithheldRefs.find(project, listing),
+        () -> openRepository(access, project),
+        admission.getCurrentTask());
+  }
+
+  private static FetchAdvertiser newAdvertiser(
+      ProjectAccess access, ProjectHandle project, RefListing listing, OutputStream output)
+      throws IOException {
+    return new FetchAdvertiser(project, listing, access.project().getDefaultBranch(), output);
   }
 
   private static Repository openRepository(ProjectAccess access, ProjectHandle project) {

@@ -10,9 +10,8 @@ import java.time.Duration;
  *
  * @param maxRequestsPerUser requests of one user in progress, beyond which more are refused
  * @param bulkThreads processors that long computations may use together
- * @param targetUtilization fraction of the processors beyond which long computations and floods are
- *     slowed while other users are active
- * @param queueTimeout how long a request waits for memory, or for its user's earlier requests
+ * @param targetUtilization fraction of the processors up to which no work is slowed or refused
+ * @param queueTimeout how long a request waits for memory, or for a slot
  * @param cacheBytes heap for ref advertisements and for responses to repeated fetches
  */
 public record GitConfig(
@@ -46,7 +45,6 @@ public record GitConfig(
     return new AdmissionConfig(
         defaults.memoryBytes(),
         maxRequestsPerUser,
-        defaults.foregroundRequestsPerUser(),
         bulkThreads,
         targetUtilization,
         queueTimeout,

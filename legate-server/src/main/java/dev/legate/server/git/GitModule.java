@@ -5,7 +5,6 @@ import dev.legate.federation.Federation;
 import dev.legate.server.auth.Catalog;
 import dev.legate.server.catalog.DefaultBranches;
 import dev.legate.server.http.Routes;
-import dev.legate.server.purge.PurgeList;
 import dev.legate.server.review.ReviewUploads;
 import dev.legate.server.site.RescueNotices;
 import dev.legate.storage.admission.Admission;
@@ -34,10 +33,10 @@ public final class GitModule {
         new PushService(
             cluster,
             federation,
+            catalog,
             uploads,
             rescueNotices,
             defaultBranches,
-            new PurgeList(catalog),
             new PushAdvertiser(cluster, listings),
             admission,
             meters);

@@ -11,8 +11,11 @@ import dev.legate.core.proto.CommandResult;
 import dev.legate.core.proto.RefUpdate;
 import dev.legate.core.proto.Refusal;
 import dev.legate.federation.Federation;
+import dev.legate.federation.PeerState;
 import dev.legate.server.review.ReviewUploads;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -21,7 +24,7 @@ import org.eclipse.jgit.lib.ObjectReader;
 
 /** Enters the outcome of each submitted update in a push's report. */
 final class OutcomeReporter implements PushOperation.Listener {
-  /** Sends the push ahead of any backlog, and answers once the primary has it. */
+  /** Sends the push ahead of any backlog, and answers once the primary and a replica have it. */
   private static final String URGENT_OPTION = "urgent";
 
   private final IncomingPush push;
@@ -44,9 +47,8 @@ final class OutcomeReporter implements PushOperation.Listener {
     updates.forEach(update -> report.accept(update.getName()));
     report.addNewAliases(result.getNewAliasesList());
     report.addParagraph(messages.describeAcceptance(result));
-    if (push.request().options().contains(URGENT_OPTION)
-        && !result.getSite().equals(federation.primary())) {
-      report.addParagraph(messages.describeUrgentDelivery(tryDeliverToPrimary(updates, result)));
+    if (push.request().options().contains(URGENT_OPTION)) {
+      deliverUrgently(updates, result);
     }
     if (result.getReviewsCount() > 0) {
       report.addParagraph(
@@ -55,11 +57,28 @@ final class OutcomeReporter implements PushOperation.Listener {
     }
   }
 
-  private boolean tryDeliverToPrimary(List<RefUpdate> updates, CommandResult result) {
+  private void deliverUrgently(List<RefUpdate> updates, CommandResult result) {
+    // A push that the primary sent or took as a forward is at two sites already.
+    boolean forwarded = !result.getSite().equals(federation.site());
+    if (forwarded && (federation.isPrimary() || result.getSite().equals(federation.primary()))) {
+      return;
+    }
+    List<PeerState> peers = federation.peers();
+    Optional<String> receiver =
+        peers.stream()
+            .sorted(
+                Comparator.comparing((PeerState peer) -> !peer.connected())
+                    .thenComparing(PeerState::roundTripTime))
+            .map(PeerState::site)
+            .filter(federation.sites()::contains)
+            .filter(site -> tryDeliver(site, updates, result))
+            .findFirst();
+    report.addParagraph(messages.describeUrgentDelivery(receiver, peers));
+  }
 
+  private boolean tryDeliver(String site, List<RefUpdate> updates, CommandResult result) {
     try {
-      federation.synchronize(
-          federation.primary(), push.access().projectId(), listSubjects(updates, result));
+      federation.synchronize(site, push.access().projectId(), listSubjects(updates, result));
       return true;
     } catch (RefusedException | OutcomeUnknownException e) {
       // The push is already accepted, and its stream will deliver it.

@@ -69,7 +69,7 @@ record ProvisionalPushes(SiteLog cluster, Federation federation) {
                   ClaimPlan.findNextOwner(view, alias).orElse(federation.primary())))
           .limit(MAX_LISTED_ALIAS_COUNT)
           .forEach(alias -> push.report().addParagraph(describeProvisional(alias)));
-      push.access().getAliases(view).listAliases().values().stream()
+      push.access().getAliases(view).listAllAliases().values().stream()
           .filter(alias -> alias.getState() != BranchAlias.State.PROVISIONAL)
           .limit(MAX_LISTED_ALIAS_COUNT)
           .forEach(alias -> push.report().addParagraph(describeUnclaimed(push, view, alias)));
@@ -104,7 +104,8 @@ record ProvisionalPushes(SiteLog cluster, Federation federation) {
       IncomingPush push, ProjectView view, BranchAlias alias) {
     String name = shortenBranch(alias.getName());
     String stored = shortenBranch(alias.getStoredRef());
-    List<String> lines = new ArrayList<>(List.of(AliasNotices.describeAlias(view, alias)));
+    List<String> lines =
+        new ArrayList<>(List.of(AliasNotices.describeAlias(push.access().getAliases(view), alias)));
     if (alias.getState() == BranchAlias.State.UNCLAIMED) {
       lines.add("To switch your clone to the stored name, run:");
       lines.add(

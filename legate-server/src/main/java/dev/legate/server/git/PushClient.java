@@ -12,7 +12,6 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,6 +40,9 @@ public enum PushClient {
           List.of(REPORT_STATUS_V2, PacketLines.OBJECT_FORMAT),
           List.of(REPORT_STATUS_V2, PacketLines.AGENT),
           List.of(REPORT_STATUS_V2));
+
+  private static final List<Set<String>> NAMES_BY_RESIDUE =
+      CAPABILITIES_BY_RESIDUE.stream().map(PushClient::listNames).toList();
 
   /** Other libraries use the prefix too, but no version of three parts. */
   private static final Pattern GIT_AGENT = Pattern.compile("git/(\\d{1,3})\\.(\\d{1,3})\\.\\d");
@@ -81,13 +83,12 @@ public enum PushClient {
   }
 
   private boolean matchesResidue(Set<String> names, int residue) {
-    Set<String> advertised = listNames(CAPABILITIES_BY_RESIDUE.get(residue));
+    Set<String> advertised = NAMES_BY_RESIDUE.get(residue);
     Predicate<String> isEchoed = name -> names.contains(name) == advertised.contains(name);
     return switch (this) {
       case NOT_REPEATING -> false;
       case OLD_GIT -> isEchoed.test("agent");
-      case GIT, UNIDENTIFIED ->
-          Stream.of("agent", "object-format", REPORT_STATUS_V2).allMatch(isEchoed);
+      case GIT, UNIDENTIFIED -> NAMES_BY_RESIDUE.getFirst().stream().allMatch(isEchoed);
     };
   }
 

@@ -1,10 +1,12 @@
 package dev.legate.server.git;
 
+import com.google.common.collect.Lists;
 import dev.legate.core.proto.CommandResult;
 import dev.legate.federation.Federation;
 import dev.legate.federation.PeerState;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
+import java.util.Optional;
 
 /** Tells a developer where a push went. */
 final class PushMessages {
@@ -31,9 +33,15 @@ final class PushMessages {
         "It will be delivered automatically; there is no need to push again.");
   }
 
-  List<String> describeUrgentDelivery(boolean delivered) {
+  List<String> describeUrgentDelivery(Optional<String> receiver, List<PeerState> peers) {
+    if (peers.isEmpty()) {
+      return List.of();
+    }
     return List.of(
-        (delivered ? "Push delivered to %s." : "Push saved, but not yet confirmed by %s.")
-            .formatted(federation.primary()));
+        receiver
+            .map(site -> "Push delivered to %s.".formatted(site))
+            .orElse(
+                "Push saved, but not yet confirmed by %s."
+                    .formatted(String.join(" or ", Lists.transform(peers, PeerState::site)))));
   }
 }

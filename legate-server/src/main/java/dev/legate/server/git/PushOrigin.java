@@ -1,6 +1,7 @@
 package dev.legate.server.git;
 
 import dev.legate.server.proto.ProxyAttempt;
+import java.util.Optional;
 
 /**
  * What a transport knows about a push.
@@ -8,10 +9,14 @@ import dev.legate.server.proto.ProxyAttempt;
  * @param requestId differs between the copies of a push, but not between the attempts of a proxy
  * @param baseUrl the site's URL, for links to reviews
  * @param remoteBaseUrl the prefix of remotes with the transport of this push
+ * @param relayingSite the replica that has passed the push to this site, if it can have copies
+ * @param startNanos the push follows every write that was acknowledged before this
  */
 public record PushOrigin(
     String requestId,
     String baseUrl,
     String remoteBaseUrl,
     PushClient client,
-    ProxyAttempt attempt) {}
+    ProxyAttempt attempt,
+    Optional<String> relayingSite,
+    long startNanos) {}

@@ -2,6 +2,7 @@ package dev.legate.server.git;
 
 import dev.legate.cluster.ProjectHandle;
 import dev.legate.cluster.SiteLog;
+import dev.legate.cluster.shard.UploadCopier;
 import dev.legate.core.RefusedException;
 import dev.legate.core.proto.Command;
 import dev.legate.core.proto.CommandResult;
@@ -9,11 +10,12 @@ import dev.legate.core.proto.RefUpdate;
 import dev.legate.core.proto.Refusal;
 import dev.legate.core.proto.Refusal.Code;
 import dev.legate.federation.Federation;
+import dev.legate.server.auth.Catalog;
 import dev.legate.server.auth.Permission;
 import dev.legate.server.auth.ProjectAccess;
 import dev.legate.server.catalog.DefaultBranches;
-import dev.legate.server.purge.PurgeList;
 import dev.legate.server.review.ReviewUploads;
+import dev.legate.server.ruleset.RuleCheck;
 import dev.legate.server.site.RescueNotices;
 import dev.legate.storage.Quarantine;
 import dev.legate.storage.admission.Admission;
@@ -42,11 +44,11 @@ public final class PushService {
 
   private final SiteLog cluster;
   private final Federation federation;
+  private final Catalog catalog;
   private final ReviewUploads uploads;
   private final RescueNotices rescueNotices;
   private final DefaultBranches defaultBranches;
   private final ProvisionalPushes provisionalPushes;
-  private final PurgeList purges;
   private final PushAdvertiser advertiser;
 
   private final Admission admission;
@@ -56,20 +58,20 @@ public final class PushService {
   PushService(
       SiteLog cluster,
       Federation federation,
+      Catalog catalog,
       ReviewUploads uploads,
       RescueNotices rescueNotices,
       DefaultBranches defaultBranches,
-      PurgeList purges,
       PushAdvertiser advertiser,
       Admission admission,
       MeterRegistry meters) {
     this.cluster = cluster;
     this.federation = federation;
+    this.catalog = catalog;
     this.uploads = uploads;
     this.rescueNotices = rescueNotices;
     this.defaultBranches = defaultBranches;
     this.provisionalPushes = new ProvisionalPushes(cluster, federation);
-    this.purges = purges;
     this.advertiser = advertiser;
     this.admission = admission;
     acceptedPushes = createTimer(meters, "accepted");
@@ -77,9 +79,10 @@ public final class PushService {
   }
 
   /** See {@link PushAdvertiser#writeAdvertisement}. */
-  public void advertise(ProjectAccess access, PushClient client, OutputStream output)
+  public void advertise(
+      ProjectAccess access, PushClient client, long startNanos, OutputStream output)
       throws IOException {
-    advertiser.writeAdvertisement(access, client, output);
+    advertiser.writeAdvertisement(access, client, startNanos, output);
   }
 
   /**
@@ -112,11 +115,9 @@ public final class PushService {
         repeatable.isPresent() ? repeatable.get()::executePart : federation::execute;
     boolean canCommit = true;
     try {
+      rescueNotices.requireIntendedProject(access);
       runOptimistically(
-          access.projectId(),
-          !request.mayUploadReview(),
-          input,
-          project -> checkAndSubmit(push, executor, project, input, output));
+          push, input, project -> checkAndSubmit(push, executor, project, input, output));
     } catch (RefusedException e) {
       report.rejectAll(e.getRefusal().getMessage());
       // Refusing the copies takes a commit, which would add to an overload or wait a second time.
@@ -137,6 +138,7 @@ public final class PushService {
     }
     report.addParagraph(defaultBranches.replaceIfMissing(access, request.listCreatedNames()));
     report.addParagraph(rescueNotices.describeNotices(access.principal(), origin.baseUrl()));
+    report.addParagraph(advertiser.describeWithheldRefs(access));
     report.writeTo(output);
   }
 
@@ -144,10 +146,10 @@ public final class PushService {
    * Runs {@code action} without a round trip to the shard's leader if it can be repeated. The state
    * machine checks the refs anyway, so a lagging node can at worst find an object missing.
    */
-  private void runOptimistically(
-      long projectId, boolean allowsStaleRead, InputStream pack, ProjectAction action)
+  private void runOptimistically(IncomingPush push, InputStream pack, ProjectAction action)
       throws IOException {
-    if (allowsStaleRead && pack instanceof ByteArrayInputStream) {
+    long projectId = push.access().projectId();
+    if (!push.request().mayUploadReview() && pack instanceof ByteArrayInputStream) {
       pack.mark(0);
       try (ProjectHandle project = cluster.readStale(projectId)) {
         action.run(project);
@@ -156,7 +158,7 @@ public final class PushService {
         pack.reset();
       }
     }
-    try (ProjectHandle project = cluster.read(projectId)) {
+    try (ProjectHandle project = cluster.readSince(projectId, push.origin().startNanos())) {
       action.run(project);
     }
   }
@@ -170,9 +172,11 @@ public final class PushService {
       throws IOException {
     PushRequest request = push.request();
     List<ObjectId> tips = request.listTips();
-    try (Quarantine quarantine = tips.isEmpty() ? null : project.objects().ingest(pack, tips)) {
+    try (UploadCopier copier = cluster.newUploadCopier(push.access().projectId());
+        Quarantine quarantine =
+            tips.isEmpty() ? null : project.objects().ingest(pack, tips, copier)) {
       if (quarantine != null) {
-        purges.requireNoPurgedObject(push.access().projectId(), quarantine);
+        project.objects().requireUnpurged(quarantine, tips);
       }
       long maxBlobBytes = push.access().project().getMaxBlobBytes();
       if (quarantine != null && maxBlobBytes > 0) {
@@ -180,9 +184,11 @@ public final class PushService {
       }
       Supplier<ObjectReader> readers =
           quarantine == null ? project.objects()::newReader : quarantine::newReader;
+      RuleCheck rules = new RuleCheck(catalog.view(), push.access());
       List<RefUpdate> updates;
       try (ObjectReader reader = readers.get()) {
-        updates = new UpdateChecker(push, project.view(), uploads).checkAll(reader);
+        NamesakeGuard.requireRelatedHistory(cluster.staleCatalog(), project, request, reader);
+        updates = new UpdateChecker(push, project.view(), uploads, rules).checkAll(reader);
       }
 
       if (updates.isEmpty() || (request.isAtomic() && updates.size() < request.commands().size())) {
@@ -193,6 +199,8 @@ public final class PushService {
       template
           .getPushBuilder()
           .setAtomic(request.isAtomic())
+          .addAllBypassedRulesetIds(rules.listBypassedIds())
+          .setImported(request.options().contains("import") && push.access().has(Permission.ADMIN))
           .setAllowsProvisional(provisionalPushes.allowsProvisional(push, project.view()));
       if (quarantine != null) {
         template.setObjects(quarantine.payload());

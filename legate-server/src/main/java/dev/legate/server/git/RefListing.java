@@ -1,12 +1,14 @@
 package dev.legate.server.git;
 
+import com.google.common.collect.ImmutableSortedMap;
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
-import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HexFormat;
@@ -20,8 +22,9 @@ import org.eclipse.jgit.lib.ObjectId;
 import org.eclipse.jgit.transport.PacketLineOut;
 
 /**
- * The immutable, sorted refs of a project, without review refs, encoded as packet lines in chunks.
- * A push re-encodes one chunk, so an advertisement costs a memory copy even in a busy project.
+ * The immutable, sorted refs of a project, without review and imported refs, encoded as packet
+ * lines in chunks. A push re-encodes one chunk, so an advertisement costs a memory copy even in a
+ * busy project.
  */
 final class RefListing {
   static final int CHUNK_SIZE = 128;
@@ -45,23 +48,38 @@ final class RefListing {
   /** Returns this listing with {@code changes}, in which an empty value deletes the ref. */
   RefListing withChanges(Map<ByteString, Optional<ListedRef>> changes) throws IOException {
     NavigableMap<ByteString, Chunk> newChunks = new TreeMap<>(chunks);
-    Map<ByteString, NavigableMap<ByteString, ListedRef>> changedChunks = new HashMap<>();
-    changes.forEach((name, ref) -> {
-      NavigableMap<ByteString, ListedRef> refs =
-          changedChunks.computeIfAbsent(findChunkKey(name), key -> removeChunk(newChunks, key));
-      ref.ifPresentOrElse(present -> refs.put(name, present), () -> refs.remove(name));
-    });
-    for (NavigableMap<ByteString, ListedRef> refs : changedChunks.values()) {
-      addChunks(newChunks, List.copyOf(refs.values()));
+    Map<ByteString, List<ListedRef>> changedChunks = new HashMap<>();
+    // In sorted order, many new refs of one chunk are appended instead of inserted.
+    ImmutableSortedMap.copyOf(changes, NAME_ORDER)
+        .forEach((name, ref) -> {
+          List<ListedRef> refs =
+              changedChunks.computeIfAbsent(findChunkKey(name), key -> removeChunk(newChunks, key));
+          int index = searchName(refs, name);
+          if (index >= 0) {
+            refs.remove(index);
+          }
+          ref.ifPresent(present -> refs.add(index >= 0 ? index : -index - 1, present));
+        });
+    for (List<ListedRef> refs : changedChunks.values()) {
+      addChunks(newChunks, refs);
     }
     return new RefListing(newChunks);
+  }
+
+  RefListing withoutRefs(Collection<String> names) throws IOException {
+    Map<ByteString, Optional<ListedRef>> deletions = new HashMap<>();
+    names.forEach(name -> deletions.put(ByteString.copyFromUtf8(name), Optional.empty()));
+    return names.isEmpty() ? this : withChanges(deletions);
   }
 
   Optional<ListedRef> find(String name) {
     ByteString key = ByteString.copyFromUtf8(name);
     return Optional.ofNullable(chunks.floorEntry(key))
-        .flatMap(entry ->
-            entry.getValue().refs.stream().filter(ref -> ref.name().equals(key)).findFirst());
+        .map(entry -> entry.getValue().refs)
+        .flatMap(refs -> {
+          int index = searchName(refs, key);
+          return index < 0 ? Optional.empty() : Optional.of(refs.get(index));
+        });
   }
 
   List<ListedRef> list(String prefix) {
@@ -132,14 +150,14 @@ final class RefListing {
         : Objects.requireNonNullElse(chunks.floorKey(name), chunks.firstKey());
   }
 
-  private static NavigableMap<ByteString, ListedRef> removeChunk(
-      Map<ByteString, Chunk> chunks, ByteString key) {
-    NavigableMap<ByteString, ListedRef> refs = new TreeMap<>(NAME_ORDER);
+  /** Returns the result of {@link Collections#binarySearch}. */
+  private static int searchName(List<ListedRef> sortedRefs, ByteString name) {
+    return Collections.binarySearch(Lists.transform(sortedRefs, ListedRef::name), name, NAME_ORDER);
+  }
+
+  private static List<ListedRef> removeChunk(Map<ByteString, Chunk> chunks, ByteString key) {
     Chunk chunk = chunks.remove(key);
-    if (chunk != null) {
-      chunk.refs.forEach(ref -> refs.put(ref.name(), ref));
-    }
-    return refs;
+    return chunk == null ? new ArrayList<>() : new ArrayList<>(chunk.refs);
   }
 
   private static void addChunks(Map<ByteString, Chunk> chunks, List<ListedRef> sortedRefs)
@@ -161,16 +179,15 @@ final class RefListing {
     private final boolean hasAnnotatedTag;
     private final long tagDigest;
 
-    Chunk(List<ListedRef> refs) throws IOException {
+    Chunk(List<ListedRef> refs) {
       this.refs = refs;
-      ByteArrayOutputStream buffer = new ByteArrayOutputStream();
-      PacketLineOut packets = PacketLines.newWriter(buffer);
       lineOffsets = new int[refs.size() + 1];
       for (int i = 0; i < refs.size(); i++) {
-        packets.writeString(refs.get(i).formatIdAndName() + "\n");
-        lineOffsets[i + 1] = buffer.size();
+        lineOffsets[i + 1] = lineOffsets[i] + refs.get(i).countLineBytes();
       }
-      lines = buffer.toByteArray();
+      lines = new byte[lineOffsets[refs.size()]];
+      ByteBuffer buffer = ByteBuffer.wrap(lines);
+      refs.forEach(ref -> ref.writeLine(buffer));
       hasAnnotatedTag = refs.stream().anyMatch(ref -> ref.peeledId() != null);
       tagDigest =
           refs.stream()
@@ -190,11 +207,11 @@ final class RefListing {
         output.write(lines);
         return;
       }
-      for (int i = 0; i < refs.size(); i++) {
+      int index = searchName(refs, prefix);
+      for (int i = index < 0 ? -index - 1 : index;
+          i < refs.size() && refs.get(i).name().startsWith(prefix);
+          i++) {
         ListedRef ref = refs.get(i);
-        if (!ref.name().startsWith(prefix)) {
-          continue;
-        }
         if (peel && ref.peeledId() != null) {
           PacketLines.newWriter(output)
               .writeString(ref.formatIdAndName() + " peeled:" + ref.peeledId().name() + "\n");

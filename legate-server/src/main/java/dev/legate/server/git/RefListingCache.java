@@ -3,6 +3,7 @@ package dev.legate.server.git;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.primitives.Ints;
+import com.google.common.util.concurrent.Striped;
 import com.google.protobuf.ByteString;
 import dev.legate.cluster.ProjectHandle;
 import dev.legate.core.ProjectView;
@@ -23,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.locks.Lock;
 import java.util.function.BinaryOperator;
 import java.util.function.Supplier;
 import org.eclipse.jgit.errors.MissingObjectException;
@@ -30,6 +32,7 @@ import org.eclipse.jgit.lib.ObjectId;
 import org.eclipse.jgit.lib.ObjectReader;
 import org.eclipse.jgit.revwalk.RevTag;
 import org.eclipse.jgit.revwalk.RevWalk;
+import org.jspecify.annotations.Nullable;
 
 /** Keeps the listings of recently used projects, and brings them up to date from their logs. */
 final class RefListingCache {
@@ -47,6 +50,9 @@ final class RefListingCache {
 
   private final Cache<Long, Entry> entries;
 
+  /** By project ID. The requests that find one listing outdated share its update. */
+  private final Striped<Lock> updateLocks = Striped.lazyWeakLock(Integer.MAX_VALUE >> 1);
+
   RefListingCache(long maxBytes) {
     entries =
         Caffeine.newBuilder()
@@ -63,17 +69,51 @@ final class RefListingCache {
     return get(project.view(), () -> project.objects().newReader());
   }
 
+  /** Like {@link #get}, but empty if the listing is newer than {@code project}. */
+  Optional<RefListing> findExact(ProjectHandle project) throws IOException {
+    RefListing listing = get(project);
+    Entry cached = findEntry(project.view());
+    return Optional.of(listing)
+        .filter(_ ->
+            cached == null || cached.refGeneration() <= project.view().state().getRefGeneration());
+  }
+
+  /** Returns a lock that keeps other requests from advancing the project's listing. */
+  Lock getUpdateLock(long projectId) {
+    return updateLocks.get(projectId);
+  }
+
   RefListing get(ProjectView view, Supplier<ObjectReader> readers) throws IOException {
     long refGeneration = view.state().getRefGeneration();
     if (refGeneration == 0) {
       view.log().requireComplete();
       return RefListing.of(List.of());
     }
-    LogState log = view.log().state();
-    Entry cached = entries.getIfPresent(view.projectId());
-    if (cached != null && cached.pruneEpoch() != log.getPruneEpoch()) {
-      cached = null;
+    Entry cached = findEntry(view);
+    if (cached != null && cached.refGeneration() >= refGeneration) {
+      return cached.listing();
     }
+    Lock lock = updateLocks.get(view.projectId());
+    lock.lock();
+    try {
+      return updateEntry(view, readers);
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  private @Nullable Entry findEntry(ProjectView view) {
+    Entry cached = entries.getIfPresent(view.projectId());
+    return cached != null && cached.pruneEpoch() == view.log().state().getPruneEpoch()
+        ? cached
+        : null;
+  }
+
+  private RefListing updateEntry(ProjectView view, Supplier<ObjectReader> readers)
+      throws IOException {
+    long refGeneration = view.state().getRefGeneration();
+    LogState log = view.log().state();
+    Entry cached = findEntry(view);
     if (cached != null && cached.refGeneration() >= refGeneration) {
       return cached.listing();
     }
@@ -117,7 +157,9 @@ final class RefListingCache {
       Records.flatten(logged.get().record())
           .flatMap(record -> record.getChangesList().stream())
           .filter(Change::hasRef)
-          .forEach(change -> names.add(change.getRef().getName()));
+          .map(change -> change.getRef().getName())
+          .filter(name -> !name.startsWith(RefNames.IMPORTED_PREFIX))
+          .forEach(names::add);
     }
     return Optional.of(names);
   }
@@ -144,7 +186,8 @@ final class RefListingCache {
   private static RefListing load(ProjectView view, ObjectReader reader, Set<String> damagedNames)
       throws IOException {
     List<ListedRef> refs = new ArrayList<>();
-    for (Iterator<RefState> states = view.refs().stream("").iterator(); states.hasNext(); ) {
+    for (Iterator<RefState> states = view.refs().streamWithoutImported().iterator();
+        states.hasNext(); ) {
       RefState state = states.next();
       ReaderMemory.getWorkingSet(reader)
           .reserveResult(HEAP_BYTES_PER_REF + 2L * state.getName().length());
@@ -162,7 +205,7 @@ final class RefListingCache {
       try (RevWalk walk = new RevWalk(reader)) {
         peeledId = walk.parseAny(id) instanceof RevTag tag ? walk.peel(tag).copy() : null;
       } catch (MissingObjectException _) {
-        // The ref stays listed, so that a clone fails and a push can delete or replace it.
+        // The ref stays listed, so that a push can delete or replace it.
         damagedNames.add(name);
       }
     }

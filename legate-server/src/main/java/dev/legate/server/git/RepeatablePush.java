@@ -56,8 +56,11 @@ final class RepeatablePush {
     this.push = push;
     this.cluster = cluster;
     this.federation = federation;
+    Optional<String> relayingSite = push.origin().relayingSite();
     StringBuilder content =
-        new StringBuilder(federation.site()).append('\0').append(push.access().principal().id());
+        new StringBuilder(relayingSite.orElse(federation.site()))
+            .append('\0')
+            .append(push.access().principal().id());
     List<PushRequest.RefCommand> commands = push.request().commands();
     for (int index = 0; index < commands.size(); index++) {
       PushRequest.RefCommand command = commands.get(index);
@@ -76,6 +79,7 @@ final class RepeatablePush {
         PushPart.newBuilder()
             .setContentId(RepeatableIds.deriveId(content.toString()))
             .setGeneration(generation)
+            .setRelayed(relayingSite.isPresent())
             .build();
   }
 

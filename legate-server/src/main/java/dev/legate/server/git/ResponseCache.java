@@ -1,7 +1,7 @@
 package dev.legate.server.git;
 
-import com.github.benmanes.caffeine.cache.AsyncCache;
-import com.github.benmanes.caffeine.cache.Caffeine;
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
 import com.google.common.hash.HashCode;
 import com.google.protobuf.ByteString;
 import dev.legate.storage.admission.Reservation;
@@ -11,8 +11,10 @@ import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.time.Duration;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 
 /** Lets identical fetches, such as those of many CI jobs for one commit, share one computation. */
@@ -29,23 +31,29 @@ final class ResponseCache {
     void writeTo(OutputStream output) throws IOException;
   }
 
-  /** An empty value marks a response that is too large to keep. */
-  private final AsyncCache<HashCode, Optional<ByteString>> responses;
+  /**
+   * Evicts in LRU order. An admission policy by frequency would refuse the pack of a branch's new
+   * tip in favor of those of its former tips. An empty value marks a response that is too large to
+   * keep.
+   */
+  private final Cache<HashCode, Optional<ByteString>> responses;
 
+  private final Map<HashCode, CompletableFuture<Optional<ByteString>>> computations =
+      new ConcurrentHashMap<>();
   private final long maxResponseBytes;
   private final Counter hits;
 
   ResponseCache(long maxBytes, MeterRegistry meters) {
     maxResponseBytes = Math.min(maxBytes / 4, 256 << 20);
     responses =
-        Caffeine.newBuilder()
-            .executor(Runnable::run)
+        CacheBuilder.newBuilder()
+            // Each segment would get only its share of the weight.
+            .concurrencyLevel(1)
             .expireAfterWrite(TIME_TO_LIVE)
             .maximumWeight(maxBytes)
             .<HashCode, Optional<ByteString>>weigher(
                 (_, response) -> ENTRY_OVERHEAD_BYTES + response.map(ByteString::size).orElse(0))
-            .buildAsync();
-
+            .build();
     hits = meters.counter("legate.git.fetch.cache.hits");
   }
 
@@ -53,19 +61,25 @@ final class ResponseCache {
    * Writes the response for {@code key}, and runs {@code producer} only if no other request does.
    */
   void write(HashCode key, Task task, OutputStream output, Producer producer) throws IOException {
-    CompletableFuture<Optional<ByteString>> own = new CompletableFuture<>();
-    CompletableFuture<Optional<ByteString>> shared = responses.asMap().putIfAbsent(key, own);
     try (Reservation reservation = task.newReservation()) {
-      if (shared == null) {
-        produce(new SharedResponse(own, reservation, output), producer);
-        return;
+      Optional<ByteString> response = responses.getIfPresent(key);
+      if (response == null) {
+        CompletableFuture<Optional<ByteString>> own = new CompletableFuture<>();
+        CompletableFuture<Optional<ByteString>> shared = computations.putIfAbsent(key, own);
+        if (shared == null) {
+          var _ =
+              own.thenAccept(result -> responses.put(key, result))
+                  .whenComplete((_, _) -> computations.remove(key));
+          produce(new SharedResponse(own, reservation, output), producer);
+          return;
+        }
+        response =
+            shared
+                .exceptionally(_ -> Optional.empty())
+                .completeOnTimeout(
+                    Optional.empty(), SHARING_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
+                .join();
       }
-      Optional<ByteString> response =
-          shared
-              .exceptionally(_ -> Optional.empty())
-              .completeOnTimeout(
-                  Optional.empty(), SHARING_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
-              .join();
       if (response.isPresent()) {
         hits.increment();
         // A slow client keeps the response in memory after the cache has dropped it.

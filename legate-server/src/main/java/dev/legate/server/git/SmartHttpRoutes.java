@@ -23,11 +23,6 @@ final class SmartHttpRoutes {
   private static final String UPLOAD_PACK = "git-upload-pack";
   private static final String RECEIVE_PACK = "git-receive-pack";
 
-  /**
-   * A push that is in memory can be checked again, which allows {@link PushService} a faster read.
-   */
-  private static final int MAX_REPLAYABLE_BYTES = 64 << 10;
-
   private final PushService pushes;
   private final FetchService fetches;
 
@@ -70,9 +65,10 @@ final class SmartHttpRoutes {
       packets.end();
     }
     if (service.equals(UPLOAD_PACK)) {
-      fetches.advertise(request.access(), version, /* stateless= */ true, output);
+      fetches.advertise(
+          request.access(), version, /* stateless= */ true, request.getStartNanos(), output);
     } else {
-      pushes.advertise(request.access(), getClient(request), output);
+      pushes.advertise(request.access(), getClient(request), request.getStartNanos(), output);
     }
   }
 
@@ -82,6 +78,7 @@ final class SmartHttpRoutes {
           request.access(),
           getVersion(request),
           /* stateless= */ true,
+          request::getStartNanos,
           input,
           openResponse(request, UPLOAD_PACK + "-result"));
     }
@@ -89,6 +86,11 @@ final class SmartHttpRoutes {
 
   private void push(RequestContext request) throws IOException {
     try (InputStream input = openRequest(request, RECEIVE_PACK)) {
+      if (input instanceof ByteArrayInputStream body
+          && mayUploadReview(body)
+          && request.forwardIfLagging()) {
+        return;
+      }
       pushes.receive(
           request.access(),
           new PushOrigin(
@@ -96,7 +98,9 @@ final class SmartHttpRoutes {
               request.baseUrl(),
               request.baseUrl(),
               getClient(request),
-              request.getProxyAttempt()),
+              request.getProxyAttempt(),
+              request.findRelayingSite(),
+              request.getStartNanos()),
           input,
           openResponse(request, RECEIVE_PACK + "-result"));
       // Jetty closes the connection unless the last chunk, which follows the pack, has been read.
@@ -111,6 +115,12 @@ final class SmartHttpRoutes {
       PacketLines.sendFatalError(
           openResponse(request, RECEIVE_PACK + "-result"), e.getRefusal().getMessage());
     }
+  }
+
+  private static boolean mayUploadReview(ByteArrayInputStream body) throws IOException {
+    boolean mayUploadReview = PushRequest.read(body).mayUploadReview();
+    body.reset();
+    return mayUploadReview;
   }
 
   private static PushClient getClient(RequestContext request) {
@@ -128,13 +138,14 @@ final class SmartHttpRoutes {
     if (!expectedType.equals(request.http().header("Content-Type"))) {
       throw new HttpError(415, "unsupported_media_type", "Content-Type must be " + expectedType);
     }
+    // A push that is in memory can be checked again, which allows PushService a faster read.
+    if (request.hasSmallBody()) {
+      return request.readSmallBody();
+    }
     InputStream body = request.openBody();
     String encoding = request.http().header("Content-Encoding");
     if (encoding == null) {
-      long length = request.http().req().getContentLengthLong();
-      return length >= 0 && length <= MAX_REPLAYABLE_BYTES
-          ? new ByteArrayInputStream(body.readNBytes((int) length))
-          : body;
+      return body;
     }
     if (!encoding.equals("gzip") && !encoding.equals("x-gzip")) {
       throw new HttpError(415, "unsupported_media_type", "Content-Encoding must be gzip or absent");

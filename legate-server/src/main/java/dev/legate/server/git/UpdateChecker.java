@@ -8,6 +8,7 @@ import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.ref.RefNames;
 import dev.legate.server.git.PushRequest.RefCommand;
 import dev.legate.server.review.ReviewUploads;
+import dev.legate.server.ruleset.RuleCheck;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -18,14 +19,16 @@ import org.eclipse.jgit.lib.ObjectReader;
 import org.eclipse.jgit.revwalk.RevCommit;
 import org.eclipse.jgit.revwalk.RevWalk;
 
-/** Checks pushed refs against what the state machine cannot see: objects. */
+/** Checks pushed refs against what the state machine cannot see: objects and rulesets. */
 final class UpdateChecker {
 
   private final IncomingPush push;
   private final ProjectView view;
   private final ReviewUploads uploads;
+  private final RuleCheck rules;
 
-  UpdateChecker(IncomingPush push, ProjectView view, ReviewUploads uploads) {
+  UpdateChecker(IncomingPush push, ProjectView view, ReviewUploads uploads, RuleCheck rules) {
+    this.rules = rules;
     this.push = push;
     this.view = view;
     this.uploads = uploads;
@@ -62,7 +65,20 @@ final class UpdateChecker {
         }
       }
     }
+    // One pack has the objects of all refs, so a refused commit refuses the whole push.
+    rules.requireCommitsAllowed(view, reader, updates);
+    updates.removeIf(this::rejectIfRestricted);
     return updates;
+  }
+
+  private boolean rejectIfRestricted(RefUpdate update) {
+    try {
+      rules.requireRefAllowed(view, update);
+      return false;
+    } catch (RefusedException e) {
+      push.report().reject(update.getName(), e.getRefusal().getMessage());
+      return true;
+    }
   }
 
   /** Returns the update for {@code command}, or throws its refusal. */

@@ -45,7 +45,14 @@ record CommentNodes(QueryContext context, ProjectAccess access, int number) {
                 GitHubStates.getAssociation(
                     context.services().reviews().users(), access.project(), header.getAuthor()))
         .compute("body", _ -> readReviews(reviews -> reviews.loadBody(header).getBody()))
-        .compute("state", _ -> readReviews(reviews -> GitHubStates.getVoteState(reviews, header)))
+        .compute(
+            "state",
+            _ ->
+                context.readProject(
+                    access,
+                    snapshot ->
+                        GitHubStates.getVoteState(
+                            context.services().mergeChecker(), snapshot, access.project(), header)))
         .compute(
             "commit",
             _ ->

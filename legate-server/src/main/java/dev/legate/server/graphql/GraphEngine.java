@@ -103,6 +103,9 @@ final class GraphEngine {
       QueryContext context =
           requireNonNull(
               parameters.getExecutionContext().getGraphQLContext().get(QueryContext.class));
+      if (parameters.getExecutionContext().isMutationOperation()) {
+        context.markMutation();
+      }
       try {
         context.admitField();
         return null;

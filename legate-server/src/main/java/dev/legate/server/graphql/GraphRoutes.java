@@ -81,7 +81,8 @@ public final class GraphRoutes {
                               true)));
     }
     Optional<ProjectAccess> remoteProject = context.findRemoteProject();
-    if (remoteProject.isPresent() && request.forwardToHolder(remoteProject.get())) {
+    if (remoteProject.isPresent()
+        && request.forwardToHolder(remoteProject.get(), !context.isMutation())) {
       return;
     }
     if (request.getProxyAttempt() == ProxyAttempt.SECOND_ATTEMPT && !result.getErrors().isEmpty()) {

@@ -32,8 +32,9 @@ record Mutations(QueryContext context) {
 
   GraphObject addTo(GraphObject root) {
     MergeService merges = context.services().merges();
-    return root.compute(
-            "createPullRequest", arguments -> createReview(arguments.getObject("input")))
+    return new RepositoryMutations(context)
+        .addTo(root)
+        .compute("createPullRequest", arguments -> createReview(arguments.getObject("input")))
         .compute("updatePullRequest", resolveEdit(call -> readEdit(call.input())))
         .compute("closePullRequest", resolveEdit(_ -> ReviewEdit.newBuilder().setClosed(true)))
         .compute("reopenPullRequest", resolveEdit(_ -> ReviewEdit.newBuilder().setClosed(false)))
@@ -70,6 +71,7 @@ record Mutations(QueryContext context) {
             resolveCall(call ->
                 merges.updateHead(
                     call.access(), call.number(), readOptions(call.input()), call.requestId())))
+        .compute("revertPullRequest", resolveCall(this::revertReview))
         .compute("addComment", resolveCall(this::publishComment))
         .compute("addPullRequestReview", resolveCall(this::publishComment));
   }
@@ -138,6 +140,25 @@ record Mutations(QueryContext context) {
         .compute("pullRequest", _ -> new PullRequestNodes(context, access).loadReview(number));
   }
 
+  private void revertReview(Call call) {
+    ReviewEdit.Builder properties = readEdit(call.input());
+    if (properties.getTitle().isEmpty()) {
+      properties.clearTitle();
+    }
+    if (properties.getDescription().isEmpty()) {
+      properties.clearDescription();
+    }
+    Review revert =
+        context
+            .services()
+            .replays()
+            .revertReview(call.access(), call.number(), properties.build(), call.requestId());
+    call.payload()
+        .compute(
+            "revertPullRequest",
+            _ -> new PullRequestNodes(context, call.access()).loadReview(revert.getNumber()));
+  }
+
   private void publishComment(Call call) {
     Optional<String> event = call.input().findString("event");
     PublishComments batch =
@@ -187,7 +208,9 @@ record Mutations(QueryContext context) {
       Reviews.listRequestedReviewers(
               context.services().reviews().store().getReview(call.access(), call.number()))
           .stream()
-          .filter(user -> !edit.getAddedReviewersList().contains(user))
+          .filter(user ->
+              edit.getAddedReviewersList().stream()
+                  .noneMatch(added -> Reviews.isSameUser(added, user)))
           .forEach(edit::addRemovedReviewers);
     }
     return edit;

@@ -9,13 +9,14 @@ import dev.legate.core.proto.Review;
 import dev.legate.core.proto.ReviewActivity;
 import dev.legate.core.proto.ReviewUser;
 import dev.legate.core.proto.WriteStamp;
-import dev.legate.core.review.MergeBlocker;
 import dev.legate.core.review.Reviews;
+import dev.legate.core.review.merge.MergeBlocker;
 import dev.legate.server.auth.ProjectAccess;
 import dev.legate.server.catalog.GitHubJson;
 import dev.legate.server.diff.FileDiff;
 import dev.legate.server.diff.TreeDiff;
 import dev.legate.server.merge.MergeCheck;
+import dev.legate.server.merge.MergeChecker;
 import dev.legate.server.pulls.GitHubStates;
 import dev.legate.server.review.ReviewServices;
 import dev.legate.server.review.ReviewSnapshot;
@@ -67,7 +68,9 @@ record PullRequestNodes(QueryContext context, ProjectAccess access) {
                 "labels",
                 arguments ->
                     Connections.pageList(
-                        arguments, review.getLabelsList(), RepositoryNodes::renderLabel))
+                        arguments,
+                        review.getLabelsList(),
+                        new RepositoryNodes(context, access)::renderLabel))
             .compute(
                 "commits",
                 arguments ->
@@ -161,8 +164,10 @@ record PullRequestNodes(QueryContext context, ProjectAccess access) {
   }
 
   private GraphObject renderMergeCheck(ReviewSnapshot snapshot, Review review) throws IOException {
+    MergeChecker checker = context.services().mergeChecker();
     MergeCheck check =
-        context.services().mergeChecker().checkMerge(snapshot, access.project(), review);
+        checker.addRulesetRefusals(
+            snapshot, access, review, checker.checkMerge(snapshot, access.project(), review));
     return new GraphObject()
         .put("mergeable", GitHubStates.isMergeable(check) ? "MERGEABLE" : "CONFLICTING")
         .put("mergeStateStatus", Ascii.toUpperCase(GitHubStates.getMergeState(check)))

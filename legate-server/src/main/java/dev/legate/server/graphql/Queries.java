@@ -1,8 +1,6 @@
 package dev.legate.server.graphql;
 
-import dev.legate.core.RefusedException;
 import dev.legate.core.proto.Account;
-import dev.legate.core.proto.Refusal.Code;
 import dev.legate.server.auth.Permission;
 import dev.legate.server.auth.ProjectAccess;
 import dev.legate.server.search.ReviewSearch;
@@ -22,6 +20,7 @@ record Queries(QueryContext context) {
             "organization",
             arguments ->
                 accounts.resolveLogin(arguments.getString("login"), Account.Type.ORGANIZATION))
+        .compute("repositoryOwner", arguments -> accounts.findOwner(arguments.getString("login")))
         .compute("repository", this::resolveRepository)
         .compute("node", arguments -> resolveNode(NodeId.parse(arguments.getString("id"))))
         .compute("search", this::searchReviews);
@@ -59,9 +58,7 @@ record Queries(QueryContext context) {
                 arguments.getString("query"),
                 offset,
                 Connections.getPageSize(arguments));
-    if (result.incomplete()) {
-      throw new RefusedException(Code.UNAVAILABLE, "some shards could not be searched");
-    }
+    result.requireComplete();
     List<GraphObject> nodes =
         result.hits().stream()
             .flatMap(hit ->

@@ -4,10 +4,12 @@ import com.google.common.primitives.Ints;
 import dev.legate.cluster.ProjectHandle;
 import dev.legate.cluster.concurrent.Deadline;
 import dev.legate.core.RefusedException;
+import dev.legate.core.proto.Project;
 import dev.legate.core.proto.Refusal.Code;
 import dev.legate.server.auth.Principal;
 import dev.legate.server.auth.ProjectAccess;
 import dev.legate.server.catalog.GitHubJson;
+import dev.legate.server.catalog.proto.ProjectStatistics;
 import dev.legate.server.http.HttpError;
 import dev.legate.server.http.RequestContext;
 import dev.legate.server.review.ReviewSnapshot;
@@ -17,6 +19,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
@@ -33,8 +36,10 @@ final class QueryContext implements AutoCloseable {
   private final Reservation reservation;
   private final Deadline deadline = Deadline.after(TIMEOUT);
   private final Map<Long, ProjectHandle> handles = new HashMap<>();
+  private final Map<Long, Optional<Long>> pushTimes = new HashMap<>();
   private @Nullable ProjectAccess firstProject;
   private boolean needsOtherNode;
+  private boolean isMutation;
   private int fieldCount;
   private int mutationCount;
 
@@ -89,8 +94,7 @@ final class QueryContext implements AutoCloseable {
   /** Runs {@code mutation} with the request ID of the next mutation. */
   <T> T runMutation(ProjectAccess access, Function<String, T> mutation) {
     requireLocal(access);
-    close();
-    String requestId = request.requestId() + "/" + mutationCount++;
+    String requestId = beginMutation();
     if (!request.mayHaveOtherAttempts()) {
       return mutation.apply(requestId);
     }
@@ -104,6 +108,40 @@ final class QueryContext implements AutoCloseable {
               error -> services.refusedKeys().storeRefusal(access.projectId(), requestId, error));
       throw e;
     }
+  }
+
+  /** Reports that the operation is a mutation, before its first field runs. */
+  void markMutation() {
+    isMutation = true;
+  }
+
+  boolean isMutation() {
+    return isMutation;
+  }
+
+  /** Ends the snapshots, and returns the request ID of the next mutation. */
+  String beginMutation() {
+    close();
+    return request.requestId() + "/" + mutationCount++;
+  }
+
+  /** Reads in one call for each node what {@link #findPushTime} would read one by one. */
+  void loadPushTimes(List<Project> projects) {
+    Map<Long, ProjectStatistics> statistics = services.statistics().readAll(projects);
+    for (Project project : projects) {
+      pushTimes.put(
+          project.getId(),
+          Optional.ofNullable(statistics.get(project.getId()))
+              .map(found -> GitHubJson.getPushTime(project, found)));
+    }
+  }
+
+  /** Returns empty if the project's shard is unavailable. */
+  Optional<Long> findPushTime(Project project) {
+    if (!pushTimes.containsKey(project.getId())) {
+      loadPushTimes(List.of(project));
+    }
+    return pushTimes.getOrDefault(project.getId(), Optional.empty());
   }
 
   boolean hasMutated() {
@@ -137,11 +175,14 @@ final class QueryContext implements AutoCloseable {
     handles.clear();
   }
 
-  private void requireLocal(ProjectAccess access) {
+  void requireLocal(ProjectAccess access) {
+    long projectId = access.projectId();
     boolean local =
-        handles.containsKey(access.projectId())
-            || (services.cluster().isLocal(access.projectId())
-                && services.federation().servesProject(access.projectId()));
+        handles.containsKey(projectId)
+            || (services.cluster().isLocal(projectId)
+                && (isMutation
+                    ? services.federation().writesProject(projectId)
+                    : services.federation().servesProject(projectId)));
     if (firstProject == null) {
       firstProject = access;
       needsOtherNode = !local;

@@ -4,17 +4,19 @@ import static com.google.common.base.Strings.emptyToNull;
 
 import dev.legate.core.alias.AliasView;
 import dev.legate.core.kv.ScanOrder;
+import dev.legate.core.proto.Label;
 import dev.legate.core.proto.Project;
 import dev.legate.core.proto.ProtectionRule;
 import dev.legate.core.proto.Review;
 import dev.legate.core.ref.RefNames;
-import dev.legate.core.review.MergeRules;
 import dev.legate.core.review.ReviewView;
 import dev.legate.core.review.StateFilter;
+import dev.legate.core.review.merge.MergeRules;
 import dev.legate.server.auth.Permission;
 import dev.legate.server.auth.ProjectAccess;
 import dev.legate.server.auth.ProjectPermissions;
 import dev.legate.server.catalog.GitHubJson;
+import dev.legate.server.catalog.ProjectLabels;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -26,11 +28,13 @@ import org.eclipse.jgit.revwalk.RevWalk;
 /** A project, with its branches and labels. */
 record RepositoryNodes(QueryContext context, ProjectAccess access) {
   /** Any name is a label. */
-  static GraphObject renderLabel(String name) {
+  GraphObject renderLabel(String name) {
+    Label label = ProjectLabels.getLabel(access.project(), name);
     return new GraphObject()
         .put("id", GitHubJson.formatNodeId("Label", name))
         .put("name", name)
-        .put("color", GitHubJson.LABEL_COLOR);
+        .put("color", label.getColor())
+        .put("description", emptyToNull(label.getDescription()));
   }
 
   GraphObject renderRepository() {
@@ -55,6 +59,7 @@ record RepositoryNodes(QueryContext context, ProjectAccess access) {
         .put("mergeCommitAllowed", !project.getMergeCommitDisabled())
         .put("rebaseMergeAllowed", !project.getRebaseDisabled())
         .put("squashMergeAllowed", !project.getSquashDisabled())
+        .compute("pushedAt", _ -> context.findPushTime(project).map(GitHubJson::formatTime))
         .compute("owner", _ -> renderOwner())
         .compute("isInOrganization", _ -> renderOwner().type().equals("Organization"))
         .compute("isEmpty", _ -> findBranch(project.getDefaultBranch()).isEmpty())
@@ -69,8 +74,10 @@ record RepositoryNodes(QueryContext context, ProjectAccess access) {
             arguments ->
                 Connections.pageList(
                     arguments,
-                    context.readProject(access, snapshot -> snapshot.reviews().listLabels()),
-                    RepositoryNodes::renderLabel))
+                    ProjectLabels.listNames(
+                        project,
+                        context.readProject(access, snapshot -> snapshot.reviews().listLabels())),
+                    this::renderLabel))
         .compute(
             "pullRequest",
             arguments -> reviews.loadReview(arguments.find("number", Integer.class).orElseThrow()))

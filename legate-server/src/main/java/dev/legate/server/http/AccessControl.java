@@ -34,7 +34,6 @@ public final class AccessControl {
       ImmutableSet.of(
           "/api/legate/v1/status",
           "/api/legate/v1/sites",
-          "/api/v3/user",
           "/metrics",
           "/logout",
           "/api/legate/v1/repos/{owner}/{repo}/outbox/resume",
@@ -188,7 +187,19 @@ public final class AccessControl {
       request.setPrincipal(
           authenticator
               .authenticateHeader(header, request.clientAddress())
-              .orElseThrow(() -> HttpError.unauthorized("Bad credentials")));
+              .orElseThrow(this::refuseUnknownCredential));
+    }
+  }
+
+  /** An outdated catalog can lack a valid token, and Git erases a stored one that gets a 401. */
+  private RuntimeException refuseUnknownCredential() {
+    try {
+      authorizer.requireSiteReadable();
+      return HttpError.unauthorized("Bad credentials");
+    } catch (RefusedException _) {
+      // The refusal's reason is only for authenticated users.
+      return new RefusedException(
+          Refusal.Code.UNAVAILABLE, "this site is not serving, and does not know the credential");
     }
   }
 

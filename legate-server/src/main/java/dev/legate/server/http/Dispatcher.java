@@ -14,6 +14,7 @@ import dev.legate.server.auth.RevocationDelivery;
 import dev.legate.server.proto.ProxyAttempt;
 import dev.legate.storage.admission.Admission;
 import dev.legate.storage.admission.ClientStalledException;
+import dev.legate.storage.admission.RequestKind;
 import dev.legate.storage.admission.Task;
 import io.javalin.http.Context;
 import io.javalin.http.HttpResponseException;
@@ -44,6 +45,9 @@ final class Dispatcher {
   /** A message can quote the request, and is sent after the request's memory is released. */
   private static final int MAX_ERROR_MESSAGE_LENGTH = 16_000;
 
+  /** Checking a connection takes several system calls. */
+  private static final Duration MIN_ABANDONED_WAIT = Duration.ofSeconds(1);
+
   private record TimerKey(String method, String path, int status) {}
 
   private final HttpConfig config;
@@ -53,6 +57,7 @@ final class Dispatcher {
   private final NodeProxy proxy;
   private final PrimaryProxy primaryProxy;
   private final Admission admission;
+  private final EarlyRefusals earlyRefusals;
   private final MeterRegistry meters;
   private final UnreadBodies unreadBodies = new UnreadBodies();
   private final Map<TimerKey, Timer> timers = new ConcurrentHashMap<>();
@@ -65,6 +70,7 @@ final class Dispatcher {
       NodeProxy proxy,
       PrimaryProxy primaryProxy,
       Admission admission,
+      EarlyRefusals earlyRefusals,
       MeterRegistry meters) {
     this.config = config;
     this.accessControl = accessControl;
@@ -73,6 +79,7 @@ final class Dispatcher {
     this.proxy = proxy;
     this.primaryProxy = primaryProxy;
     this.admission = admission;
+    this.earlyRefusals = earlyRefusals;
     this.meters = meters;
   }
 
@@ -88,12 +95,16 @@ final class Dispatcher {
     try {
       if (!route.isWrite()
           && (GoImports.respondIfRequested(request)
+              || GerritUrls.redirectIfChange(request)
               || GitReviewRedirects.redirectIfQuery(request))) {
         return;
       }
       accessControl.authorize(route, request);
       try (Task task = startTask(route, request)) {
         request.setTask(task);
+        if (route.isDownload() && System.nanoTime() - startNanos > MIN_ABANDONED_WAIT.toNanos()) {
+          ClosedConnections.refuseIfClosed(http);
+        }
         serve(route, request, origin);
       }
     } catch (IOException | RuntimeException e) {
@@ -129,15 +140,31 @@ final class Dispatcher {
   private Task startTask(Route route, RequestContext request) {
     Optional<String> login = request.findPrincipal().map(Principal::login);
     // An anonymous read has a small, fixed response, and may be a health check.
-    return login.isEmpty() && !route.isWrite()
-        ? Task.UNLIMITED
-        : admission.startRequest(login.orElse("anonymous users"), TRANSPORT_BYTES);
+    if (login.isEmpty() && !route.isWrite()) {
+      return Task.UNLIMITED;
+    }
+    String user = login.orElse("anonymous users");
+    RequestKind kind = route.classifyRequest(request.http().req());
+    boolean isContinuation = route.client() == Route.Client.GIT && route.isWrite();
+    boolean isRefused = true;
+    try {
+      Task task = admission.startRequest(user, kind, isContinuation, TRANSPORT_BYTES);
+      isRefused = false;
+      return task;
+    } finally {
+      if (kind == RequestKind.FETCH) {
+        earlyRefusals.recordDecision(request.clientAddress(), user, isContinuation, isRefused);
+      }
+    }
   }
 
   private void serve(Route route, RequestContext request, RequestOrigin origin) throws IOException {
-    primaryProxy.refuseSearchIfRejoining(route);
+    if (route.rule().kind() == AccessRule.Kind.PROJECT_METADATA
+        && primaryProxy.forwardMetadataWrite(request, route)) {
+      return;
+    }
     if (route.rule().kind() == AccessRule.Kind.PROJECT
-        && forwardUnlessServedHere(route, request, origin)) {
+        && forwardUnlessServedHere(route, request, origin, /* isQuery= */ false)) {
       return;
     }
     if (route.rule().kind() == AccessRule.Kind.PROJECT
@@ -155,7 +182,7 @@ final class Dispatcher {
         request.task().beginWrite();
       }
     }
-    request.setForwarder(() -> forwardUnlessServedHere(route, request, origin));
+    request.setForwarder(isQuery -> forwardUnlessServedHere(route, request, origin, isQuery));
     // This needs the body, so it runs only on the node that handles the request.
     accessControl.checkForgery(route, request);
     if (route.isWrite()) {
@@ -169,10 +196,11 @@ final class Dispatcher {
     request.sendBufferedResponse();
   }
 
-  private boolean forwardUnlessServedHere(Route route, RequestContext request, RequestOrigin origin)
+  private boolean forwardUnlessServedHere(
+      Route route, RequestContext request, RequestOrigin origin, boolean isQuery)
       throws IOException {
     return (origin.needsHolder() && proxy.forwardUnlessLocal(request, route))
-        || primaryProxy.forwardUnlessServed(request, route);
+        || primaryProxy.forwardUnlessServed(request, route, isQuery);
   }
 
   /** Only a refusal costs a linearizable read. Git's listing checks its own view. */

@@ -3,10 +3,12 @@ package dev.legate.server.http;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.legate.cluster.SiteCluster;
 import dev.legate.cluster.concurrent.Deadline;
-import dev.legate.cluster.tls.TlsFiles;
 import dev.legate.federation.Federation;
 import dev.legate.storage.admission.Admission;
+import dev.legate.storage.admission.RequestKind;
 import dev.legate.storage.io.Spool;
+import dev.legate.storage.scheduler.PeriodicTask;
+import dev.legate.storage.scheduler.Scheduler;
 import io.javalin.Javalin;
 import io.javalin.config.JavalinConfig;
 import io.javalin.http.HandlerType;
@@ -21,7 +23,6 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
-import javax.net.ssl.SSLContext;
 import org.eclipse.jetty.http.UriCompliance;
 import org.eclipse.jetty.server.Connector;
 import org.eclipse.jetty.server.HttpConfiguration;
@@ -31,19 +32,14 @@ import org.eclipse.jetty.server.Server;
 import org.eclipse.jetty.server.ServerConnector;
 import org.eclipse.jetty.server.SslConnectionFactory;
 import org.eclipse.jetty.util.IO;
-import org.eclipse.jetty.util.ssl.SslContextFactory;
 import org.eclipse.jetty.util.thread.QueuedThreadPool;
 import org.jspecify.annotations.Nullable;
 
 /** Serves a route table over HTTP or HTTPS, with a virtual thread for each request. */
 public final class HttpServer implements AutoCloseable {
-
-  /** The selectors accept connections themselves, which saves a hand-off between threads. */
-  private static final int ACCEPTOR_COUNT = 0;
-
-  private static final int SELECTOR_COUNT =
-      Math.ceilDiv(Runtime.getRuntime().availableProcessors(), 8);
   private static final Duration STOP_POLL_INTERVAL = Duration.ofMillis(20);
+  private static final Duration MAINTENANCE_INTERVAL = Duration.ofSeconds(2);
+  private static final Duration CROWDED_IDLE_TIMEOUT = Duration.ofSeconds(5);
   private static final int MAX_HEADER_BYTES = 16 << 10;
   private static final int ACCEPT_QUEUE_SIZE = 1024;
   private static final List<HandlerType> METHODS =
@@ -59,7 +55,8 @@ public final class HttpServer implements AutoCloseable {
   private final AcceptedChannels acceptedChannels;
   private final AtomicInteger runningRequestCount = new AtomicInteger();
   private final Javalin javalin;
-  private final @Nullable SSLContext sslContext;
+  private final @Nullable HttpsCertificate certificate;
+  private final PeriodicTask maintenance;
   private volatile boolean draining;
 
   public HttpServer(
@@ -72,6 +69,7 @@ public final class HttpServer implements AutoCloseable {
       Federation federation,
       Supplier<Spool> spools,
       Admission admission,
+      Scheduler scheduler,
       MeterRegistry meters)
       throws IOException {
     this.config = config;
@@ -82,16 +80,15 @@ public final class HttpServer implements AutoCloseable {
         .rpcServer()
         .registerStream(
             PrimaryProxy.METHOD,
-            (caller, stream) -> {
-              federation.primaryRelay().requireReplica(caller);
-              receiver.receiveFromReplica(stream);
-            });
+            (caller, stream) ->
+                receiver.receiveFromReplica(federation.primaryRelay(), caller.site(), stream));
     HttpConfig.Tls tls = config.tls();
-    sslContext =
-        tls == null
-            ? null
-            : new TlsFiles(tls.certificate(), tls.certificate(), tls.privateKey())
-                .createSslContext();
+    certificate = tls == null ? null : new HttpsCertificate(tls);
+    maintenance =
+        scheduler.createTask("http-maintenance", MAINTENANCE_INTERVAL, this::maintainConnector);
+    EarlyRefusals earlyRefusals =
+        new EarlyRefusals(
+            config, count -> admission.computeQueueFill(RequestKind.FETCH, count), meters);
     Dispatcher dispatcher =
         new Dispatcher(
             config,
@@ -99,12 +96,14 @@ public final class HttpServer implements AutoCloseable {
             refusedKeys,
             cluster,
             new NodeProxy(cluster, spools, config.idleTimeout(), meters),
-            new PrimaryProxy(federation, spools, config.idleTimeout()),
+            new PrimaryProxy(federation, new RelayedKeys(cluster), spools, config.idleTimeout()),
             admission,
+            earlyRefusals,
             meters);
     javalin =
         Javalin.create(javalinConfig -> {
           configureServer(javalinConfig);
+          javalinConfig.jetty.modifyServer(server -> server.setHandler(earlyRefusals));
           javalinConfig.appData(RequestContext.SSH_URL_FORMATTER, sshUrlFormatter);
           registerRoutes(javalinConfig, routes, dispatcher);
         });
@@ -113,6 +112,7 @@ public final class HttpServer implements AutoCloseable {
   public void start() {
     javalin.start();
     receiver.startAccepting(javalin.jettyServer().server().getConnectors()[0]);
+    maintenance.start();
   }
 
   /** Keeps serving, but ends each connection after its response, so that clients move elsewhere. */
@@ -124,9 +124,18 @@ public final class HttpServer implements AutoCloseable {
   /** Stops accepting connections and waits up to {@code stopTimeout} for requests in progress. */
   @Override
   public void close() {
+    maintenance.close();
     try (acceptedChannels) {
       awaitRunningRequests();
       javalin.stop();
+    }
+  }
+
+  private void maintainConnector() {
+    acceptedChannels.closeIdleIfCrowded(
+        javalin.jettyServer().server().getConnectors()[0], CROWDED_IDLE_TIMEOUT);
+    if (certificate != null) {
+      certificate.reloadIfChanged();
     }
   }
 
@@ -160,6 +169,7 @@ public final class HttpServer implements AutoCloseable {
               "GIT_PATHS", UriCompliance.Violation.SUSPICIOUS_PATH_CHARACTERS));
       // Git opens a connection for each command, which would fill a new cache every time.
       http.setHeaderCacheSize(0);
+      http.addCustomizer(new NestedGitPaths());
     });
     javalinConfig.jetty.addConnector(this::createPublicConnector);
   }
@@ -215,29 +225,24 @@ public final class HttpServer implements AutoCloseable {
     QueuedThreadPool pool = new QueuedThreadPool();
     pool.setName("http");
     pool.setReservedThreads(0);
-    pool.setVirtualThreadsExecutor(Executors.newVirtualThreadPerTaskExecutor());
+    // For a thread without a name, Logback uses reflection in every log call.
+    pool.setVirtualThreadsExecutor(
+        Executors.newThreadPerTaskExecutor(Thread.ofVirtual().name("request").factory()));
     return pool;
   }
 
   private ServerConnector createPublicConnector(Server server, HttpConfiguration http) {
-    if (sslContext == null) {
+    if (certificate == null) {
       return bind(
-          new ServerConnector(
-              server, ACCEPTOR_COUNT, SELECTOR_COUNT, new HttpConnectionFactory(http)),
-          config.host(),
-          config.port());
+          new HttpConnector(server, new HttpConnectionFactory(http)), config.host(), config.port());
     }
-    SslContextFactory.Server ssl = new SslContextFactory.Server();
-    ssl.setSslContext(sslContext);
     HttpConfiguration https = new HttpConfiguration(http);
     // Health checks address a node directly, under a name that the site's certificate lacks.
     https.addCustomizer(new SecureRequestCustomizer(/* sniHostCheck= */ false));
     return bind(
-        new ServerConnector(
+        new HttpConnector(
             server,
-            ACCEPTOR_COUNT,
-            SELECTOR_COUNT,
-            new SslConnectionFactory(ssl, "http/1.1"),
+            new SslConnectionFactory(certificate.getContextFactory(), "http/1.1"),
             new HttpConnectionFactory(https)),
         config.host(),
         config.port());

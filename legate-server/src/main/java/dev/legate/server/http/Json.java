@@ -15,6 +15,7 @@ import com.fasterxml.jackson.datatype.jsr310.JavaTimeModule;
 /** The JSON conventions of the REST API: snake case, ISO 8601 times, unknown fields ignored. */
 public final class Json {
   public static final String CONTENT_TYPE = "application/json; charset=utf-8";
+  public static final String SCIM_CONTENT_TYPE = "application/scim+json";
 
   /** A token of two bytes can take a hundred on the heap. */
   private static final int MAX_TOKEN_COUNT = 200_000;

@@ -3,6 +3,7 @@ package dev.legate.server.http;
 import com.google.common.collect.ImmutableSortedSet;
 import dev.legate.cluster.ShardLocation;
 import dev.legate.cluster.SiteCluster;
+import dev.legate.cluster.rpc.RpcChannel;
 import dev.legate.cluster.rpc.RpcException;
 import dev.legate.cluster.rpc.RpcMethod;
 import dev.legate.cluster.rpc.RpcStream;
@@ -11,6 +12,7 @@ import dev.legate.core.RefusedException;
 import dev.legate.core.proto.Refusal.Code;
 import dev.legate.server.proto.ProxyRequestPart;
 import dev.legate.server.proto.ProxyResponsePart;
+import dev.legate.storage.admission.RequestKind;
 import dev.legate.storage.io.Spool;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -25,6 +27,7 @@ import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Supplier;
+import java.util.regex.Pattern;
 
 /**
  * Passes a request for a project to a node that holds it. The request travels over the mutually
@@ -56,6 +59,9 @@ final class NodeProxy {
   /** Tells a load balancer the project's nodes, the leader of its shard first. */
   private static final String NODES_HEADER = "X-Legate-Nodes";
 
+  private static final Pattern FETCH_TARGET =
+      Pattern.compile("/[^/?]++/[^/?]++/(?:info/refs\\?service=)?git-upload-pack");
+
   private final SiteCluster cluster;
   private final Supplier<Spool> spools;
   private final Duration idleTimeout;
@@ -70,6 +76,11 @@ final class NodeProxy {
     proxiedRequests = meters.counter("legate.http.proxied");
   }
 
+  /** Returns whether the path and query {@code target} belong to a Git fetch. */
+  static boolean isFetch(String target) {
+    return FETCH_TARGET.matcher(target).matches();
+  }
+
   static String formatTarget(HttpServletRequest http) {
     String query = http.getQueryString();
     return query == null ? http.getRequestURI() : http.getRequestURI() + "?" + query;
@@ -80,17 +91,37 @@ final class NodeProxy {
    */
   boolean forwardUnlessLocal(RequestContext request, Route route) throws IOException {
     long projectId = request.access().projectId();
-    boolean isLocal = cluster.confirmLocal(projectId);
+    boolean isFetch =
+        isFetch(formatTarget(request.http().req())) && route.client() == Route.Client.GIT;
+    // The capabilities of Git's protocol version 2 are constant, so a lag does not delay them.
+    boolean readsProject =
+        !isFetch || route.isWrite() || !"version=2".equals(request.http().header("Git-Protocol"));
+    boolean isPush = route.classifyRequest(request.http().req()) == RequestKind.PUSH;
+    boolean followsLagCheck =
+        isPush
+            && route.isWrite()
+            && AdvertisedConnections.takeAdvertisement(request)
+            && request.hasSmallBody();
+    request.setLagCheckDeferred(followsLagCheck);
+    boolean isLocal =
+        ((!readsProject || followsLagCheck) && cluster.isLocal(projectId))
+            || ProjectHolders.confirmLocal(cluster, projectId, isFetch);
+    List<String> readers = isFetch ? cluster.listReadCopyNodes(projectId) : List.of();
     boolean isGit = route.client() == Route.Client.GIT;
-    boolean isPush = isGit && formatTarget(request.http().req()).endsWith("git-receive-pack");
-    if (isPush || (isGit && !isLocal)) {
-      addNodesHeader(request, cluster.locate(projectId));
+    if (isPush || (isGit && !isLocal) || !readers.isEmpty()) {
+      addNodesHeader(request, projectId);
     }
     if (isLocal) {
+      if (isPush && !route.isWrite()) {
+        AdvertisedConnections.recordAdvertisement(request);
+      }
       return false;
     }
     proxiedRequests.increment();
-    ProxyExchange exchange = new ProxyExchange(request, route, projectId, idleTimeout, spools);
+    request.task().releaseSlot();
+    ProxyExchange exchange =
+        new ProxyExchange(
+            request, route, projectId, idleTimeout, spools, RpcChannel.SAME_SITE_WINDOW_BYTES);
     ProjectHolders.Forwarder forwarder =
         new ProjectHolders.Forwarder() {
           @Override
@@ -113,18 +144,22 @@ final class NodeProxy {
       return ProjectHolders.forwardUnlessLocal(
           cluster,
           request.access(),
+          isFetch,
           node -> isGit && !isPush ? getPool(node).getActiveCount() : 0,
           forwarder);
     }
   }
 
   /** A load balancer sends a project's pushes to the first node of the latest header. */
-  private void addNodesHeader(RequestContext request, ShardLocation shard) {
+  private void addNodesHeader(RequestContext request, long projectId) {
+    ShardLocation shard = cluster.locate(projectId);
+    List<String> readers = cluster.listReadCopyNodes(projectId);
     List<String> nodes = new ArrayList<>(shard.nodes());
     if (shard.sharesPushes()) {
       Collections.shuffle(nodes, ThreadLocalRandom.current());
     }
-    if (shard.sharesPushes() || nodes.indexOf(cluster.nodeName()) != 0) {
+    nodes.addAll(readers);
+    if (shard.sharesPushes() || !readers.isEmpty() || nodes.indexOf(cluster.nodeName()) != 0) {
       request.http().header(NODES_HEADER, String.join(" ", nodes));
     }
   }

@@ -3,6 +3,7 @@ package dev.legate.server.http;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.ByteString;
 import dev.legate.cluster.SiteCluster;
+import dev.legate.cluster.SitePlacement;
 import dev.legate.cluster.concurrent.Deadline;
 import dev.legate.core.OutcomeUnknownException;
 import dev.legate.core.RefusedException;
@@ -14,6 +15,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.ToIntFunction;
 
 /** Finds a node that can serve a request for a project, whatever the request's protocol. */
@@ -53,8 +55,24 @@ public final class ProjectHolders {
   public static boolean forwardUnlessLocal(
       SiteCluster cluster, ProjectAccess access, ToIntFunction<String> load, Forwarder forwarder)
       throws IOException {
+    return forwardUnlessLocal(cluster, access, /* isFetch= */ false, load, forwarder);
+  }
+
+  /** Returns whether this node can serve the request. A fetch can also use a read copy. */
+  public static boolean confirmLocal(SitePlacement cluster, long projectId, boolean isFetch) {
+    return isFetch ? cluster.confirmLocalForFetch(projectId) : cluster.confirmLocal(projectId);
+  }
+
+  /** With {@code isFetch}, the nodes with read copies count as holders. */
+  public static boolean forwardUnlessLocal(
+      SiteCluster cluster,
+      ProjectAccess access,
+      boolean isFetch,
+      ToIntFunction<String> load,
+      Forwarder forwarder)
+      throws IOException {
     try {
-      return searchHolders(cluster, access, load, forwarder);
+      return searchHolders(cluster, access, isFetch, load, forwarder);
     } catch (RefusedException e) {
       if (forwarder.hasLostAttempt()) {
         throw describeLostAttempt(e);
@@ -72,11 +90,20 @@ public final class ProjectHolders {
   }
 
   private static boolean searchHolders(
-      SiteCluster cluster, ProjectAccess access, ToIntFunction<String> load, Forwarder forwarder)
+      SiteCluster cluster,
+      ProjectAccess access,
+      boolean isFetch,
+      ToIntFunction<String> load,
+      Forwarder forwarder)
       throws IOException {
     Deadline deadline = Deadline.after(SEARCH_TIMEOUT);
-    while (forwarder.hasConsumedRequest() || !cluster.confirmLocal(access.projectId())) {
+    while (forwarder.hasConsumedRequest() || !confirmLocal(cluster, access.projectId(), isFetch)) {
       List<String> candidates = new ArrayList<>(cluster.locate(access.projectId()).nodes());
+      if (isFetch) {
+        candidates.addAll(cluster.listReadCopyNodes(access.projectId()));
+        // Otherwise the leader would get every fetch that finds the loads equal.
+        Collections.shuffle(candidates, ThreadLocalRandom.current());
+      }
       if (!forwarder.hasConsumedRequest()) {
         candidates.remove(cluster.nodeName());
       }

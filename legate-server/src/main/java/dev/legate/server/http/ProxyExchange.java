@@ -5,10 +5,10 @@ import static java.util.Objects.requireNonNull;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.legate.cluster.concurrent.Deadline;
-import dev.legate.cluster.rpc.RpcChannel;
 import dev.legate.cluster.rpc.RpcException;
 import dev.legate.cluster.rpc.RpcStream;
 import dev.legate.core.OutcomeUnknownException;
+import dev.legate.federation.proto.RelayOutcome;
 import dev.legate.server.auth.Principal;
 import dev.legate.server.auth.TokenScope;
 import dev.legate.server.proto.ProxyAttempt;
@@ -17,6 +17,7 @@ import dev.legate.server.proto.ProxyRequestHead;
 import dev.legate.server.proto.ProxyRequestPart;
 import dev.legate.server.proto.ProxyResponsePart;
 import dev.legate.server.proto.RelayedUser;
+import dev.legate.storage.admission.Reservation;
 import dev.legate.storage.io.Spool;
 import jakarta.servlet.http.HttpServletRequest;
 import jakarta.servlet.http.HttpServletResponse;
@@ -29,6 +30,7 @@ import java.util.HashSet;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -41,20 +43,23 @@ final class ProxyExchange implements AutoCloseable {
   private final boolean isDownload;
   private final Duration idleTimeout;
   private final Supplier<Spool> spools;
+  private final int windowBytes;
+  private final Reservation window;
   private volatile ProxyAttempt attempt;
   private volatile @Nullable ReplayableInput streamedBody;
   private volatile boolean hasCopiedContent;
   private @Nullable ProxyRequestPart firstPart;
   private boolean streamReusable;
   private Optional<RelayedUser> user;
-  private Runnable beforeLastPart = () -> {};
+  private Consumer<RelayOutcome> beforeLastPart = _ -> {};
 
   ProxyExchange(
       RequestContext request,
       Route route,
       long projectId,
       Duration idleTimeout,
-      Supplier<Spool> spools) {
+      Supplier<Spool> spools,
+      int windowBytes) {
     this.request = request;
     this.spools = spools;
     this.projectId = projectId;
@@ -65,15 +70,20 @@ final class ProxyExchange implements AutoCloseable {
     }
     user = request.findRelayedUser();
     this.idleTimeout = idleTimeout;
+    this.windowBytes = windowBytes;
+    // The receiver fills the stream's window unasked, so the request must not be sent without it.
+    window = request.task().newReservation().add(windowBytes);
   }
 
   /** Names the user to the receiver, and delays the response's end by {@code beforeLastPart}. */
-  void targetPrimary(Runnable beforeLastPart) {
+  void targetPrimary(String site, Consumer<RelayOutcome> beforeLastPart) {
     this.beforeLastPart = beforeLastPart;
     Principal principal = request.principal();
     user =
         Optional.of(
             RelayedUser.newBuilder()
+                .setSite(site)
+                .setSshBaseUrl(request.sshBaseUrl())
                 .setId(principal.id())
                 .setCredential(principal.credential())
                 .addAllScopes(principal.scopes().stream().map(TokenScope::toString).toList())
@@ -106,6 +116,7 @@ final class ProxyExchange implements AutoCloseable {
 
   @Override
   public void close() {
+    window.close();
     ReplayableInput body = streamedBody;
     if (body != null) {
       body.close();
@@ -152,10 +163,6 @@ final class ProxyExchange implements AutoCloseable {
     if (!firstPart.getLast()) {
       sendBody(stream);
       reply = receivePart(stream);
-    }
-    // A response of one part leaves nothing in the stream's buffer.
-    if (!reply.getLast()) {
-      request.task().newReservation().add(RpcChannel.SAME_SITE_WINDOW_BYTES);
     }
     copyResponsePart(reply);
     while (!reply.getLast()) {
@@ -224,7 +231,7 @@ final class ProxyExchange implements AutoCloseable {
       ProxyRequestPart.Builder part =
           ProxyRequestPart.newBuilder().setContent(ByteString.copyFrom(buffer, 0, count));
       unmarkedBytes += count;
-      if (unmarkedBytes >= RpcChannel.SAME_SITE_WINDOW_BYTES) {
+      if (unmarkedBytes >= windowBytes) {
         if (acknowledgementPending) {
           awaitAcknowledgement(stream);
         }
@@ -252,7 +259,7 @@ final class ProxyExchange implements AutoCloseable {
       return;
     }
     if (part.getLast()) {
-      beforeLastPart.run();
+      beforeLastPart.accept(part.getOutcome());
     }
     HttpServletResponse response = request.http().res();
     if (part.getStatus() != 0 && !response.isCommitted()) {

@@ -13,7 +13,7 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import org.eclipse.jetty.http.HttpField;
 import org.eclipse.jetty.http.HttpFields;
 import org.eclipse.jetty.http.MetaData;
@@ -31,7 +31,7 @@ import org.jspecify.annotations.Nullable;
 final class ProxyHttpStream implements HttpStream {
   private final String traceId;
   private final RpcStream<ProxyResponsePart, ProxyRequestPart> stream;
-  private final BooleanSupplier isAccepting;
+  private final Consumer<ProxyResponsePart.Builder> lastPartEditor;
   private final CompletableFuture<Boolean> completion = new CompletableFuture<>();
   private volatile Duration idleTimeout;
 
@@ -45,10 +45,10 @@ final class ProxyHttpStream implements HttpStream {
       ProxyRequestPart firstPart,
       RpcStream<ProxyResponsePart, ProxyRequestPart> stream,
       Duration idleTimeout,
-      BooleanSupplier isAccepting) {
+      Consumer<ProxyResponsePart.Builder> lastPartEditor) {
     this.stream = stream;
     this.idleTimeout = idleTimeout;
-    this.isAccepting = isAccepting;
+    this.lastPartEditor = lastPartEditor;
     traceId = firstPart.getHead().getTraceId();
     finalChunk = firstPart.getLast() ? toChunk(firstPart) : null;
   }
@@ -64,9 +64,9 @@ final class ProxyHttpStream implements HttpStream {
       throw new OutcomeUnknownException("the response was aborted", e);
     }
     while (!read().isLast()) {}
-    stream.send(
-        requireNonNull(lastPart).toBuilder().setReusable(isAccepting.getAsBoolean()).build(),
-        idleTimeout);
+    ProxyResponsePart.Builder part = requireNonNull(lastPart).toBuilder();
+    lastPartEditor.accept(part);
+    stream.send(part.build(), idleTimeout);
   }
 
   @Override

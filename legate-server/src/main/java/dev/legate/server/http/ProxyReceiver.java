@@ -2,6 +2,10 @@ package dev.legate.server.http;
 
 import dev.legate.cluster.SitePlacement;
 import dev.legate.cluster.rpc.RpcStream;
+import dev.legate.core.OutcomeUnknownException;
+import dev.legate.core.RefusedException;
+import dev.legate.federation.failover.PrimaryRelay;
+import dev.legate.federation.proto.RelayOutcome;
 import dev.legate.server.proto.ProxyRequestHead;
 import dev.legate.server.proto.ProxyRequestPart;
 import dev.legate.server.proto.ProxyResponsePart;
@@ -9,6 +13,7 @@ import jakarta.servlet.http.HttpServletRequest;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
 import org.eclipse.jetty.http.HttpFields;
 import org.eclipse.jetty.http.HttpURI;
 import org.eclipse.jetty.http.MetaData;
@@ -17,9 +22,12 @@ import org.eclipse.jetty.server.Connector;
 import org.eclipse.jetty.server.HttpChannel;
 import org.eclipse.jetty.util.component.Graceful;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Serves the requests of other nodes' {@link NodeProxy}, running Jetty on the call's thread. */
 final class ProxyReceiver {
+  private static final Logger logger = LoggerFactory.getLogger(ProxyReceiver.class);
   private static final String ORIGIN_ATTRIBUTE = RequestOrigin.class.getName();
 
   private final SitePlacement cluster;
@@ -62,34 +70,57 @@ final class ProxyReceiver {
         part = stream.receive(timeout)) {
       if (part.getPing() && connection != null) {
         stream.send(ProxyResponsePart.getDefaultInstance(), idleTimeout);
-      } else if (part.getPing() || !tryServe(part, stream, /* fromOtherSite= */ false)) {
+      } else if (part.getPing() || !tryServe(part, stream, Optional.empty())) {
         return;
       }
     }
   }
 
   /** Serves one request of a {@link PrimaryProxy}, on any node. */
-  void receiveFromReplica(RpcStream<ProxyResponsePart, ProxyRequestPart> stream) {
+  void receiveFromReplica(
+      PrimaryRelay relay, String replica, RpcStream<ProxyResponsePart, ProxyRequestPart> stream) {
     ProxyRequestPart part = stream.receive(idleTimeout);
-    var _ = part != null && tryServe(part, stream, /* fromOtherSite= */ true);
+    if (part == null) {
+      return;
+    }
+    Supplier<RelayOutcome> outcome;
+    try {
+      outcome = relay.beginRequest(replica, part.getHead().getProjectId());
+    } catch (RefusedException | OutcomeUnknownException e) {
+      logger.debug("Declined a request of {}", replica, e);
+      return;
+    }
+    var _ = tryServe(part, stream, Optional.of(outcome));
   }
 
+  /** {@code outcome} is present for a request of another site. */
   private boolean tryServe(
       ProxyRequestPart firstPart,
       RpcStream<ProxyResponsePart, ProxyRequestPart> stream,
-      boolean fromOtherSite) {
+      Optional<Supplier<RelayOutcome>> outcome) {
+    boolean fromOtherSite = outcome.isPresent();
     activeCount.incrementAndGet();
     try {
       ConnectionMetaData current = connection;
       ProxyRequestHead head = firstPart.getHead();
-      if (current == null || !(fromOtherSite || cluster.confirmLocal(head.getProjectId()))) {
+      if (current == null
+          || !(fromOtherSite
+              || ProjectHolders.confirmLocal(
+                  cluster, head.getProjectId(), NodeProxy.isFetch(head.getTarget())))) {
         return false;
       }
       if (!firstPart.getLast()) {
         stream.send(ProxyResponsePart.getDefaultInstance(), idleTimeout);
       }
       ProxyHttpStream httpStream =
-          new ProxyHttpStream(firstPart, stream, idleTimeout, () -> connection != null);
+          new ProxyHttpStream(
+              firstPart,
+              stream,
+              idleTimeout,
+              last -> {
+                last.setReusable(connection != null);
+                outcome.map(Supplier::get).ifPresent(last::setOutcome);
+              });
       HttpChannel channel = new HttpChannel.DefaultFactory().newHttpChannel(current);
       channel.setHttpStream(httpStream);
       channel.initialize();

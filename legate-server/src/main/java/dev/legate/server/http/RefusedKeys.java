@@ -23,14 +23,37 @@ public record RefusedKeys(SiteCluster cluster, Federation federation) {
 
   private static final int MAX_REASON_LENGTH = 1000;
 
-  /** Covers the routes outside a project, some of which write without a request ID. */
+  /**
+   * Covers the routes outside a project, some of which write without a request ID, and a project
+   * whose copy was replaced. The project's request table covers the rest.
+   */
   void requireNotRefused(Route route, RequestContext request) {
     String requestId = request.requestId();
-    if (route.rule().kind() != AccessRule.Kind.PROJECT && request.mayHaveOtherAttempts()) {
+    if (!request.mayHaveOtherAttempts()) {
+      return;
+    }
+    if (route.rule().kind() != AccessRule.Kind.PROJECT) {
       RequestView requests = cluster.syncCatalog().requests();
       if (!requests.hasEffect(requestId)) {
         requests.requireNotRefused(requestId);
       }
+      return;
+    }
+    RequestView catalog = cluster.catalog().requests();
+    if (catalog.isClosed(requestId)
+        && !cluster.read(
+            request.access().projectId(),
+            view -> view.requests().isClosed(requestId) || view.requests().hasEffect(requestId))) {
+      requireOpen(catalog, requestId);
+    }
+  }
+
+  /** Stops a request whose outcome only {@code catalog} has, and which would thus run again. */
+  static void requireOpen(RequestView catalog, String requestId) {
+    catalog.requireNotRefused(requestId);
+    if (catalog.isUnchanged(requestId)) {
+      throw new OutcomeUnknownException(
+          "an earlier attempt of this request has succeeded without an effect, but this site no longer has the copy that gave that answer; to run it again, send it with a new Idempotency-Key");
     }
   }
 

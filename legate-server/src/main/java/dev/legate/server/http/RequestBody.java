@@ -6,6 +6,7 @@ import com.fasterxml.jackson.core.exc.StreamConstraintsException;
 import com.fasterxml.jackson.databind.JsonMappingException;
 import com.google.common.base.Splitter;
 import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
 import dev.legate.core.RefusedException;
 import dev.legate.storage.admission.Reservation;
 import java.io.IOException;
@@ -38,6 +39,11 @@ final class RequestBody {
 
   private RequestBody(ByteString content) {
     this.content = content;
+  }
+
+  /** Takes ownership of {@code content}. */
+  static RequestBody wrap(byte[] content) {
+    return new RequestBody(UnsafeByteOperations.unsafeWrap(content));
   }
 
   /** Reads {@code input}, and reserves for its parsed form as it arrives. */

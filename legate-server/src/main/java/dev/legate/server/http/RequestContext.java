@@ -23,6 +23,7 @@ import dev.legate.server.proto.RelayedUser;
 import dev.legate.storage.admission.Task;
 import io.javalin.config.Key;
 import io.javalin.http.Context;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -50,19 +51,21 @@ public final class RequestContext {
   }
 
   interface Forwarder {
-    boolean forwardUnlessLocal() throws IOException;
+    boolean forwardUnlessLocal(boolean isQuery) throws IOException;
   }
 
   private final Context http;
   private final RequestOrigin origin;
+  private final long startNanos = System.nanoTime();
   private @Nullable Principal principal;
   private @Nullable ProjectAccess access;
   private @Nullable Revalidator revalidator;
   private String csrfToken = "";
   private Task task = Task.UNLIMITED;
   private @Nullable RequestBody body;
-  private Forwarder forwarder = () -> false;
+  private Forwarder forwarder = _ -> false;
   private boolean compoundWrite;
+  private boolean lagCheckDeferred;
 
   RequestContext(Context http, RequestOrigin origin) {
     this.http = http;
@@ -96,10 +99,20 @@ public final class RequestContext {
   /**
    * For a handler that learns its project from the body: has a node that holds the project serve
    * the request and returns true, unless this node holds it or the request came from another node.
+   *
+   * @param isQuery the request writes nothing, whatever its method
    */
-  public boolean forwardToHolder(ProjectAccess project) throws IOException {
+  public boolean forwardToHolder(ProjectAccess project, boolean isQuery) throws IOException {
     access = project;
-    return forwarder.forwardUnlessLocal();
+    return forwarder.forwardUnlessLocal(isQuery);
+  }
+
+  /**
+   * For a small push that needs the latest state: measures the lag of the local copy unless that
+   * was done for this request. Returns true if another node has served the request.
+   */
+  public boolean forwardIfLagging() throws IOException {
+    return lagCheckDeferred && forwarder.forwardUnlessLocal(/* isQuery= */ false);
   }
 
   /** Returns the URL of this site for use in links, without a trailing slash. */
@@ -109,7 +122,15 @@ public final class RequestContext {
 
   /** Returns the prefix of this site's SSH remotes, such as {@code ssh://git@host:2222}. */
   public String sshBaseUrl() {
-    return http.appData(SSH_URL_FORMATTER).apply(URI.create(baseUrl()).getHost());
+    return origin
+        .relayedUser()
+        .map(RelayedUser::getSshBaseUrl)
+        .orElseGet(() -> http.appData(SSH_URL_FORMATTER).apply(URI.create(baseUrl()).getHost()));
+  }
+
+  /** Returns the replica that has passed this request on, if any has. */
+  public Optional<String> findRelayingSite() {
+    return origin.relayedUser().map(RelayedUser::getSite);
   }
 
   public String clientAddress() {
@@ -195,6 +216,21 @@ public final class RequestContext {
     return revalidator == null ? input : revalidator.wrapInput(input);
   }
 
+  /** Returns whether the body has a known length of up to 64 KiB, and is not compressed. */
+  public boolean hasSmallBody() {
+    long length = http.req().getContentLengthLong();
+    return length >= 0
+        && length <= NodeProxy.CHUNK_BYTES
+        && http.header("Content-Encoding") == null;
+  }
+
+  /** Reads a Git route's body, given {@link #hasSmallBody}. The request can still be forwarded. */
+  public ByteArrayInputStream readSmallBody() throws IOException {
+    byte[] content = openBody().readNBytes((int) http.req().getContentLengthLong());
+    body = RequestBody.wrap(content);
+    return new ByteArrayInputStream(content);
+  }
+
   /** Returns the body of a route that is not a Git route, unparsed. */
   public ByteString readBodyBytes() {
     return receiveBody().getContent();
@@ -218,6 +254,11 @@ public final class RequestContext {
   /** Like {@link #openResponse}, for content that is compressed already. */
   public OutputStream openBinaryResponse() throws IOException {
     return task.watchOutput(http.res().getOutputStream());
+  }
+
+  /** Returns a {@link System#nanoTime} at which the client had begun the request. */
+  public long getStartNanos() {
+    return startNanos;
   }
 
   /** Responds with what {@code writer} writes, once the handler has returned. */
@@ -354,6 +395,10 @@ public final class RequestContext {
 
   Optional<RelayedUser> findRelayedUser() {
     return origin.relayedUser();
+  }
+
+  void setLagCheckDeferred(boolean lagCheckDeferred) {
+    this.lagCheckDeferred = lagCheckDeferred;
   }
 
   void setTask(Task task) {

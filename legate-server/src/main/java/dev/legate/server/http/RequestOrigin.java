@@ -4,16 +4,18 @@ import com.google.common.base.CharMatcher;
 import dev.legate.server.proto.ProxyAttempt;
 import dev.legate.server.proto.RelayedUser;
 import jakarta.servlet.http.HttpServletRequest;
-import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import org.eclipse.jetty.ee10.servlet.ServletContextRequest;
+import org.eclipse.jetty.http.HttpHeader;
+import org.eclipse.jetty.server.Request;
 
 /**
  * What the node that accepted a request's connection knows about it.
  *
  * @param baseUrl the URL under which the client reaches this site
  * @param proxied another node accepted the connection
- * @param fromOtherSite a rejoining site has passed the request to this node
+ * @param fromOtherSite a replica has passed the request to this node
  * @param relayedUser whom that site has authenticated, also after a further hop in this site
  */
 record RequestOrigin(
@@ -32,7 +34,7 @@ record RequestOrigin(
   static RequestOrigin of(HttpServletRequest request, HttpConfig config) {
     return new RequestOrigin(
         RequestIds.generate(),
-        resolveAddress(request, config),
+        resolveAddress(ServletContextRequest.getServletContextRequest(request), config),
         resolveBaseUrl(request, config),
         /* proxied= */ false,
         ProxyAttempt.ONLY_ATTEMPT,
@@ -40,16 +42,16 @@ record RequestOrigin(
         Optional.empty());
   }
 
-  private static String resolveAddress(HttpServletRequest request, HttpConfig config) {
+  static String resolveAddress(Request request, HttpConfig config) {
     if (config.behindTlsProxy()) {
-      List<String> headers = Collections.list(request.getHeaders("X-Forwarded-For"));
+      List<String> headers = request.getHeaders().getValuesList(HttpHeader.X_FORWARDED_FOR);
       if (!headers.isEmpty()) {
         // The proxy appends the last entry. The client controls all earlier ones.
         String header = headers.getLast();
         return header.substring(header.lastIndexOf(',') + 1).strip();
       }
     }
-    return request.getRemoteAddr();
+    return Request.getRemoteAddr(request);
   }
 
   private static String resolveBaseUrl(HttpServletRequest request, HttpConfig config) {

@@ -1,8 +1,12 @@
 package dev.legate.server.http;
 
+import static com.google.common.base.Strings.nullToEmpty;
+
 import com.google.common.base.Splitter;
 import com.google.common.collect.Comparators;
+import dev.legate.storage.admission.RequestKind;
 import io.javalin.http.HandlerType;
+import jakarta.servlet.http.HttpServletRequest;
 import java.util.Comparator;
 import java.util.List;
 
@@ -39,6 +43,14 @@ public record Route(
   /** Returns whether a request changes nothing, although a fetch uses POST. */
   boolean isDownload() {
     return !isWrite() || path.endsWith("git-upload-pack");
+  }
+
+  RequestKind classifyRequest(HttpServletRequest request) {
+    String service = path.endsWith("/info/refs") ? nullToEmpty(request.getQueryString()) : path;
+    if (service.endsWith("git-receive-pack")) {
+      return RequestKind.PUSH;
+    }
+    return service.endsWith("git-upload-pack") ? RequestKind.FETCH : RequestKind.OTHER;
   }
 
   boolean isWrite() {

@@ -48,6 +48,11 @@ public final class Routes {
     return forGit(Routes::renderJsonError);
   }
 
+  /** Returns a view of this table for a protocol that has its own format of errors. */
+  public Routes withErrorRenderer(ErrorRenderer renderer) {
+    return new Routes(routes, client, credentialScheme, renderer);
+  }
+
   /** Returns a view of this table whose routes also accept {@code scheme}. */
   public Routes withCredentialScheme(CredentialScheme scheme) {
     return new Routes(routes, client, scheme, errorRenderer);

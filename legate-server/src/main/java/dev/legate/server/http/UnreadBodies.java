@@ -47,7 +47,7 @@ final class UnreadBodies {
     }
   }
 
-  private static boolean hasUnreadBody(Context http) {
+  static boolean hasUnreadBody(Context http) {
     // getInputStream would ask a client that sent "Expect: 100-continue" for its body.
     ServletContextRequest request = ServletContextRequest.getServletContextRequest(http.req());
     long length = request.getLength();

@@ -22,11 +22,11 @@ import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.proto.Review;
 import dev.legate.core.proto.ReviewCommand;
 import dev.legate.core.proto.WriteStamp;
-import dev.legate.core.review.MergeBlocker;
-import dev.legate.core.review.MergeBlocker.Kind;
-import dev.legate.core.review.MergeRules;
 import dev.legate.core.review.ReviewView;
 import dev.legate.core.review.Reviews;
+import dev.legate.core.review.merge.MergeBlocker;
+import dev.legate.core.review.merge.MergeBlocker.Kind;
+import dev.legate.core.review.merge.MergeRules;
 import dev.legate.core.stream.LoggedRecord;
 import dev.legate.federation.Federation;
 import dev.legate.server.auth.Catalog;
@@ -174,7 +174,7 @@ public final class AutoMergeWorker implements AutoCloseable {
     boolean postponed = false;
     if (project.isPresent()) {
       postponed =
-          federation.isPrimary()
+          store.read(projectId, snapshot -> snapshot.project().isPrimary())
               && isolator.runTask(
                       "the merge queues of project " + projectId,
                       () -> reconcileQueues(project.get()))
@@ -288,12 +288,17 @@ public final class AutoMergeWorker implements AutoCloseable {
     Authorization used = request.getAuthorization();
     // Under the request's own version, the audit log would flag every revocation since.
     long catalogVersion = Math.max(used.getCatalogVersion(), catalog.view().getVersion());
+    return toActor(request)
+        .setAuthorization(used.toBuilder().setCatalogVersion(catalogVersion))
+        .build();
+  }
+
+  static Actor.Builder toActor(AutoMerge request) {
     return Actor.newBuilder()
         .setUserId(request.getUser().getId())
         .setLogin(request.getUser().getLogin())
-        .setAdmin(used.getRole() == Grant.Role.ADMIN)
-        .setAuthorization(used.toBuilder().setCatalogVersion(catalogVersion))
-        .build();
+        .setAdmin(request.getAuthorization().getRole() == Grant.Role.ADMIN)
+        .setAuthorization(request.getAuthorization());
   }
 
   /** Nobody waits for this round trip, and it keeps the review out of an undetected cut. */

@@ -1,11 +1,13 @@
 package dev.legate.server.merge;
 
+import dev.legate.core.imports.ImportView;
 import dev.legate.core.proto.Command;
 import dev.legate.core.proto.RefHistoryEntry;
 import dev.legate.core.proto.Review;
 import dev.legate.core.proto.Revision;
 import dev.legate.core.proto.WriteStamp;
 import dev.legate.core.ref.RefNames;
+import dev.legate.core.ref.RefView;
 import dev.legate.core.review.Reviews;
 import dev.legate.server.review.CommitGraph;
 import dev.legate.server.review.ReviewSnapshot;
@@ -73,6 +75,8 @@ final class DirectMerges {
       for (RevCommit commit : listNewCommits(walk, update)) {
         for (Review review : snapshot.reviews().listByHead(commit.name())) {
           if ((Reviews.isOpen(review) || wasDeletedWithUpdate(review, update))
+              // The import records such a merge with the old host's user and time.
+              && !(update.getImported() && new ImportView(snapshot.project()).followsSource(review))
               && review.getTargetBranch().equals(branch)
               && Reviews.getHeadId(review).equals(commit.name())
               && (wasUploadedWithUpdate(snapshot, review, update)
@@ -113,7 +117,7 @@ final class DirectMerges {
   /** A deletion can precede this search, and also the other refs of the same push. */
   private static boolean wasDeletedWithUpdate(Review review, RefHistoryEntry update) {
     return review.getClosedByDeletion()
-        && (update.getTimeMillis() <= review.getClosed().getTimeMillis()
+        && (RefView.getLogicalTime(update) <= review.getClosed().getLogicalTime()
             || (!update.getMerge() && update.getUserId() == review.getClosedBy().getId()));
   }
 

@@ -7,9 +7,9 @@ import dev.legate.core.proto.MergeMethod;
 import dev.legate.core.proto.MergeOptions;
 import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.proto.Review;
-import dev.legate.core.review.MergeBlocker;
-import dev.legate.core.review.ReviewStack;
 import dev.legate.core.review.Reviews;
+import dev.legate.core.review.merge.MergeBlocker;
+import dev.legate.core.review.merge.ReviewStack;
 import dev.legate.server.review.CommitGraph;
 import dev.legate.server.review.FactsPredictor;
 import dev.legate.server.review.ReviewSnapshot;
@@ -68,6 +68,9 @@ final class HeadUpdater {
           .setNewHeadId(headId.name())
           .setNewParentId(Reviews.isSingleCommit(review) ? targetId.name() : "");
       try (ObjectReader reader = quarantine.newReader()) {
+        users
+            .createRuleCheck(snapshot.project().projectId(), command.getActor())
+            .requireRevisionAllowed(snapshot.project(), reader, review, headId);
         FactsPredictor.addFacts(snapshot.project(), reader, command);
       }
       return executor.apply(command.setObjects(quarantine.payload(List.of(headId))));

@@ -3,21 +3,24 @@ package dev.legate.server.merge;
 import dev.legate.core.proto.ProtectionRule;
 import dev.legate.core.proto.Vote;
 import dev.legate.core.proto.VoteTally;
-import dev.legate.core.review.MergeBlocker;
+import dev.legate.core.review.merge.MergeBlocker;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * Whether a review can merge, as far as this site knows. The target's owner decides.
  *
  * @param rule the combined protection of the target
  * @param conflictingPaths the files that conflict with the current tip of the target
+ * @param notices the rulesets' refusals that another method or message avoids
  */
 public record MergeCheck(
     ProtectionRule rule,
     List<MergeBlocker> blockers,
     List<String> conflictingPaths,
     List<CountedVote> votes,
-    VoteTally tally) {
+    VoteTally tally,
+    List<String> notices) {
   /** A vote and its effect on the current revision. */
   public record CountedVote(Vote vote, Validity validity) {
     /** Returns those of {@code votes} that count. */
@@ -35,6 +38,8 @@ public record MergeCheck(
     CURRENT,
     /** An approval of a revision of which the current one is a trivial rebase. */
     CARRIED_OVER,
+    /** A request for changes that was dismissed only after its administrator's removal. */
+    DISMISSAL_REVOKED,
     /** An approval of a different change. */
     OUTDATED,
     /** An approval from a user who pushed code that the current revision contains. */
@@ -43,8 +48,27 @@ public record MergeCheck(
     NOT_AUTHORIZED;
 
     public boolean counts() {
-      return this == CURRENT || this == CARRIED_OVER;
+      return this == CURRENT || this == CARRIED_OVER || this == DISMISSAL_REVOKED;
     }
+  }
+
+  MergeCheck withBlockers(List<MergeBlocker> added) {
+    return new MergeCheck(
+        rule,
+        Stream.concat(blockers.stream(), added.stream()).toList(),
+        conflictingPaths,
+        votes,
+        tally,
+        notices);
+  }
+
+  MergeCheck withRulesetRefusals(List<String> messages, boolean blocks) {
+    return blocks
+        ? withBlockers(
+            messages.stream()
+                .map(message -> new MergeBlocker(MergeBlocker.Kind.RULESET, message))
+                .toList())
+        : new MergeCheck(rule, blockers, conflictingPaths, votes, tally, messages);
   }
 
   public boolean isMergeable() {

@@ -3,6 +3,10 @@ package dev.legate.server.merge;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Sets;
+import dev.legate.core.ProjectView;
+import dev.legate.core.imports.ImportView;
+import dev.legate.core.proto.Comment;
 import dev.legate.core.proto.Project;
 import dev.legate.core.proto.ProtectionRule;
 import dev.legate.core.proto.Refusal;
@@ -13,12 +17,13 @@ import dev.legate.core.proto.Revision;
 import dev.legate.core.proto.RevisionFacts;
 import dev.legate.core.proto.Verdict;
 import dev.legate.core.proto.VoteTally;
-import dev.legate.core.review.MergeBlocker;
-import dev.legate.core.review.MergeBlocker.Kind;
-import dev.legate.core.review.MergeRules;
 import dev.legate.core.review.ReviewView;
 import dev.legate.core.review.Reviews;
+import dev.legate.core.review.merge.MergeBlocker;
+import dev.legate.core.review.merge.MergeBlocker.Kind;
+import dev.legate.core.review.merge.MergeRules;
 import dev.legate.federation.Federation;
+import dev.legate.server.auth.ProjectAccess;
 import dev.legate.server.diff.CommitRange;
 import dev.legate.server.diff.DiffService;
 import dev.legate.server.merge.MergeCheck.CountedVote;
@@ -35,12 +40,16 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.eclipse.jgit.lib.ObjectId;
 import org.eclipse.jgit.lib.ObjectReader;
 
 /** Evaluates the merge rules with the inputs that need Git objects or the catalog. */
 public final class MergeChecker {
+  private static final MergeBlocker MISSING_COMMIT =
+      new MergeBlocker(Kind.STALE, "the import did not get this revision's commit; push it");
+
   private static final int CACHE_WEIGHT = 50_000;
 
   private record TrialKey(
@@ -70,6 +79,7 @@ public final class MergeChecker {
   private final DiffService diffs;
   private final StatusCollector collector;
   private final VoteCounter voteCounter;
+  private final RulesetPreview rulesetPreview;
   private final StackChecker stackChecker = new StackChecker();
   private final Cache<TrialKey, Trial> trials =
       Caffeine.newBuilder()
@@ -82,19 +92,24 @@ public final class MergeChecker {
       ReviewUsers users,
       RevisionRanges ranges,
       DiffService diffs,
-      StatusCollector collector) {
+      StatusCollector collector,
+      Supplier<ProjectView> catalog) {
     this.collector = collector;
     this.federation = federation;
     this.users = users;
     this.ranges = ranges;
     this.diffs = diffs;
-    this.voteCounter = new VoteCounter(users, ranges);
+    this.rulesetPreview = new RulesetPreview(users);
+    this.voteCounter = new VoteCounter(users, ranges, catalog);
   }
 
   /** Checks {@code review} against this site's state, without crossing the link. */
   public MergeCheck checkMerge(ReviewSnapshot snapshot, Project project, Review review)
       throws IOException {
     ProtectionRule rule = MergeRules.getEffectiveRule(snapshot.project(), review);
+    if (Reviews.isOpen(review) && review.getCurrentRevision().getImported().getCommitMissing()) {
+      return evaluateRules(snapshot, project, review, Trial.EMPTY, Optional.of(MISSING_COMMIT));
+    }
     Optional<ObjectId> targetId =
         snapshot.findBranchTip(review.getTargetBranch()).filter(_ -> Reviews.isOpen(review));
     Trial trial =
@@ -115,6 +130,9 @@ public final class MergeChecker {
       ObjectId tipId)
       throws IOException {
     ProtectionRule rule = MergeRules.getEffectiveRule(snapshot.project(), review);
+    if (review.getCurrentRevision().getImported().getCommitMissing()) {
+      return checkMerge(snapshot, project, review);
+    }
     TrialKey key;
     try (ObjectReader reader = quarantine.newReader()) {
       key = createTrialKey(snapshot, reader, review, tipId, rule);
@@ -140,11 +158,12 @@ public final class MergeChecker {
             .addAllContributorLogins(
                 rule.getRequiredStatusesCount() == 0
                     ? List.of()
-                    : snapshot
-                        .getFacts(review, review.getCurrentRevision())
-                        .getContributorLoginsList())
+                    : Sets.union(
+                        users.listContributorLogins(snapshot, review),
+                        users.listLogins(review.getAuthor())))
             .setCodeOwnersChecked(rule.getRequireCodeOwners())
-            .addAllCodeOwnerProblems(listOwnerProblems(project, trial.owners(), approvers))
+            .addAllCodeOwnerProblems(
+                listOwnerProblems(snapshot, project, review, trial.owners(), approvers))
             .build();
 
     List<MergeBlocker> blockers =
@@ -153,6 +172,7 @@ public final class MergeChecker {
     if (Reviews.isOpen(review) && snapshot.findBranchTip(review.getTargetBranch()).isPresent()) {
       dependency.ifPresent(blockers::add);
       findLostBaseBlocker(snapshot, review).ifPresent(blockers::add);
+      WithheldHistory.findBlocker(snapshot, review).ifPresent(blockers::add);
       // Until its parent merges, a stacked commit is expected not to apply to the target.
       if (dependency.isEmpty()) {
         trial.conflict().map(MergeConflictException::toBlocker).ifPresent(blockers::add);
@@ -165,7 +185,7 @@ public final class MergeChecker {
           .ifPresent(refusal ->
               blockers.add(new MergeBlocker(Kind.SITE_DISCONNECTED, refusal.getMessage())));
     }
-    return new MergeCheck(rule, List.copyOf(blockers), conflictingPaths, votes, tally);
+    return new MergeCheck(rule, List.copyOf(blockers), conflictingPaths, votes, tally, List.of());
   }
 
   /** Also has the blockers of the reviews below {@code review}, if it waits only for them. */
@@ -175,16 +195,28 @@ public final class MergeChecker {
     if (!check.waitsOnlyForStack()) {
       return check;
     }
-    List<MergeBlocker> blockers = new ArrayList<>(check.blockers());
-    blockers.addAll(stackChecker.listBlockers(this, snapshot, project, review));
-    return new MergeCheck(
-        check.rule(), blockers, check.conflictingPaths(), check.votes(), check.tally());
+    return check.withBlockers(stackChecker.listBlockers(this, snapshot, project, review));
+  }
+
+  /** Adds to {@code check} what the rulesets would answer if the caller merged {@code review}. */
+  public MergeCheck addRulesetRefusals(
+      ReviewSnapshot snapshot, ProjectAccess caller, Review review, MergeCheck check)
+      throws IOException {
+    return rulesetPreview.addRefusals(snapshot, caller.project(), review, caller.toActor(), check);
   }
 
   /** Returns the votes of {@code review} with their effect, which is cheaper than a whole check. */
   public List<CountedVote> countVotes(ReviewSnapshot snapshot, Project project, Review review)
       throws IOException {
     return voteCounter.countVotes(snapshot, project, review);
+  }
+
+  /** Like {@link ReviewView#isVoteDismissed}, but ignores a dismissal that does not count. */
+  public boolean isVoteDismissed(ReviewSnapshot snapshot, Project project, Comment summary) {
+    Review review = snapshot.reviews().getReview(summary.getReviewNumber());
+    return snapshot.reviews().isVoteDismissed(review, summary)
+        && voteCounter.listRestoredVetoes(snapshot, project, review).stream()
+            .noneMatch(veto -> veto.getSummaryId() == summary.getId());
   }
 
   /** Returns whether an approval of {@code approved} holds for {@code later}, whoever gave it. */
@@ -227,13 +259,26 @@ public final class MergeChecker {
       ReviewSnapshot snapshot, Project project, Review review, OwnerRequirements owners)
       throws IOException {
     return listOwnerProblems(
-        project, owners, listVoters(countVotes(snapshot, project, review), Verdict.APPROVE));
+        snapshot,
+        project,
+        review,
+        owners,
+        listVoters(countVotes(snapshot, project, review), Verdict.APPROVE));
   }
 
   private List<String> listOwnerProblems(
-      Project project, OwnerRequirements owners, List<ReviewUser> approvers) {
+      ReviewSnapshot snapshot,
+      Project project,
+      Review review,
+      OwnerRequirements owners,
+      List<ReviewUser> approvers) {
     return owners.listProblems(
-        owner -> approvers.stream().anyMatch(user -> users.matchesCodeOwner(project, owner, user)));
+        names ->
+            approvers.stream()
+                .filter(user ->
+                    names.stream().anyMatch(owner -> users.matchesCodeOwner(project, owner, user)))
+                .count(),
+        new ImportView(snapshot.project()).listUnknownContributors(review));
   }
 
   private static List<ReviewUser> listVoters(List<CountedVote> votes, Verdict verdict) {

@@ -2,7 +2,7 @@ package dev.legate.server.merge;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.legate.core.review.MergeBlocker;
+import dev.legate.core.review.merge.MergeBlocker;
 import java.util.List;
 
 /** Two changes cannot be combined. The message is shown to users. */

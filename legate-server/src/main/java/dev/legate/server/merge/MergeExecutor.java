@@ -23,9 +23,11 @@ import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.proto.Review;
 import dev.legate.core.proto.ReviewCommand;
 import dev.legate.core.proto.ScopeList;
-import dev.legate.core.review.MergeRules;
-import dev.legate.core.review.ReviewLoans;
+import dev.legate.core.ref.RefNames;
 import dev.legate.core.review.Reviews;
+import dev.legate.core.review.merge.MergeRules;
+import dev.legate.core.review.merge.ReviewLoans;
+import dev.legate.core.review.vote.DismissedVeto;
 import dev.legate.federation.Federation;
 import dev.legate.federation.SiteMethod;
 import dev.legate.server.auth.Catalog;
@@ -40,8 +42,10 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.locks.Lock;
 import org.eclipse.jgit.lib.ObjectId;
+import org.eclipse.jgit.lib.ObjectReader;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -128,8 +132,10 @@ public final class MergeExecutor {
 
     CommandResult run() {
       try {
-        collector.receiveStatuses(projectId, request, callerSite);
-        return store.read(projectId, this::checkAndAcquireLease).orElseGet(this::mergeUnderLock);
+        Set<String> answeredSites = collector.receiveStatuses(projectId, request, callerSite);
+        return store
+            .read(projectId, snapshot -> checkAndAcquireLease(snapshot, answeredSites))
+            .orElseGet(this::mergeUnderLock);
       } catch (RuntimeException e) {
         Runnable restoreWriteState = saveWriteState();
         returnLease();
@@ -139,8 +145,8 @@ public final class MergeExecutor {
     }
 
     /** Returns the earlier result of a repeated request. A blocked merge recalls no lease. */
-    private Optional<CommandResult> checkAndAcquireLease(ReviewSnapshot snapshot)
-        throws IOException {
+    private Optional<CommandResult> checkAndAcquireLease(
+        ReviewSnapshot snapshot, Set<String> answeredSites) throws IOException {
       Optional<CommandResult> earlier = snapshot.project().log().findResult(request.getRequestId());
       Review review = snapshot.reviews().getReview(request.getNumber());
       // The command of a stack borrows all its leases together.
@@ -151,7 +157,7 @@ public final class MergeExecutor {
         requireMergeable(snapshot, review, checker.checkMerge(snapshot, project, review));
 
         // The recall crosses the link, so it must not hold the target's lock.
-        federation.borrowLease(projectId, scope);
+        federation.borrowLease(projectId, scope, answeredSites);
       }
       return earlier;
     }
@@ -183,13 +189,19 @@ public final class MergeExecutor {
         return earlier;
       }
       restoreInitialWriteState.run();
+      // A forwarded compare-and-set would keep losing against the new owner's own merges.
+      String targetRef = RefNames.BRANCH_PREFIX + request.getTargetBranch();
+      String owner = snapshot.project().leases().getOwner(targetRef);
+      if (!owner.equals(federation.site())) {
+        throw RefusedException.forOtherOwner(targetRef, owner);
+      }
       Review review = snapshot.reviews().getReview(request.getNumber());
       try (WritableQuarantine quarantine = snapshot.objects().newQuarantine()) {
         List<LowerMerge> lowerMerges = buildLowerMerges(snapshot, quarantine);
         CommitMerge.Builder merge =
             buildMerge(snapshot, quarantine, lowerMerges, review, request.getOptions())
                 .addAllLowerMerges(lowerMerges)
-                .setDeleteSourceBranch(shouldDeleteSource(review));
+                .setDeleteSourceBranch(shouldDeleteSource(snapshot, review));
         ObjectPayload objects =
             quarantine.payload(List.of(ObjectId.fromString(merge.getNewTargetId())));
         admission.getCurrentTask().beginWrite();
@@ -258,9 +270,14 @@ public final class MergeExecutor {
                 ? ObjectId.fromString(queuedId.get())
                 : builder.buildCommits(
                     options, users.createIdentity(request.getActor().getUserId()));
+        try (ObjectReader reader = quarantine.newReader()) {
+          users
+              .createRuleCheck(projectId, request.getActor())
+              .requireMergeAllowed(snapshot.project(), reader, review, newTip);
+        }
         return CommitMerge.newBuilder()
             .setExpectedVersion(review.getVersion())
-            .addAllVoteIds(Reviews.listVoteIds(review))
+            .addAllVoteIds(DismissedVeto.listTalliedVoteIds(snapshot.project(), review))
             .setOldTargetId(oldTip.orElseThrow().name())
             .setNewTargetId(newTip.name())
             .setBaseId(checker.getBaseId(snapshot, review))
@@ -308,14 +325,18 @@ public final class MergeExecutor {
       MergeRules.requireNoBlockers(review, check.blockers());
     }
 
-    private boolean shouldDeleteSource(Review review) {
+    private boolean shouldDeleteSource(ReviewSnapshot snapshot, Review review) {
       MergeOptions options = request.getOptions();
       return (options.hasDeleteSourceBranch()
               ? options.getDeleteSourceBranch()
               : review.getDeleteSourceBranch())
           && !review
               .getSourceBranch()
-              .equals(catalog.view().requireProject(projectId).getDefaultBranch());
+              .equals(catalog.view().requireProject(projectId).getDefaultBranch())
+          && users
+              .createRuleCheck(projectId, request.getActor())
+              .allowsDeletion(
+                  snapshot.project(), Reviews.getSourceRef(review), Reviews.getHeadId(review));
     }
 
     /** Returns the review with the refusal, instead of seconds later in the background. */

@@ -7,8 +7,8 @@ import dev.legate.core.proto.Project;
 import dev.legate.core.proto.ProtectionRule;
 import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.proto.Review;
-import dev.legate.core.review.MergeRules;
 import dev.legate.core.review.Reviews;
+import dev.legate.core.review.merge.MergeRules;
 import dev.legate.server.review.ReviewSnapshot;
 import java.io.IOException;
 import java.util.Arrays;
@@ -22,6 +22,8 @@ public final class MergeMethods {
 
   public static List<MergeMethod> listAllowed(Project project, ProtectionRule rule) {
     return Arrays.stream(MergeMethod.values())
+        .filter(
+            method -> !rule.getRefusedMergeMethodsList().contains(Ascii.toLowerCase(method.name())))
         .filter(method ->
             switch (method) {
               case MERGE -> !project.getMergeCommitDisabled() && !rule.getRequireLinearHistory();

@@ -30,8 +30,10 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.eclipse.jgit.lib.ObjectId;
+import org.eclipse.jgit.lib.ObjectReader;
 
 /**
  * Keeps each merge queue at the primary a chain of commits on its target, which CI tests at the
@@ -174,6 +176,11 @@ public final class MergeQueue {
         ObjectId commitId =
             builder.buildCommits(
                 request.getOptions(), users.createIdentity(request.getUser().getId()));
+        try (ObjectReader reader = quarantine.newReader()) {
+          users
+              .createRuleCheck(project.getId(), AutoMergeWorker.toActor(request).build())
+              .requireMergeAllowed(snapshot.project(), reader, review, commitId);
+        }
         replaceEntry(
             entry,
             entry.toBuilder()
@@ -185,7 +192,7 @@ public final class MergeQueue {
       } catch (MergeConflictException e) {
         return Optional.of(e.toBlocker().message());
       } catch (RefusedException e) {
-        if (e.getCode() != Code.INVALID && e.getCode() != Code.ALREADY_EXISTS) {
+        if (!Set.of(Code.INVALID, Code.ALREADY_EXISTS, Code.FORBIDDEN).contains(e.getCode())) {
           throw e;
         }
         return Optional.of(e.getRefusal().getMessage());

@@ -20,10 +20,10 @@ import dev.legate.core.proto.Refusal;
 import dev.legate.core.proto.Review;
 import dev.legate.core.proto.ReviewCommand;
 import dev.legate.core.proto.ReviewResult;
-import dev.legate.core.review.MergeRules;
 import dev.legate.core.review.ReviewLimits;
-import dev.legate.core.review.ReviewStack;
 import dev.legate.core.review.Reviews;
+import dev.legate.core.review.merge.MergeRules;
+import dev.legate.core.review.merge.ReviewStack;
 import dev.legate.core.stream.LogView;
 import dev.legate.federation.CutRefusals;
 import dev.legate.federation.Federation;
@@ -44,6 +44,7 @@ import org.slf4j.LoggerFactory;
 
 /** Merges reviews from any site. A merge from the review's own replica takes one round trip. */
 public final class MergeService {
+  private static final int MAX_OWNER_COUNT = 4;
   private static final Logger logger = LoggerFactory.getLogger(MergeService.class);
 
   private final ReviewStore store;
@@ -278,11 +279,7 @@ public final class MergeService {
     try {
       MergeRequests.listNumbers(request)
           .forEach(number -> voteMigration.convertVotes(projectId, number));
-      result =
-          switch (store.read(projectId, snapshot -> planMerge(snapshot, project, request))) {
-            case Repeat repeat -> repeat.result();
-            case Plan plan -> sendRequest(projectId, plan);
-          };
+      result = mergeAtTargetOwner(project, request);
       outcome = "merged";
     } catch (RefusedException e) {
       federation.requireAnswered(projectId, request.getRequestId(), e.getRefusal());
@@ -294,6 +291,25 @@ public final class MergeService {
     }
     awaitSourceDeletion(projectId, request.getNumber());
     return result;
+  }
+
+  /** Plans the merge again if its target moves to another site, as in a switchover. */
+  private CommandResult mergeAtTargetOwner(Project project, MergeRequest request) {
+    Runnable restoreWriteState = executor.saveWriteState();
+    for (int attempt = 1; ; attempt++) {
+      try {
+        return switch (store.read(
+            project.getId(), snapshot -> planMerge(snapshot, project, request))) {
+          case Repeat repeat -> repeat.result();
+          case Plan plan -> sendRequest(project.getId(), plan);
+        };
+      } catch (RefusedException e) {
+        if (e.getCode() != Refusal.Code.NOT_OWNER || attempt == MAX_OWNER_COUNT) {
+          throw e;
+        }
+        restoreWriteState.run();
+      }
+    }
   }
 
   private Review completeMerge(ReviewSnapshot snapshot, int number) {
@@ -352,7 +368,7 @@ public final class MergeService {
   /** Takes only this site's step, which travels with the request. */
   private void startLoan(long projectId, String scope, String newOwner) {
     Command.Builder step = Command.newBuilder().setProjectId(projectId);
-    if (federation.isPrimary()) {
+    if (store.read(projectId, snapshot -> snapshot.project().isPrimary())) {
       step.setLendLease(Lease.newBuilder().setScope(scope).setSite(newOwner));
     } else {
       step.setReleaseScope(scope);

@@ -1,6 +1,7 @@
 package dev.legate.server.merge;
 
-import dev.legate.core.review.CodeOwners;
+import dev.legate.core.codeowners.CodeOwners;
+import dev.legate.core.review.merge.MergeRules;
 import dev.legate.server.review.TreeFiles;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -9,7 +10,7 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import org.eclipse.jgit.lib.Constants;
 import org.eclipse.jgit.lib.FileMode;
@@ -64,14 +65,21 @@ record OwnerRequirements(List<String> errors, Map<List<String>, String> pathsByO
     return new OwnerRequirements(List.copyOf(errors), matchPaths(file.content(), changedPaths));
   }
 
-  /** Returns a message for each error in the file and for each approval that is still missing. */
-  List<String> listProblems(Predicate<String> hasOwnerApproved) {
+  /**
+   * Returns a message for each error in the file and for each approval that is still missing. A
+   * path needs one more for each of {@code unknownNames}, the contributors without an account.
+   */
+  List<String> listProblems(
+      ToLongFunction<List<String>> countApprovers, List<String> unknownNames) {
     Stream<String> missingApprovals =
         pathsByOwners.entrySet().stream()
-            .filter(entry -> entry.getKey().stream().noneMatch(hasOwnerApproved))
+            .filter(entry -> countApprovers.applyAsLong(entry.getKey()) <= unknownNames.size())
             .map(entry ->
-                "%s needs the approval of %s"
-                    .formatted(entry.getValue(), String.join(" or ", entry.getKey())));
+                "%s needs the approval of %s%s"
+                    .formatted(
+                        entry.getValue(),
+                        String.join(" or ", entry.getKey()),
+                        MergeRules.describeExtraApprovals(unknownNames)));
     return Stream.concat(errors.stream(), missingApprovals).limit(MAX_PROBLEM_COUNT).toList();
   }
 

@@ -2,8 +2,8 @@ package dev.legate.server.merge;
 
 import dev.legate.core.proto.MergeOptions;
 import dev.legate.core.proto.Review;
-import dev.legate.core.review.ReviewStack;
 import dev.legate.core.review.ReviewView;
+import dev.legate.core.review.merge.ReviewStack;
 import dev.legate.server.review.ReviewSnapshot;
 import java.io.IOException;
 import java.util.ArrayList;

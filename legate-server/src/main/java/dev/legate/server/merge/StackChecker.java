@@ -2,13 +2,13 @@ package dev.legate.server.merge;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import dev.legate.core.codeowners.CodeOwners;
 import dev.legate.core.proto.Project;
 import dev.legate.core.proto.ProtectionRule;
 import dev.legate.core.proto.Review;
-import dev.legate.core.review.CodeOwners;
-import dev.legate.core.review.MergeBlocker;
-import dev.legate.core.review.MergeRules;
-import dev.legate.core.review.ReviewStack;
+import dev.legate.core.review.merge.MergeBlocker;
+import dev.legate.core.review.merge.MergeRules;
+import dev.legate.core.review.merge.ReviewStack;
 import dev.legate.server.diff.DiffService;
 import dev.legate.server.review.ReviewSnapshot;
 import dev.legate.storage.WritableQuarantine;

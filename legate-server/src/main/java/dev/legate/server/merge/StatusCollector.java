@@ -1,23 +1,28 @@
 package dev.legate.server.merge;
 
+import com.google.common.collect.Maps;
+import dev.legate.cluster.concurrent.Parallel;
 import dev.legate.core.OutcomeUnknownException;
 import dev.legate.core.ProjectView;
 import dev.legate.core.RefusedException;
+import dev.legate.core.catalog.DisconnectedMerges;
 import dev.legate.core.mergequeue.MergeQueueView;
 import dev.legate.core.proto.MergeQueueEntry;
 import dev.legate.core.proto.MergeRequest;
 import dev.legate.core.proto.Refusal;
 import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.proto.Review;
-import dev.legate.core.review.MergeRules;
 import dev.legate.core.review.ReviewView;
 import dev.legate.core.review.Reviews;
+import dev.legate.core.review.merge.MergeRules;
 import dev.legate.federation.Federation;
-import dev.legate.federation.FederationConfig;
+import dev.legate.server.auth.Catalog;
 import dev.legate.server.review.ReviewStore;
-import java.util.Collection;
+import java.time.Clock;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -33,12 +38,14 @@ public final class StatusCollector {
 
   private final ReviewStore store;
   private final Federation federation;
-  private final boolean mergeWhileDisconnected;
+  private final Catalog catalog;
+  private final Clock clock;
 
-  public StatusCollector(ReviewStore store, Federation federation, FederationConfig config) {
-    this.mergeWhileDisconnected = config.mergeWhileDisconnected();
+  public StatusCollector(ReviewStore store, Federation federation, Catalog catalog, Clock clock) {
     this.store = store;
     this.federation = federation;
+    this.catalog = catalog;
+    this.clock = clock;
   }
 
   /** Returns the refusal for a merge that must hear from a site that is disconnected. */
@@ -49,23 +56,30 @@ public final class StatusCollector {
         .map(site -> createRefusal(site, review.getNumber()));
   }
 
-  /** Skips {@code callerSite}, whose records preceded its request. */
-  void receiveStatuses(long projectId, MergeRequest request, String callerSite) {
-    int number = request.getNumber();
+  /**
+   * Asks all sites at once, and returns those that have answered. Skips {@code callerSite}, whose
+   * records preceded its request.
+   */
+  Set<String> receiveStatuses(long projectId, MergeRequest request, String callerSite) {
     Sources sources = store.read(projectId, snapshot -> findSources(snapshot.reviews(), request));
-    for (String site : federation.sites()) {
-      boolean required = sources.requiredSites().contains(site);
-      if ((required || sources.optionalSites().contains(site))
-          && !site.equals(federation.site())
-          && !site.equals(callerSite)) {
-        boolean received =
-            federation.isConnected(site)
-                && receiveFrom(site, projectId, request, sources.reviewOwners());
-        if (required && !received) {
-          throw new RefusedException(createRefusal(site, number));
-        }
+    Set<String> sites = new LinkedHashSet<>(sources.requiredSites());
+    sources.optionalSites().stream().filter(federation::isConnected).forEach(sites::add);
+    sites.remove(federation.site());
+    sites.remove(callerSite);
+    for (String site : sites) {
+      if (!federation.isConnected(site) && sources.requiredSites().contains(site)) {
+        throw new RefusedException(createRefusal(site, request.getNumber()));
       }
     }
+    Map<String, Boolean> answers =
+        Parallel.computeAll(
+            sites, site -> receiveFrom(site, projectId, request, sources.reviewOwners()));
+    for (String site : sources.requiredSites()) {
+      if (!answers.getOrDefault(site, true)) {
+        throw new RefusedException(createRefusal(site, request.getNumber()));
+      }
+    }
+    return Maps.filterValues(answers, Boolean::booleanValue).keySet();
   }
 
   private Sources findSources(ReviewView view, MergeRequest request) {
@@ -74,29 +88,25 @@ public final class StatusCollector {
     return new Sources(
         listRequiredSites(view.project(), reviews.getLast()),
         reviews.stream()
-            .flatMap(review -> listOptionalSites(view, review, request).stream())
+            .flatMap(review -> listOptionalSites(view, review).stream())
             .collect(Collectors.toSet()),
         reviews.stream().map(view::getOwner).collect(Collectors.toSet()));
   }
 
-  /** A site accepts no write until the project has admitted it. */
   private List<String> listRequiredSites(ProjectView project, Review review) {
     return Reviews.isOpen(review)
-            && !mergeWhileDisconnected
             && project.isProtected(Reviews.getTargetRef(review))
-        ? federation.sites().stream().filter(project::isCurrent).toList()
+            && !DisconnectedMerges.areAllowed(catalog.view(), project.projectId(), clock.millis())
+        ? federation.listWriters(project)
         : List.of();
   }
 
-  /**
-   * Returns the sites that a merge hears from if they are connected. Merge when ready can start in
-   * the middle of any site's backlog, and nobody waits for its round trips.
-   */
-  private Collection<String> listOptionalSites(
-      ReviewView view, Review review, MergeRequest request) {
-    return request.getAutoMerge() && view.project().isProtected(Reviews.getTargetRef(review))
-        ? federation.sites()
-        : listReporters(view, review);
+  /** Returns the sites that a merge hears from if they are connected. */
+  private List<String> listOptionalSites(ReviewView view, Review review) {
+    List<String> writers = federation.listWriters(view.project());
+    return Reviews.isOpen(review) && view.project().isProtected(Reviews.getTargetRef(review))
+        ? writers
+        : writers.stream().filter(listReporters(view, review)::contains).toList();
   }
 
   private static Refusal createRefusal(String site, int number) {

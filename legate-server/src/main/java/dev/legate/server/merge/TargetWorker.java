@@ -4,7 +4,6 @@ import static dev.legate.core.RefusedException.requireAccepted;
 
 import dev.legate.cluster.ShardHandle;
 import dev.legate.cluster.SiteCluster;
-import dev.legate.cluster.concurrent.FailureIsolator;
 import dev.legate.core.proto.Change;
 import dev.legate.core.proto.Command;
 import dev.legate.core.proto.RefHistoryEntry;
@@ -12,23 +11,24 @@ import dev.legate.core.proto.Review;
 import dev.legate.core.ref.RefNames;
 import dev.legate.core.review.ReviewView;
 import dev.legate.core.review.Reviews;
-import dev.legate.core.review.TargetSuccessors;
+import dev.legate.core.review.branch.TargetSuccessors;
+import dev.legate.core.stream.LogView;
 import dev.legate.core.stream.LoggedRecord;
 import dev.legate.federation.Federation;
 import dev.legate.server.review.FactsPredictor;
+import dev.legate.server.review.LeaderWorker;
 import dev.legate.server.review.ReviewSnapshot;
 import dev.legate.server.review.ReviewStore;
 import dev.legate.storage.admission.Admission;
-import dev.legate.storage.scheduler.PeriodicTask;
 import dev.legate.storage.scheduler.Scheduler;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 
 /**
@@ -38,8 +38,6 @@ import java.util.concurrent.ConcurrentHashMap;
  * <p>Records only name the targets to check. A new leader checks all targets of its shard.
  */
 public final class TargetWorker implements AutoCloseable {
-  private static final Duration INTERVAL = Duration.ofMillis(500);
-
   /** A new leader searches the updates of this period for the heads of reviews. */
   private static final Duration RECHECKED_PERIOD = Duration.ofHours(1);
 
@@ -51,9 +49,7 @@ public final class TargetWorker implements AutoCloseable {
   private final Federation federation;
   private final ReviewStore store;
   private final Admission.Job job;
-  private final FailureIsolator isolator;
-  private final PeriodicTask worker;
-  private final Set<Integer> unscannedShardIds = ConcurrentHashMap.newKeySet();
+  private final LeaderWorker worker;
 
   /** The targets to check, each with its first version that has not been searched. */
   private final Map<Target, Long> firstVersions = new ConcurrentHashMap<>();
@@ -69,14 +65,13 @@ public final class TargetWorker implements AutoCloseable {
     this.federation = federation;
     this.store = store;
     this.job = admission.newJob("review targets", Double.MAX_VALUE);
-    this.isolator = new FailureIsolator("review_targets", meters);
-    this.worker = scheduler.createWorker("review-targets", INTERVAL, this::checkTargets);
+    this.worker =
+        new LeaderWorker(
+            "review-targets", cluster, scheduler, meters, this::scanShard, this::checkTargets);
   }
 
   public void start() {
-    cluster.addLeadershipListener((shardId, _) -> requestScan(shardId));
     cluster.addRecordListener(this::addChangedTargets);
-    cluster.listShards().forEach(location -> requestScan(location.shardId()));
     worker.start();
   }
 
@@ -99,16 +94,9 @@ public final class TargetWorker implements AutoCloseable {
     return commands;
   }
 
-  private void requestScan(int shardId) {
-    if (shardId != SiteCluster.METADATA_SHARD_ID) {
-      unscannedShardIds.add(shardId);
-      worker.signal();
-    }
-  }
-
   private void addChangedTargets(int shardId, long projectId, List<LoggedRecord> records) {
     if (records.isEmpty()) {
-      requestScan(shardId);
+      worker.requestScan(shardId);
     }
     for (LoggedRecord logged : records) {
       for (Change change : logged.record().getChangesList()) {
@@ -134,23 +122,15 @@ public final class TargetWorker implements AutoCloseable {
 
   /** Returns whether a target must be checked again. */
   private boolean checkTargets() {
-    for (int shardId : List.copyOf(unscannedShardIds)) {
-      unscannedShardIds.remove(shardId);
-      if (cluster.isLeader(shardId)
-          && isolator.runTask("shard " + shardId, () -> scanShard(shardId))
-              == FailureIsolator.Result.POSTPONED) {
-        unscannedShardIds.add(shardId);
-      }
-    }
     for (Target target : List.copyOf(firstVersions.keySet())) {
       long firstVersion = Objects.requireNonNull(firstVersions.remove(target));
-      if (cluster.isLeader(target.shardId())
-          && isolator.runTask(target, () -> checkTarget(target, firstVersion))
-              == FailureIsolator.Result.POSTPONED) {
-        addTarget(target, firstVersion);
-      }
+      worker.runAsLeader(
+          target.shardId(),
+          target,
+          () -> checkTarget(target, firstVersion),
+          () -> addTarget(target, firstVersion));
     }
-    return !firstVersions.isEmpty() || !unscannedShardIds.isEmpty();
+    return !firstVersions.isEmpty();
   }
 
   private void scanShard(int shardId) {
@@ -159,17 +139,32 @@ public final class TargetWorker implements AutoCloseable {
       for (long projectId : shard.listProjectIds()) {
         ReviewView reviews = new ReviewView(shard.project(projectId));
         for (String branch : reviews.listActiveTargets()) {
-          List<RefHistoryEntry> updates =
-              reviews
-                  .project()
-                  .refs()
-                  .listHistorySince(RefNames.BRANCH_PREFIX + branch, startMillis);
+          List<RefHistoryEntry> updates = new ArrayList<>();
+          reviews
+              .project()
+              .refs()
+              .scanHistoryBackward(
+                  RefNames.BRANCH_PREFIX + branch,
+                  update ->
+                      hasArrivedSince(reviews.project().log(), update, startMillis)
+                          && updates.add(update));
           addTarget(
               new Target(shardId, projectId, branch),
               updates.isEmpty() ? NO_VERSION : updates.getLast().getVersion());
         }
       }
     }
+  }
+
+  /**
+   * The writer's clock alone would miss a backlog, and the updates of a site whose clock is slow.
+   */
+  private static boolean hasArrivedSince(LogView log, RefHistoryEntry update, long startMillis) {
+    return update.getTimeMillis() >= startMillis
+        || log.findIndexEntry(update.getSite(), update.getSequence())
+            .flatMap(entry -> log.find(entry.getPosition()))
+            .filter(logged -> logged.getRetentionStartMillis() >= startMillis)
+            .isPresent();
   }
 
   private void checkTarget(Target target, long firstVersion) {

@@ -2,15 +2,20 @@ package dev.legate.server.merge;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import dev.legate.core.ProjectView;
 import dev.legate.core.proto.Project;
+import dev.legate.core.proto.RegisterValue;
 import dev.legate.core.proto.Review;
 import dev.legate.core.proto.ReviewUser;
 import dev.legate.core.proto.Revision;
 import dev.legate.core.proto.Verdict;
 import dev.legate.core.proto.Vote;
-import dev.legate.core.review.MergeRules;
-import dev.legate.core.review.ReviewBranches;
+import dev.legate.core.proto.WriteStamp;
 import dev.legate.core.review.Reviews;
+import dev.legate.core.review.branch.ReviewBranches;
+import dev.legate.core.review.merge.MergeRules;
+import dev.legate.core.review.vote.DismissedVeto;
+import dev.legate.server.audit.RevokedWrites;
 import dev.legate.server.auth.Permission;
 import dev.legate.server.merge.MergeCheck.CountedVote;
 import dev.legate.server.merge.MergeCheck.Validity;
@@ -24,8 +29,11 @@ import dev.legate.server.review.TargetAncestry;
 import dev.legate.storage.WritableQuarantine;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.function.Supplier;
 import org.eclipse.jgit.lib.ObjectId;
 import org.eclipse.jgit.lib.ObjectReader;
 
@@ -40,11 +48,13 @@ final class VoteCounter {
 
   private final ReviewUsers users;
   private final RevisionRanges ranges;
+  private final Supplier<ProjectView> catalog;
 
   private final Cache<CacheKey, Boolean> sameChanges =
       Caffeine.newBuilder().maximumSize(CACHE_SIZE).build();
 
-  VoteCounter(ReviewUsers users, RevisionRanges ranges) {
+  VoteCounter(ReviewUsers users, RevisionRanges ranges, Supplier<ProjectView> catalog) {
+    this.catalog = catalog;
     this.users = users;
     this.ranges = ranges;
   }
@@ -55,12 +65,44 @@ final class VoteCounter {
     for (Vote vote : review.getVotesList()) {
       votes.add(new CountedVote(vote, classifyVote(snapshot, project, review, vote)));
     }
+    for (Vote veto : listRestoredVetoes(snapshot, project, review)) {
+      votes.add(new CountedVote(veto, Validity.DISMISSAL_REVOKED));
+    }
     return votes;
+  }
+
+  /** Returns the dismissed vetoes that count nevertheless, at most one of each user. */
+  List<Vote> listRestoredVetoes(ReviewSnapshot snapshot, Project project, Review review) {
+    Map<Long, Vote> vetoesByUser = new LinkedHashMap<>();
+    for (DismissedVeto dismissed : DismissedVeto.listAll(snapshot.project(), review)) {
+      long voterId = dismissed.veto().getUser().getId();
+      if (dismissed.dismissals().stream().allMatch(value -> isRevoked(snapshot, project, value))
+          && isAuthorized(project, dismissed.veto())
+          && Reviews.findVote(review, voterId).isEmpty()) {
+        vetoesByUser.putIfAbsent(voterId, dismissed.veto());
+      }
+    }
+    return List.copyOf(vetoesByUser.values());
+  }
+
+  /** A dismissal outlasts its administrator's role only if it is known to precede the removal. */
+  private boolean isRevoked(ReviewSnapshot snapshot, Project project, RegisterValue dismissal) {
+    WriteStamp stamp = dismissal.getStamp();
+    return !users.hasPermission(
+            project, dismissal.getDismissal().getAdministratorId(), Permission.ADMIN)
+        && RevokedWrites.mayHaveMissedRevocation(
+            catalog.get(), snapshot.project().log(), stamp.getSite(), stamp.getSequence());
+  }
+
+  /** A vote without an account is an imported veto, which its old host had authorized. */
+  private boolean isAuthorized(Project project, Vote vote) {
+    long voterId = vote.getUser().getId();
+    return voterId == 0 || users.hasPermission(project, voterId, Permission.WRITE);
   }
 
   private Validity classifyVote(ReviewSnapshot snapshot, Project project, Review review, Vote vote)
       throws IOException {
-    if (!users.hasPermission(project, vote.getUser().getId(), Permission.WRITE)) {
+    if (!isAuthorized(project, vote)) {
       return Validity.NOT_AUTHORIZED;
     }
     if (vote.getVerdict() != Verdict.APPROVE) {
@@ -97,7 +139,7 @@ final class VoteCounter {
     return holds ? Validity.CURRENT : Validity.OUTDATED;
   }
 
-  private static boolean isContributor(ReviewSnapshot snapshot, Review review, ReviewUser user)
+  private boolean isContributor(ReviewSnapshot snapshot, Review review, ReviewUser user)
       throws IOException {
     // Code on such a branch has had its own review, and a whole team has merged into it.
     boolean hasReviewedSource =
@@ -106,10 +148,7 @@ final class VoteCounter {
                 .anyMatch(rule ->
                     rule.getRequiredApprovals() > 0 && !rule.getAllowContributorApprovals());
     return !hasReviewedSource
-        && snapshot
-            .getFacts(review, review.getCurrentRevision())
-            .getContributorLoginsList()
-            .contains(user.getLogin());
+        && users.listContributorLogins(snapshot, review).contains(user.getLogin());
   }
 
   private static Optional<ChangePair> toPair(

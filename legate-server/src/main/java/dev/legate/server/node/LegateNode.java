@@ -13,6 +13,7 @@ import dev.legate.server.cluster.LastBackup;
 import dev.legate.server.config.NodeConfig;
 import dev.legate.server.diff.DiffService;
 import dev.legate.server.email.EmailWorker;
+import dev.legate.server.gerrit.GerritCommands;
 import dev.legate.server.git.GitModule;
 import dev.legate.server.http.AccessControl;
 import dev.legate.server.http.HttpServer;
@@ -136,7 +137,6 @@ public final class LegateNode implements AutoCloseable {
         closeOnStop(
             new CatalogModule(config.catalog(), cluster, federation, scheduler, meters, clock));
     PurgeList purges = new PurgeList(catalog.catalog());
-    store.addCreatedObjectCheck(purges::requireNoPurgedObject);
     store.setPurgeList(purges::listIds);
     AllowedObjects allowedObjects = new AllowedObjects(catalog.catalog());
     store.addAllowList(allowedObjects::isAllowed);
@@ -203,16 +203,14 @@ public final class LegateNode implements AutoCloseable {
                         scheduler,
                         meters,
                         clock)));
-    WebModule web =
-        closeOnStop(
-            new WebModule(cluster, federation, config.federation(), diffs, scheduler, clock));
+    WebModule web = closeOnStop(new WebModule(cluster, federation, diffs, scheduler, clock));
 
     BooleanSupplier readiness = () -> !stopping && cluster.isReady() && federation.isReadable();
     new HealthRoutes(readiness, cluster.witness()::getDiskStatus, meters).register(routes);
     git.registerRoutes(routes);
     LfsModule lfs = new LfsModule(store, cluster, federation, catalog, meters, clock);
     lfs.registerRoutes(routes);
-    new TransferRoutes(cluster, federation).register(routes);
+    new TransferRoutes(cluster, federation, catalog.catalog(), purges, clock).register(routes);
     allowedObjects.register(routes);
 
     Disk proxyDisk =
@@ -220,6 +218,18 @@ public final class LegateNode implements AutoCloseable {
             config.dataDirectory().resolve("proxy"),
             config.storage().minimumFreeBytes(),
             admission);
+    // A node without an SSH port still answers for the projects that it holds.
+    GerritCommands gerrit =
+        new GerritCommands(
+            cluster,
+            federation,
+            catalog,
+            reviews.services(),
+            reviews.mergeChecker(),
+            reviews.merges(),
+            reviews.search(),
+            admission,
+            config.formatBaseUrl());
     Optional<SshModule> ssh =
         Optional.ofNullable(config.ssh())
             .map(settings ->
@@ -234,6 +244,7 @@ public final class LegateNode implements AutoCloseable {
                         catalog,
                         git,
                         lfs.tickets(),
+                        gerrit,
                         meters)));
     ssh.ifPresent(module -> module.registerRoutes(routes));
     new ClusterRoutes(cluster, () -> ssh.ifPresent(SshModule::ensureHostKey)).register(routes);
@@ -264,6 +275,7 @@ public final class LegateNode implements AutoCloseable {
                 federation,
                 proxyDisk::newFileSpool,
                 admission,
+                scheduler,
                 meters));
     AtomicBoolean listening = new AtomicBoolean();
     cluster.deferLeadershipUntil(listening::get);

@@ -22,6 +22,7 @@ import dev.legate.server.pulls.GerritRoutes;
 import dev.legate.server.pulls.IssueRoutes;
 import dev.legate.server.pulls.PullRenderers;
 import dev.legate.server.pulls.PullRoutes;
+import dev.legate.server.pulls.ReplayRoutes;
 import dev.legate.server.pulls.ReviewRoutes;
 import dev.legate.server.pulls.ReviewWebhookEvents;
 import dev.legate.server.pulls.SearchRoutes;
@@ -30,6 +31,7 @@ import dev.legate.server.pulls.VoteRoutes;
 import dev.legate.server.purge.PurgeList;
 import dev.legate.server.purge.PurgeRoutes;
 import dev.legate.server.purge.PurgeWorker;
+import dev.legate.server.repository.ReviewReplayService;
 import dev.legate.server.review.FactsPublisher;
 import dev.legate.server.review.QueuedVoteMigration;
 import dev.legate.server.review.ReviewServices;
@@ -57,6 +59,7 @@ public final class ReviewModule implements AutoCloseable {
   private final SearchIndexer indexer;
   private final ReviewSearch search;
   private final PullRenderers renderers;
+  private final ReviewReplayService replays;
   private final GraphServices graphServices;
 
   /** Creates the module, which must happen before the cluster and the federation start. */
@@ -77,8 +80,9 @@ public final class ReviewModule implements AutoCloseable {
         new QueuedVoteMigration(
             federation, catalog.catalog(), users, catalog.suspensions(), scheduler, meters);
     services = ReviewServices.create(store, federation, users, diffs);
-    StatusCollector collector = new StatusCollector(store, federation, federationConfig);
-    mergeChecker = new MergeChecker(federation, users, services.ranges(), diffs, collector);
+    StatusCollector collector = new StatusCollector(store, federation, catalog.catalog(), clock);
+    mergeChecker =
+        new MergeChecker(federation, users, services.ranges(), diffs, collector, cluster::catalog);
     MergeExecutor executor =
         new MergeExecutor(
             store, federation, catalog.catalog(), users, mergeChecker, collector, admission);
@@ -115,6 +119,8 @@ public final class ReviewModule implements AutoCloseable {
     search =
         new ReviewSearch(
             cluster,
+            federation,
+            catalog.unservedProjects(),
             indexer,
             catalog.authenticator(),
             catalog.authorizer(),
@@ -123,6 +129,7 @@ public final class ReviewModule implements AutoCloseable {
             admission,
             meters);
     renderers = new PullRenderers(services, mergeChecker, catalog.catalog());
+    replays = new ReviewReplayService(federation, catalog.catalog(), services);
     graphServices =
         new GraphServices(
             cluster,
@@ -130,11 +137,18 @@ public final class ReviewModule implements AutoCloseable {
             catalog.catalog(),
             catalog.authorizer(),
             catalog.organizations(),
+            catalog.projects(),
+            catalog.statistics(),
             services,
+            replays,
             mergeChecker,
             merges,
             search,
             new RefusedKeys(cluster, federation));
+  }
+
+  public ReviewReplayService replays() {
+    return replays;
   }
 
   public ReviewServices services() {
@@ -159,11 +173,12 @@ public final class ReviewModule implements AutoCloseable {
 
   public void registerRoutes(Routes routes) {
     new PullRoutes(services, merges, renderers).register(routes);
-    new IssueRoutes(services.reviews(), renderers).register(routes);
+    new IssueRoutes(graphServices.projects(), services.reviews(), renderers).register(routes);
     new CommentRoutes(services, renderers).register(routes);
     new VoteRoutes(services, renderers).register(routes);
     new StatusRoutes(services, renderers).register(routes);
     new ReviewRoutes(services, merges, renderers).register(routes);
+    new ReplayRoutes(replays, renderers).register(routes);
     new DraftRoutes(services, renderers).register(routes);
     new SearchRoutes(search, services.users()).register(routes);
     new GraphRoutes(graphServices).register(routes);

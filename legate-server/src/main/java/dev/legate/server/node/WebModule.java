@@ -2,21 +2,24 @@ package dev.legate.server.node;
 
 import dev.legate.cluster.ClusterNode;
 import dev.legate.federation.Federation;
-import dev.legate.federation.FederationConfig;
 import dev.legate.server.audit.AuditLog;
+import dev.legate.server.auth.Catalog;
 import dev.legate.server.browse.BrowseService;
 import dev.legate.server.catalog.CatalogModule;
 import dev.legate.server.catalog.DeployKeyService;
 import dev.legate.server.diff.DiffService;
 import dev.legate.server.http.Routes;
 import dev.legate.server.repository.BranchService;
+import dev.legate.server.repository.ReleaseService;
 import dev.legate.server.review.ReviewServices;
+import dev.legate.server.review.ReviewStore;
 import dev.legate.server.site.RescueNotices;
 import dev.legate.server.web.account.CredentialPages;
 import dev.legate.server.web.account.EmailPages;
 import dev.legate.server.web.account.OidcPages;
 import dev.legate.server.web.account.SignInPages;
 import dev.legate.server.web.admin.AuditPages;
+import dev.legate.server.web.admin.DeletedProjectPages;
 import dev.legate.server.web.admin.SitePages;
 import dev.legate.server.web.admin.StatusHistory;
 import dev.legate.server.web.admin.UserPages;
@@ -27,10 +30,12 @@ import dev.legate.server.web.code.CommitPages;
 import dev.legate.server.web.code.ReleasePages;
 import dev.legate.server.web.code.TreePages;
 import dev.legate.server.web.diff.DiffPresenter;
+import dev.legate.server.web.organization.OrganizationPages;
 import dev.legate.server.web.page.PageRenderer;
 import dev.legate.server.web.page.ReplicationState;
 import dev.legate.server.web.page.StaticAssets;
 import dev.legate.server.web.project.DeployKeyPages;
+import dev.legate.server.web.project.DisconnectedMergePages;
 import dev.legate.server.web.project.LeasePages;
 import dev.legate.server.web.project.ProjectPages;
 import dev.legate.server.web.project.SettingsPages;
@@ -43,6 +48,7 @@ import dev.legate.server.web.review.ReviewDiffs;
 import dev.legate.server.web.review.SearchPages;
 import dev.legate.server.web.review.ThreadLoader;
 import dev.legate.server.web.review.ViewedFiles;
+import dev.legate.server.web.ruleset.RulesetPages;
 import dev.legate.server.webhook.WebhookService;
 import dev.legate.storage.scheduler.Scheduler;
 import java.time.Clock;
@@ -61,7 +67,6 @@ final class WebModule implements AutoCloseable {
   WebModule(
       ClusterNode cluster,
       Federation federation,
-      FederationConfig federationConfig,
       DiffService diffs,
       Scheduler scheduler,
       Clock clock) {
@@ -69,7 +74,7 @@ final class WebModule implements AutoCloseable {
     this.federation = federation;
     this.diffs = diffs;
     this.clock = clock;
-    pages = new PageRenderer(federation, federationConfig, assets);
+    pages = new PageRenderer(federation, assets);
     presenter = new DiffPresenter(diffs, pages);
     history = new StatusHistory(federation, scheduler, clock);
   }
@@ -84,13 +89,12 @@ final class WebModule implements AutoCloseable {
     assets.registerRoutes(allRoutes);
     Routes routes = allRoutes.forPages(pages::renderError);
     registerCatalogPages(routes, catalog);
-    registerCodePages(new CodeRoutes(routes, federation));
+    registerCodePages(new CodeRoutes(routes, federation), catalog.catalog());
     registerReviewPages(routes, reviews);
     new SearchPages(reviews.search(), rescueNotices, pages).registerRoutes(routes);
     new ReplicationState(cluster, pages).registerRoutes(routes);
     new WebhookPages(webhooks, pages).registerRoutes(routes);
     new LeasePages(cluster, pages).registerRoutes(routes);
-    new UserPages(catalog.catalog(), catalog.suspensions(), pages).registerRoutes(routes);
     new AuditPages(auditLog, pages).registerRoutes(routes);
     new SitePages(cluster, federation, catalog.catalog(), history, pages).registerRoutes(routes);
   }
@@ -110,19 +114,35 @@ final class WebModule implements AutoCloseable {
         .ifPresent(oidc -> new OidcPages(oidc, catalog.sessions(), pages).registerRoutes(routes));
     new SignInPages(catalog.sessions(), catalog.oidc().isPresent(), pages).registerRoutes(routes);
     new CredentialPages(catalog.users(), clock, pages).registerRoutes(routes);
+    new RulesetPages(catalog.catalog(), catalog.rulesets(), pages).registerRoutes(routes);
     new DeployKeyPages(new DeployKeyService(catalog.catalog()), pages).registerRoutes(routes);
     new EmailPages(catalog.catalog(), catalog.users(), federation, pages).registerRoutes(routes);
+    new UserPages(catalog.catalog(), catalog.users(), catalog.suspensions(), clock, pages)
+        .registerRoutes(routes);
+    new OrganizationPages(
+            catalog.catalog(), catalog.organizations(), catalog.disconnectedMerges(), pages)
+        .registerRoutes(routes);
+    new DisconnectedMergePages(catalog.catalog(), catalog.disconnectedMerges(), pages)
+        .registerRoutes(routes);
+    new DeletedProjectPages(catalog.projects(), pages).registerRoutes(routes);
     new ProjectPages(catalog.catalog(), catalog.projects(), pages).registerRoutes(routes);
-    new SettingsPages(catalog.catalog(), catalog.projects(), catalog.protection(), pages)
+    new SettingsPages(
+            catalog.catalog(),
+            catalog.projects(),
+            catalog.protection(),
+            catalog.disconnectedMerges(),
+            pages)
         .registerRoutes(routes);
   }
 
-  private void registerCodePages(CodeRoutes routes) {
+  private void registerCodePages(CodeRoutes routes, Catalog catalog) {
     BrowseService browse = new BrowseService();
     new TreePages(browse, pages).registerRoutes(routes);
     new CommitPages(browse, diffs, presenter, pages).registerRoutes(routes);
-    new BranchPages(new BranchService(federation), browse, pages).registerRoutes(routes);
-    new ReleasePages(pages).registerRoutes(routes);
+    new BranchPages(new BranchService(federation, catalog), browse, pages).registerRoutes(routes);
+    new ReleasePages(
+            new ReleaseService(federation, catalog, new ReviewStore(cluster, federation)), pages)
+        .registerRoutes(routes);
     new CodeSearchPages(browse, pages).registerRoutes(routes);
   }
 
@@ -144,6 +164,6 @@ final class WebModule implements AutoCloseable {
         .registerRoutes(routes);
     new CommentActions(services.store(), services.comments(), services.drafts(), reviewDiffs, pages)
         .registerRoutes(routes);
-    new ReviewActions(services, reviews.merges(), pages).registerRoutes(routes);
+    new ReviewActions(services, reviews.merges(), reviews.replays(), pages).registerRoutes(routes);
   }
 }

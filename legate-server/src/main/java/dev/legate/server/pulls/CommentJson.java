@@ -52,7 +52,10 @@ final class CommentJson {
     Review review = context.reviews().getReview(comment.getReviewNumber());
     return renderPullFields(
             comment, links.getPullUrl(review.getNumber()) + "/reviews/" + comment.getId())
-        .put("state", GitHubStates.getVoteState(context.reviews(), comment))
+        .put(
+            "state",
+            GitHubStates.getVoteState(
+                context.mergeChecker(), context.snapshot(), links.project(), comment))
         .put("commit_id", context.reviews().getRevision(review, comment.getRevision()).getHeadId())
         .put("submitted_at", ReviewLinks.formatTime(comment.getCreated()));
   }
@@ -146,6 +149,7 @@ final class CommentJson {
         .put(
             "html_url", links.getHtmlUrl(comment.getReviewNumber()) + "#comment-" + comment.getId())
         .put("body", comment.getBody())
+        .put("imported", !comment.getImportKey().isEmpty())
         .put("author_association", context.getAssociation(comment.getAuthor()))
         .put("created_at", ReviewLinks.formatTime(comment.getCreated()))
         .put(

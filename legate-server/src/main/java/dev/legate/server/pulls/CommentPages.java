@@ -1,7 +1,7 @@
 package dev.legate.server.pulls;
 
 import dev.legate.core.proto.Comment;
-import dev.legate.core.review.CommentThread;
+import dev.legate.core.review.comment.CommentThread;
 import dev.legate.server.http.PageRequest;
 import dev.legate.server.http.Pagination;
 import dev.legate.server.http.RequestContext;

@@ -4,7 +4,7 @@ import static dev.legate.server.pulls.PullRequests.READER;
 import static dev.legate.server.pulls.PullRequests.getNumber;
 
 import dev.legate.core.proto.NewComment;
-import dev.legate.core.review.Drafts;
+import dev.legate.core.review.comment.Drafts;
 import dev.legate.server.http.RequestContext;
 import dev.legate.server.http.Routes;
 import dev.legate.server.review.ReviewServices;

@@ -4,9 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.primitives.Ints;
-import dev.legate.core.RefusedException;
 import dev.legate.core.catalog.CatalogNames;
-import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.proto.Review;
 import dev.legate.core.review.Reviews;
 import dev.legate.server.auth.Principal;
@@ -84,9 +82,7 @@ public final class GerritRoutes {
 
   private List<ReviewHit> runSearch(Principal principal, String query) {
     SearchResult result = search.search(principal, query, 0, MAX_CHANGE_COUNT);
-    if (result.incomplete()) {
-      throw new RefusedException(Code.UNAVAILABLE, "a part of the search index is unavailable");
-    }
+    result.requireComplete();
     return result.hits();
   }
 

@@ -4,10 +4,11 @@ import dev.legate.core.proto.Comment;
 import dev.legate.core.proto.Project;
 import dev.legate.core.proto.ReviewUser;
 import dev.legate.core.proto.Verdict;
-import dev.legate.core.review.MergeBlocker.Kind;
-import dev.legate.core.review.ReviewView;
+import dev.legate.core.review.merge.MergeBlocker.Kind;
 import dev.legate.server.auth.Permission;
 import dev.legate.server.merge.MergeCheck;
+import dev.legate.server.merge.MergeChecker;
+import dev.legate.server.review.ReviewSnapshot;
 import dev.legate.server.review.ReviewUsers;
 
 /** GitHub's names for the state of a review, which its REST and GraphQL APIs share. */
@@ -19,11 +20,12 @@ public final class GitHubStates {
     return users.hasPermission(project, user.getId(), Permission.WRITE) ? "COLLABORATOR" : "NONE";
   }
 
-  public static String getVoteState(ReviewView reviews, Comment summary) {
+  public static String getVoteState(
+      MergeChecker checker, ReviewSnapshot snapshot, Project project, Comment summary) {
     if (summary.getVerdict() == Verdict.NO_VERDICT) {
       return "COMMENTED";
     }
-    if (reviews.isVoteDismissed(reviews.getReview(summary.getReviewNumber()), summary)) {
+    if (checker.isVoteDismissed(snapshot, project, summary)) {
       return "DISMISSED";
     }
     return summary.getVerdict() == Verdict.APPROVE ? "APPROVED" : "CHANGES_REQUESTED";

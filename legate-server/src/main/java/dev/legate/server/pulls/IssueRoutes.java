@@ -6,21 +6,34 @@ import static dev.legate.server.pulls.PullRequests.REPOSITORY;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.base.Strings;
+import dev.legate.core.proto.Label;
+import dev.legate.core.proto.Project;
 import dev.legate.core.proto.Review;
 import dev.legate.core.proto.ReviewEdit;
 import dev.legate.server.catalog.GitHubJson;
+import dev.legate.server.catalog.ProjectLabels;
+import dev.legate.server.catalog.ProjectService;
 import dev.legate.server.http.HttpError;
 import dev.legate.server.http.Parameters;
 import dev.legate.server.http.RequestContext;
 import dev.legate.server.http.Routes;
 import dev.legate.server.review.ReviewService;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** GitHub's issue and label endpoints. Every issue is a review. */
 public final class IssueRoutes {
+  private record LabelInput(
+      @Nullable String name, @Nullable String color, @Nullable String description) {}
+
+  private final ProjectService projects;
   private final ReviewService reviews;
   private final PullRenderers renderers;
 
-  public IssueRoutes(ReviewService reviews, PullRenderers renderers) {
+  public IssueRoutes(ProjectService projects, ReviewService reviews, PullRenderers renderers) {
+    this.projects = projects;
     this.reviews = reviews;
     this.renderers = renderers;
   }
@@ -40,7 +53,7 @@ public final class IssueRoutes {
         routes,
         REPOSITORY + "/labels",
         (request, context) ->
-            request.respondPage(context.reviews().listLabels(), context.links()::renderLabel));
+            request.respondPage(listLabels(request, context), context.links()::renderLabel));
     renderers.addQuery(routes, REPOSITORY + "/labels/<name>", IssueRoutes::getLabel);
     renderers.addQuery(
         routes,
@@ -48,6 +61,14 @@ public final class IssueRoutes {
         (request, context) ->
             request.respondPage(
                 context.getReview(request).getLabelsList(), context.links()::renderLabel));
+    routes.post(
+        REPOSITORY + "/labels",
+        PullRequests.WRITER,
+        request -> putLabel(request, 201, /* name= */ null));
+    routes.patch(
+        REPOSITORY + "/labels/<name>",
+        PullRequests.WRITER,
+        request -> putLabel(request, 200, request.pathParam("name")));
     routes.patch(ISSUE, READER, this::editIssue);
     routes.post(ISSUE + "/labels", READER, request -> editLabels(request, readLabels(request)));
     routes.put(
@@ -70,13 +91,36 @@ public final class IssueRoutes {
     return context.links().renderIssue(review, context.reviews().getActivity(review.getNumber()));
   }
 
+  private static List<String> listLabels(RequestContext request, RenderContext context) {
+    return ProjectLabels.listNames(request.access().project(), context.reviews().listLabels());
+  }
+
+  /** Creates a label, or changes the one called {@code name}. */
+  private void putLabel(RequestContext request, int status, @Nullable String name) {
+    Parameters.rejectFields(request, "new_name");
+    LabelInput input = request.readBody(LabelInput.class);
+    Project project = request.access().project();
+    Label stored =
+        ProjectLabels.getLabel(
+            project, name != null ? name : Strings.nullToEmpty(input.name()).strip());
+    Label label =
+        ProjectLabels.createLabel(
+            stored.getName(),
+            Objects.requireNonNullElse(input.color(), stored.getColor()),
+            Objects.requireNonNullElse(input.description(), stored.getDescription()));
+    Project updated =
+        projects.putLabel(request.access(), label, /* isNew= */ name == null, request.requestId());
+    request.respond(
+        status, new ReviewLinks(GitHubJson.from(request), updated).renderLabel(label.getName()));
+  }
+
   private static void getLabel(RequestContext request, RenderContext context) {
     request.respond(
-        context.reviews().listLabels().stream()
+        listLabels(request, context).stream()
             .filter(request.pathParam("name")::equalsIgnoreCase)
             .findFirst()
             .map(context.links()::renderLabel)
-            .orElseThrow(() -> HttpError.notFound("No review has had this label")));
+            .orElseThrow(() -> HttpError.notFound("The project has no such label")));
   }
 
   private void editIssue(RequestContext request) {

@@ -2,9 +2,9 @@ package dev.legate.server.pulls;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.base.Suppliers;
-import dev.legate.core.alias.AliasView;
 import dev.legate.core.proto.Project;
 import dev.legate.server.auth.Catalog;
+import dev.legate.server.auth.ProjectAccess;
 import dev.legate.server.catalog.GitHubJson;
 import dev.legate.server.catalog.ProjectStatisticsReader;
 import dev.legate.server.http.RequestContext;
@@ -69,10 +69,7 @@ public final class PullRenderers {
   }
 
   private RenderContext createContext(
-      GitHubJson json,
-      Project project,
-      ReviewSnapshot snapshot,
-      Optional<AliasView> callerAliases) {
+      GitHubJson json, Project project, ReviewSnapshot snapshot, Optional<ProjectAccess> caller) {
     return new RenderContext(
         new ReviewLinks(json, project),
         Suppliers.memoize(() ->
@@ -81,7 +78,7 @@ public final class PullRenderers {
                 catalog.view().requireAccount(project.getOwnerId()),
                 ProjectStatisticsReader.readLocal(snapshot.project(), snapshot.objects()))),
         snapshot,
-        callerAliases,
+        caller,
         services,
         mergeChecker);
   }
@@ -91,6 +88,6 @@ public final class PullRenderers {
         GitHubJson.from(request),
         request.access().project(),
         snapshot,
-        Optional.of(request.access().getAliases(snapshot.project())));
+        Optional.of(request.access()));
   }
 }

@@ -13,7 +13,7 @@ import dev.legate.core.proto.ReviewEdit;
 import dev.legate.core.proto.ReviewUser;
 import dev.legate.core.proto.Revision;
 import dev.legate.core.ref.RefNames;
-import dev.legate.core.review.MergeRules;
+import dev.legate.core.review.merge.MergeRules;
 import dev.legate.server.browse.CommitInfo;
 import dev.legate.server.catalog.GitHubJson;
 import dev.legate.server.http.HttpError;

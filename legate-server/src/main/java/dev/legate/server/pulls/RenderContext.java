@@ -6,6 +6,7 @@ import dev.legate.core.proto.Review;
 import dev.legate.core.proto.ReviewUser;
 import dev.legate.core.proto.Revision;
 import dev.legate.core.review.ReviewView;
+import dev.legate.server.auth.ProjectAccess;
 import dev.legate.server.diff.CommitRange;
 import dev.legate.server.diff.FileDiff;
 import dev.legate.server.diff.TreeDiff;
@@ -25,16 +26,22 @@ record RenderContext(
     ReviewLinks links,
     Supplier<ObjectNode> repository,
     ReviewSnapshot snapshot,
-    Optional<AliasView> callerAliases,
+    Optional<ProjectAccess> caller,
     ReviewServices services,
     MergeChecker mergeChecker) {
 
   String getVisibleName(String storedBranch) {
-    return callerAliases.map(aliases -> aliases.getVisibleName(storedBranch)).orElse(storedBranch);
+    return findCallerAliases()
+        .map(aliases -> aliases.getVisibleName(storedBranch))
+        .orElse(storedBranch);
   }
 
   boolean isHidden(String storedBranch) {
-    return callerAliases.filter(aliases -> aliases.isHidden(storedBranch)).isPresent();
+    return findCallerAliases().filter(aliases -> aliases.isHidden(storedBranch)).isPresent();
+  }
+
+  private Optional<AliasView> findCallerAliases() {
+    return caller.map(access -> access.getAliases(snapshot.project()));
   }
 
   ReviewView reviews() {
@@ -55,7 +62,10 @@ record RenderContext(
   }
 
   MergeCheck checkMerge(Review review) throws IOException {
-    return mergeChecker.checkMerge(snapshot, links.project(), review);
+    MergeCheck check = mergeChecker.checkMerge(snapshot, links.project(), review);
+    return caller.isEmpty()
+        ? check
+        : mergeChecker.addRulesetRefusals(snapshot, caller.get(), review, check);
   }
 
   String getAssociation(ReviewUser user) {

@@ -7,6 +7,7 @@ import static dev.legate.server.pulls.PullRequests.renderArray;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.legate.core.catalog.CatalogNames;
+import dev.legate.core.imports.ImportView;
 import dev.legate.core.proto.Attention;
 import dev.legate.core.proto.AutoMerge;
 import dev.legate.core.proto.Comment;
@@ -20,9 +21,9 @@ import dev.legate.core.proto.Revision;
 import dev.legate.core.proto.RevisionFacts;
 import dev.legate.core.proto.Verdict;
 import dev.legate.core.proto.WriteStamp;
-import dev.legate.core.review.CommentThread;
 import dev.legate.core.review.ReviewView;
 import dev.legate.core.review.Reviews;
+import dev.legate.core.review.comment.CommentThread;
 import dev.legate.server.http.Json;
 import dev.legate.server.merge.MergeCheck;
 import dev.legate.server.review.RevisionChange;
@@ -87,6 +88,7 @@ final class ReviewJson {
                 Json.object()
                     .put("kind", formatEnum(blocker.kind()))
                     .put("message", blocker.message())));
+    check.notices().forEach(detail.putArray("notices")::add);
     check.conflictingPaths().forEach(detail.putArray("conflicting_paths")::add);
     detail.set("votes", renderArray(check.votes(), ReviewJson::renderVote));
     detail.set("attention", renderAttention(reviews.listAttention(review.getNumber())));
@@ -94,6 +96,9 @@ final class ReviewJson {
     reviews.listDuplicates(review).stream()
         .map(Review::getNumber)
         .forEach(detail.putArray("duplicates")::add);
+    new ImportView(reviews.project())
+        .findState(review.getNumber())
+        .ifPresent(state -> detail.putObject("imported").put("url", emptyToNull(state.getUrl())));
     return detail;
   }
 
@@ -114,6 +119,19 @@ final class ReviewJson {
             .put("facts_stored", revision.hasFacts());
     baseIds.forEach(json.putArray("base_shas")::add);
     facts.getContributorLoginsList().forEach(json.putArray("contributors")::add);
+    if (revision.hasImported()) {
+      json.putObject("imported")
+          .put("commit_sha", emptyToNull(revision.getImported().getCommitId()))
+          .put("commit_missing", revision.getImported().getCommitMissing())
+          .set(
+              "votes",
+              renderArray(
+                  revision.getImported().getVotesList(),
+                  vote ->
+                      Json.object()
+                          .put("user", vote.getUser().getLogin())
+                          .put("vote", vote.getText())));
+    }
     return json;
   }
 
@@ -200,7 +218,7 @@ final class ReviewJson {
     return Json.object()
         .put("user", user.getLogin())
         .put("created_at", ReviewLinks.formatTime(stamp))
-        .put("site", stamp.getSite())
+        .put("site", emptyToNull(stamp.getSite()))
         .put("final", isFinal(stamp));
   }
 

@@ -5,8 +5,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.base.Strings;
 import com.google.common.collect.Lists;
 import com.google.common.hash.Hashing;
+import dev.legate.core.proto.Label;
 import dev.legate.core.proto.Project;
 import dev.legate.core.proto.Review;
 import dev.legate.core.proto.ReviewActivity;
@@ -14,6 +16,7 @@ import dev.legate.core.proto.ReviewUser;
 import dev.legate.core.proto.WriteStamp;
 import dev.legate.core.review.Reviews;
 import dev.legate.server.catalog.GitHubJson;
+import dev.legate.server.catalog.ProjectLabels;
 import dev.legate.server.http.Json;
 import dev.legate.server.repository.CommitJson;
 import dev.legate.server.review.ReviewUsers;
@@ -54,17 +57,18 @@ public record ReviewLinks(GitHubJson json, Project project) {
     return Json.array().addAll(Lists.transform(users, this::renderUser));
   }
 
-  /** A label is only a name, so its ID is derived from the name. */
+  /** A review stores only the names of its labels, so the ID is derived from the name. */
   ObjectNode renderLabel(String name) {
+    Label label = ProjectLabels.getLabel(project, name);
     long id = Integer.toUnsignedLong(Hashing.murmur3_32_fixed().hashString(name, UTF_8).asInt());
     return Json.object()
         .put("id", id)
         .put("node_id", GitHubJson.formatNodeId("Label", name))
         .put("url", getApiUrl() + "/labels/" + CommitJson.escapePath(name))
         .put("name", name)
-        .put("color", GitHubJson.LABEL_COLOR)
+        .put("color", label.getColor())
         .put("default", false)
-        .putNull("description")
+        .put("description", Strings.emptyToNull(label.getDescription()))
         .putNull("archived_at")
         .putNull("archived_by");
   }

@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.eclipse.jgit.errors.MissingObjectException;
 import org.jspecify.annotations.Nullable;
 
 /** Translates the review changes of a record into GitHub's webhook events. */
@@ -53,6 +54,9 @@ public final class ReviewWebhookEvents implements WebhookEvent.Source {
                   try (ReviewSnapshot snapshot = new ReviewSnapshot(handle)) {
                     RenderContext context = renderers.createContext(json, project, snapshot);
                     event.renderer().putFields(new ReviewPayload(context, payload));
+                  } catch (MissingObjectException e) {
+                    // A purge has since removed the commit of the event's revision.
+                    payload.put("truncated", true);
                   }
                 }))
         .toList();

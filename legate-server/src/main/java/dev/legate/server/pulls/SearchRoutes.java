@@ -18,6 +18,8 @@ import java.util.List;
 
 /** Review search in Legate's and in GitHub's format, and the dashboard. */
 public final class SearchRoutes {
+  private static final int MAX_OMITTED_NAME_COUNT = 100;
+
   private final ReviewSearch search;
   private final ReviewUsers users;
 
@@ -88,9 +90,16 @@ public final class SearchRoutes {
 
   private static ObjectNode renderResult(
       SearchResult result, PullRequests.ItemRenderer<ReviewHit> renderer) throws IOException {
-    return Json.object()
-        .put("total_count", result.totalCount())
-        .put("incomplete_results", result.incomplete())
-        .set("items", PullRequests.renderArray(result.hits(), renderer));
+    ObjectNode body =
+        Json.object()
+            .put("total_count", result.totalCount())
+            .put("incomplete_results", result.incomplete() || !result.omittedProjects().isEmpty());
+    if (!result.omittedProjects().isEmpty()) {
+      body.put("omitted_project_count", result.omittedProjects().size());
+      result.omittedProjects().stream()
+          .limit(MAX_OMITTED_NAME_COUNT)
+          .forEach(body.putArray("omitted_projects")::add);
+    }
+    return body.set("items", PullRequests.renderArray(result.hits(), renderer));
   }
 }

@@ -12,8 +12,8 @@ import dev.legate.core.proto.ReviewEdit;
 import dev.legate.core.proto.ReviewUser;
 import dev.legate.core.proto.Revision;
 import dev.legate.core.proto.Verdict;
-import dev.legate.core.review.Drafts;
 import dev.legate.core.review.ReviewView;
+import dev.legate.core.review.comment.Drafts;
 import dev.legate.server.auth.Permission;
 import dev.legate.server.http.AccessRule;
 import dev.legate.server.http.HttpError;
@@ -124,14 +124,18 @@ public final class VoteRoutes {
                 request.access().projectId(),
                 snapshot -> {
                   PublishComments batch = toBatch(request, snapshot, input).build();
-                  if (input.revision() != null || nullToEmpty(input.commitId()).isEmpty()) {
-                    return new Pending(batch, 0);
-                  }
                   VotedRevisions revisions = createRevisions(request, snapshot);
+                  Revision revision =
+                      snapshot.reviews().getRevision(revisions.review(), batch.getRevision());
+                  boolean hasCommitId = !nullToEmpty(input.commitId()).isEmpty();
+                  if (input.revision() != null && !hasCommitId) {
+                    revisions.requireUniqueNumber(revision);
+                  }
                   return new Pending(
                       batch,
-                      revisions.findAmbiguousRevision(
-                          snapshot.reviews().getRevision(revisions.review(), batch.getRevision())));
+                      input.revision() == null && hasCommitId
+                          ? revisions.findAmbiguousRevision(revision)
+                          : 0);
                 });
     services
         .comments()

@@ -2,7 +2,8 @@ package dev.legate.server.pulls;
 
 import dev.legate.core.proto.Review;
 import dev.legate.core.proto.Revision;
-import dev.legate.core.review.ReviewBranches;
+import dev.legate.core.review.branch.ReviewBranches;
+import dev.legate.core.site.ForkTimes;
 import dev.legate.server.http.HttpError;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
@@ -12,7 +13,8 @@ record VotedRevisions(RenderContext context, Review review) {
   /**
    * Returns revision {@code number}, else the latest one of {@code commitId}, else the current one.
    *
-   * @param approves whether to refuse a {@code commitId} that stands for different changes
+   * @param approves whether to refuse a {@code number} or {@code commitId} that can stand for
+   *     different changes
    */
   Revision resolveRevision(@Nullable Integer number, String commitId, boolean approves)
       throws IOException {
@@ -32,7 +34,20 @@ record VotedRevisions(RenderContext context, Review review) {
       throw HttpError.invalid(
           "commit_id %s is not the head of revision %d".formatted(commitId, number));
     }
+    if (approves && commitId.isEmpty()) {
+      requireUniqueNumber(revision);
+    }
     return revision;
+  }
+
+  /** Refuses if a site that was sealed may have shown other commits under the revision's number. */
+  void requireUniqueNumber(Revision revision) {
+    if (ForkTimes.hasForkBetween(
+        context.reviews().project(), review.getCreated(), revision.getCreated())) {
+      throw HttpError.invalid(
+          "revision %d was added after the loss of a site, where that number may name other commits; also set commit_id to the commit that you reviewed"
+              .formatted(revision.getNumber()));
+    }
   }
 
   /**

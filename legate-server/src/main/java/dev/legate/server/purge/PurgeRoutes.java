@@ -4,7 +4,9 @@ import static dev.legate.core.ProjectView.CATALOG_ID;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.base.Suppliers;
+import com.google.common.collect.ImmutableSet;
 import com.google.protobuf.BoolValue;
+import com.google.protobuf.Empty;
 import com.google.protobuf.StringValue;
 import dev.legate.cluster.ProjectHandle;
 import dev.legate.cluster.SiteCluster;
@@ -12,9 +14,11 @@ import dev.legate.cluster.concurrent.Parallel;
 import dev.legate.core.LocalEntries;
 import dev.legate.core.OutcomeUnknownException;
 import dev.legate.core.RefusedException;
+import dev.legate.core.catalog.CatalogView;
 import dev.legate.core.proto.Purge;
 import dev.legate.core.proto.RefState;
 import dev.legate.core.proto.Refusal.Code;
+import dev.legate.core.proto.SubscriptionMode;
 import dev.legate.federation.Federation;
 import dev.legate.federation.SiteMethod;
 import dev.legate.server.auth.Catalog;
@@ -46,8 +50,10 @@ public final class PurgeRoutes {
   private static final Logger logger = LoggerFactory.getLogger(PurgeRoutes.class);
   private static final String PATH = "/api/legate/v1/repos/{owner}/{repo}/purges";
   private static final int MAX_NAMED_REF_COUNT = 20;
-  private static final SiteMethod<StringValue, BoolValue> HAS_OBJECT =
-      new SiteMethod<>("purge.hasObject", StringValue.parser(), BoolValue.parser());
+
+  /** Deletes a purge at the site that has requested it. The actor is that of the deletion. */
+  private static final SiteMethod<Purge, Empty> DELETE =
+      new SiteMethod<>("purge.delete", Purge.parser(), Empty.parser());
 
   private final SiteCluster cluster;
   private final Federation federation;
@@ -61,7 +67,14 @@ public final class PurgeRoutes {
     this.catalog = catalog;
     this.purges = purges;
     federation.register(
-        HAS_OBJECT, (_, projectId, id) -> BoolValue.of(hasBytes(projectId, id.getValue())));
+        PurgeWorker.HAS_OBJECT,
+        (_, projectId, id) -> BoolValue.of(hasBytes(projectId, id.getValue())));
+    federation.register(
+        DELETE,
+        (_, _, purge) -> {
+          purges.deletePurge(purge);
+          return Empty.getDefaultInstance();
+        });
   }
 
   public void register(Routes routes) {
@@ -82,7 +95,7 @@ public final class PurgeRoutes {
     boolean repeated =
         purges.listPurges(projectId).stream()
             .anyMatch(purge -> purge.getObjectId().equals(id.name()));
-    if (!repeated || hasObject(projectId, id.name())) {
+    if (!repeated || hasAnyObject(projectId, Set.of(id))) {
       request.task().getWorkingSet().assumeStreaming();
       requirePurgeable(projectId, id);
     }
@@ -94,19 +107,15 @@ public final class PurgeRoutes {
             .setSite(federation.site())
             .setTimeMillis(System.currentTimeMillis())
             .build();
-    catalog.writeSetting(
-        purge.getActor(),
-        LocalEntries.putValue(PurgeList.formatKey(projectId, id.name()), purge.toByteString())
-            .build(),
-        request.requestId());
-    announcePurge();
+    purges.addPurge(purge, request.requestId());
+    announcePurge(projectId);
     request.respond(202, createRenderer(request).apply(purge));
   }
 
   /** Makes the connected sites stop serving the object before the request is answered. */
-  private void announcePurge() {
+  private void announcePurge(long projectId) {
     Parallel.runAll(
-        federation.sites().stream().filter(federation::isConnected).toList(),
+        listStoringSites(projectId).stream().filter(federation::isConnected).toList(),
         site -> {
           try {
             federation.synchronize(site, CATALOG_ID);
@@ -120,7 +129,13 @@ public final class PurgeRoutes {
     long projectId = request.access().projectId();
     String objectId = parseObjectId(request).name();
     String key = PurgeList.formatKey(projectId, objectId);
+    List<Purge> relayedPurges = listPurgesOfFormerWriters(projectId, objectId);
+    for (Purge purge : relayedPurges) {
+      Purge deletion = purge.toBuilder().setActor(request.principal().toActor()).build();
+      var _ = federation.call(purge.getSite(), CATALOG_ID, DELETE, deletion);
+    }
     if (catalog.syncSettings().find(key).isEmpty()
+        && relayedPurges.isEmpty()
         && !inheritsPurge(projectId, objectId)
         && !catalog.isApplied(request.requestId())) {
       throw new RefusedException(
@@ -129,6 +144,18 @@ public final class PurgeRoutes {
     catalog.writeSetting(
         request.principal().toActor(), LocalEntries.deleteKey(key), request.requestId());
     request.respondNoContent();
+  }
+
+  /** Returns the purges of the sites that now pass their users' deletions to the primary. */
+  private List<Purge> listPurgesOfFormerWriters(long projectId, String objectId) {
+    CatalogView view = catalog.syncView();
+    return purges.listPurges(projectId).stream()
+        .filter(purge -> purge.getObjectId().equals(objectId))
+        .filter(purge -> federation.sites().contains(purge.getSite()))
+        .filter(purge ->
+            view.subscriptions().getMode(purge.getSite(), view.requireProject(projectId))
+                != SubscriptionMode.READ_WRITE)
+        .toList();
   }
 
   /** Returns whether this site is the primary, and a retired site requested the purge. */
@@ -182,10 +209,21 @@ public final class PurgeRoutes {
             .put("objectId", purge.getObjectId())
             .put("user", purge.getActor().getLogin())
             .put("site", purge.getSite())
+            .put("expires", purge.getExpires())
             .put("time", Instant.ofEpochMilli(purge.getTimeMillis()).toString());
     ObjectNode states = json.putObject("sites");
-    federation.sites().forEach(site -> states.put(site, queryState(site, purge, revoked)));
+    Parallel.computeAll(
+            ImmutableSet.copyOf(listStoringSites(purge.getProjectId())),
+            site -> queryState(site, purge, revoked))
+        .forEach(states::put);
     return json;
+  }
+
+  /** Includes a site that is rejoining, whose copy the project does not list as stored. */
+  private List<String> listStoringSites(long projectId) {
+    return cluster.read(
+        projectId,
+        view -> federation.sites().stream().filter(site -> view.mayHaveCopyAt(site)).toList());
   }
 
   private String queryState(String site, Purge purge, Supplier<Boolean> revoked) {
@@ -194,7 +232,11 @@ public final class PurgeRoutes {
         return "unreachable";
       }
       return federation
-              .call(site, purge.getProjectId(), HAS_OBJECT, StringValue.of(purge.getObjectId()))
+              .call(
+                  site,
+                  purge.getProjectId(),
+                  PurgeWorker.HAS_OBJECT,
+                  StringValue.of(purge.getObjectId()))
               .getValue()
           ? "pending"
           : "removed";
@@ -204,12 +246,18 @@ public final class PurgeRoutes {
   }
 
   private boolean hasBytes(long projectId, String objectId) {
+    List<Purge> matching =
+        purges.listPurges(projectId).stream()
+            .filter(purge -> purge.getObjectId().equals(objectId))
+            .toList();
+    if (matching.isEmpty()
+        || matching.stream().anyMatch(purge -> hasAnyObject(projectId, PurgeList.listIds(purge)))) {
+      return true;
+    }
     // The payloads come before the erasure, which then covers their former values.
-    return purges.listPurges(projectId).stream()
-            .noneMatch(purge -> purge.getObjectId().equals(objectId))
-        || hasObject(projectId, objectId)
-        || redactPayloads(projectId)
-        || !cluster.eraseObject(projectId, ObjectId.fromString(objectId));
+    return !matching.stream().allMatch(Purge::getExpires)
+        && (redactPayloads(projectId)
+            || !cluster.eraseObject(projectId, ObjectId.fromString(objectId)));
   }
 
   /** Returns whether a webhook's payload may have had the object until now. */
@@ -222,9 +270,9 @@ public final class PurgeRoutes {
     }
   }
 
-  private boolean hasObject(long projectId, String objectId) {
+  private boolean hasAnyObject(long projectId, Set<ObjectId> ids) {
     try (ProjectHandle project = cluster.read(projectId)) {
-      return PurgeWorker.hasAnyObject(project.objects(), Set.of(ObjectId.fromString(objectId)));
+      return PurgeWorker.hasAnyObject(project.objects(), ids);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -1,10 +1,14 @@
 package dev.legate.server.purge;
 
+import static com.google.common.collect.ImmutableSet.toImmutableSet;
 import static dev.legate.core.RefusedException.requireAccepted;
 
 import com.google.common.base.Stopwatch;
 import com.google.common.collect.Multimaps;
+import com.google.protobuf.BoolValue;
+import com.google.protobuf.StringValue;
 import dev.legate.cluster.ProjectHandle;
+import dev.legate.cluster.Prunes;
 import dev.legate.cluster.SiteCluster;
 import dev.legate.cluster.concurrent.Deadline;
 import dev.legate.cluster.concurrent.FailureIsolator;
@@ -14,6 +18,8 @@ import dev.legate.core.proto.Purge;
 import dev.legate.core.proto.Revision;
 import dev.legate.core.review.ReviewView;
 import dev.legate.federation.Federation;
+import dev.legate.federation.SiteMethod;
+import dev.legate.server.review.PlaceholderCommits;
 import dev.legate.server.webhook.PayloadRedactor;
 import dev.legate.storage.ProjectObjects;
 import dev.legate.storage.Referrers;
@@ -26,8 +32,6 @@ import dev.legate.storage.scheduler.Scheduler;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
 import java.time.Duration;
-import java.time.Instant;
-import java.time.ZoneOffset;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -35,11 +39,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import org.eclipse.jgit.lib.CommitBuilder;
 import org.eclipse.jgit.lib.ObjectId;
-import org.eclipse.jgit.lib.ObjectInserter;
-import org.eclipse.jgit.lib.PersonIdent;
-import org.eclipse.jgit.lib.TreeFormatter;
 
 /**
  * Removes purged objects from the shards that this node leads. Each site has the revisions that
@@ -47,10 +47,15 @@ import org.eclipse.jgit.lib.TreeFormatter;
  * starts again if a late push or a restore brings them back.
  */
 public final class PurgeWorker implements AutoCloseable {
+  /** Asks a site whether it still has anything of the purge of this object. */
+  static final SiteMethod<StringValue, BoolValue> HAS_OBJECT =
+      new SiteMethod<>("purge.hasObject", StringValue.parser(), BoolValue.parser());
+
   /** An attempt reads the whole project, so the pause after it is a multiple of its duration. */
   private static final int PAUSE_FACTOR = 5;
 
-  private record Inputs(Set<ObjectId> ids, LogState log, List<String> connectedSites) {}
+  private record Inputs(
+      Set<ObjectId> ids, Set<ObjectId> permanentIds, LogState log, List<String> connectedSites) {}
 
   /** {@code handledInputs} is empty after a failure. */
   private record Attempt(Optional<Inputs> handledInputs, Deadline pause) {}
@@ -101,18 +106,43 @@ public final class PurgeWorker implements AutoCloseable {
             isolator.runTask(
                 "project " + projectId,
                 () -> {
-                  purgeProject(projectId, ids);
-                  eraseObjects(projectId, ids);
+                  List<Purge> entries = purges.listCachedPurges(projectId);
+                  Set<ObjectId> permanentIds =
+                      entries.stream()
+                          .filter(purge -> !purge.getExpires())
+                          .map(purge -> ObjectId.fromString(purge.getObjectId()))
+                          .collect(toImmutableSet());
+                  purgeProject(projectId, ids, permanentIds);
+                  eraseObjects(projectId, permanentIds);
+                  entries.stream().filter(this::hasExpired).forEach(purges::deletePurge);
                 });
           }
         });
   }
 
-  private void purgeProject(long projectId, Set<ObjectId> ids) throws IOException {
+  /** Only the site that has requested {@code purge} can delete it. */
+  private boolean hasExpired(Purge purge) {
+    if (!purge.getExpires() || !purge.getSite().equals(federation.site())) {
+      return false;
+    }
+    long projectId = purge.getProjectId();
+    return cluster
+        .read(projectId, view -> federation.sites().stream().filter(view::mayHaveCopyAt).toList())
+        .stream()
+        .allMatch(site ->
+            federation.isConnected(site)
+                && !federation
+                    .call(site, projectId, HAS_OBJECT, StringValue.of(purge.getObjectId()))
+                    .getValue());
+  }
+
+  private void purgeProject(long projectId, Set<ObjectId> ids, Set<ObjectId> permanentIds)
+      throws IOException {
     ProjectObjects objects = cluster.getObjects(projectId);
     Inputs inputs =
         new Inputs(
             ids,
+            permanentIds,
             cluster.readStale(projectId, view -> view.log().state()),
             federation.sites().stream().filter(federation::isConnected).toList());
     Attempt last = lastAttemptByProject.get(projectId);
@@ -125,14 +155,13 @@ public final class PurgeWorker implements AutoCloseable {
     Stopwatch stopwatch = Stopwatch.createStarted();
     Optional<Inputs> handledInputs = Optional.empty();
     try {
-      // The erasure of the Raft log ends at the prune, so the redactions must precede that.
-      redactPayloads(projectId);
-      replaceRevisions(projectId, ids);
-      objects
-          .planPurge(ids)
-          .map(plan -> Command.newBuilder().setProjectId(projectId).setPruneObjects(plan).build())
-          // A refusal means that the log has changed, which makes another attempt due.
-          .ifPresent(cluster::submit);
+      if (!permanentIds.isEmpty()) {
+        // The erasure of the Raft log ends at the prune, so the redactions must precede that.
+        redactPayloads(projectId);
+        replaceRevisions(projectId, permanentIds);
+      }
+      // A refusal means that the log has changed, which makes another attempt due.
+      var _ = Prunes.pruneObjects(cluster, projectId, ids);
       handledInputs = Optional.of(inputs);
     } finally {
       lastAttemptByProject.put(
@@ -143,6 +172,9 @@ public final class PurgeWorker implements AutoCloseable {
   }
 
   private void eraseObjects(long projectId, Set<ObjectId> ids) throws IOException {
+    if (ids.isEmpty()) {
+      return;
+    }
     long purgedPosition =
         cluster.readStale(projectId, view -> view.log().state().getPurgedPosition());
     Erasure erasure = new Erasure(ids, purgedPosition);
@@ -187,7 +219,9 @@ public final class PurgeWorker implements AutoCloseable {
   private void replaceRevision(ProjectHandle project, int number, Revision revision)
       throws IOException {
     try (WritableQuarantine quarantine = project.objects().newQuarantine()) {
-      ObjectId placeholderId = insertPlaceholder(quarantine.inserter());
+      ObjectId placeholderId =
+          PlaceholderCommits.insertCommit(
+              quarantine.inserter(), "An administrator purged this revision\n");
       Command.Builder command =
           Command.newBuilder()
               .setProjectId(project.view().projectId())
@@ -204,16 +238,5 @@ public final class PurgeWorker implements AutoCloseable {
               Comparator.comparingLong(Purge::getTimeMillis));
       requireAccepted(federation.execute(command.setActor(latest.getActor()).build()));
     }
-  }
-
-  private static ObjectId insertPlaceholder(ObjectInserter inserter) throws IOException {
-    PersonIdent author =
-        new PersonIdent("Legate", "legate@noreply.invalid", Instant.EPOCH, ZoneOffset.UTC);
-    CommitBuilder commit = new CommitBuilder();
-    commit.setTreeId(inserter.insert(new TreeFormatter()));
-    commit.setAuthor(author);
-    commit.setCommitter(author);
-    commit.setMessage("An administrator purged this revision\n");
-    return inserter.insert(commit);
   }
 }

@@ -3,6 +3,7 @@ package dev.legate.server.repository;
 import static dev.legate.core.ref.RefNames.shortenBranch;
 
 import dev.legate.core.ProjectView;
+import dev.legate.core.alias.AliasView;
 import dev.legate.core.alias.NameAvailability;
 import dev.legate.core.proto.BranchAlias;
 import dev.legate.core.ref.RefView;
@@ -11,9 +12,22 @@ import dev.legate.core.ref.RefView;
 public final class AliasNotices {
   private AliasNotices() {}
 
-  public static String describeAlias(ProjectView view, BranchAlias alias) {
+  static String getStoredName(BranchAlias alias) {
+    return alias.getRescueRef().isEmpty()
+        ? shortenBranch(alias.getStoredRef())
+        : alias.getRescueRef();
+  }
+
+  public static String describeAlias(AliasView aliases, BranchAlias alias) {
+    ProjectView view = aliases.view();
     String name = shortenBranch(alias.getName());
-    String stored = shortenBranch(alias.getStoredRef());
+    String stored = getStoredName(alias);
+    boolean isSaved =
+        alias.getState() != BranchAlias.State.DELETED || !alias.getRescueRef().isEmpty();
+    if (aliases.isOverridden(alias)) {
+      return "Your branch %s could not get its name, which a protected branch has, and %s. Unless that is the default branch, Git does not list it for you."
+          .formatted(name, isSaved ? "is saved as " + stored : "no longer exists");
+    }
     return switch (alias.getState()) {
       case PROVISIONAL ->
           "The name of your branch %s is provisional. Others see the branch as %s until the link returns."
@@ -22,8 +36,11 @@ public final class AliasNotices {
           "Your branch %1$s could not get its name%2$s. It is saved as %3$s, and for you %1$s still means your branch."
               .formatted(name, describeCause(view, alias), stored);
       case DELETED, REMOVED, UNRECOGNIZED ->
-          "Your branch %s no longer exists, and could not get its name%s. That branch is hidden from you."
-              .formatted(name, describeCause(view, alias));
+          "Your branch %s %s, and could not get its name%s. That branch is hidden from you."
+              .formatted(
+                  name,
+                  isSaved ? "is saved as " + stored : "no longer exists",
+                  describeCause(view, alias));
     };
   }
 

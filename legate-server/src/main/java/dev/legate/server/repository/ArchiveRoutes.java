@@ -11,6 +11,7 @@ import dev.legate.server.browse.CommitInfo;
 import dev.legate.server.http.HttpError;
 import dev.legate.server.http.Routes;
 import dev.legate.server.merge.threeway.ExportFilter;
+import dev.legate.storage.pack.PurgedIds;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.attribute.FileTime;
@@ -195,16 +196,22 @@ final class ArchiveRoutes {
             "attachment; filename=" + formatName(request, commit) + extension);
   }
 
-  /** Tries each conversion that can be refused, before the response begins. */
+  /**
+   * Finds a purged file, and tries each conversion that can be refused, before the response begins.
+   */
   private static void checkConversions(RepositoryRequest request, RevCommit commit)
       throws IOException {
     var converter = new FileConverter(request.repository(), commit);
+    PurgedIds purgedIds = request.project().objects().getPurgedIds();
     try (TreeWalk walk = new TreeWalk(request.repository())) {
       var filter = new ExportFilter(walk.getObjectReader(), commit.getTree());
       walk.addTree(commit.getTree());
       walk.setFilter(filter);
       walk.setRecursive(true);
       while (walk.next()) {
+        if (walk.getFileMode().getObjectType() == Constants.OBJ_BLOB) {
+          purgedIds.requireUnpurged(walk.getObjectId(0));
+        }
         ExportFilter.Conversions conversions = filter.getConversions(walk);
         if (conversions.exportSubst() || !conversions.encoding().isEmpty()) {
           var _ = converter.convertFile(walk, conversions);

@@ -13,8 +13,9 @@ import dev.legate.core.proto.Membership;
 import dev.legate.core.proto.Project;
 import dev.legate.core.proto.ProtectionRule;
 import dev.legate.core.proto.RefState;
+import dev.legate.core.ref.Protection;
 import dev.legate.core.ref.RefNames;
-import dev.legate.core.review.MergeRules;
+import dev.legate.core.review.merge.MergeRules;
 import dev.legate.core.status.RequiredStatuses;
 import dev.legate.server.auth.Catalog;
 import dev.legate.server.auth.Permission;
@@ -114,14 +115,14 @@ final class BranchRoutes {
     request
         .context()
         .respondPage(
-            List.copyOf(request.getAliases().listAliases().values()),
+            List.copyOf(request.getAliases().listAllAliases().values()),
             alias ->
                 Json.object()
                     .put("name", RefNames.shortenBranch(alias.getName()))
-                    .put("storedName", RefNames.shortenBranch(alias.getStoredRef()))
+                    .put("storedName", AliasNotices.getStoredName(alias))
                     .put("state", Ascii.toLowerCase(alias.getState().name()))
                     .put("site", alias.getSite())
-                    .put("message", AliasNotices.describeAlias(request.view(), alias)));
+                    .put("message", AliasNotices.describeAlias(request.getAliases(), alias)));
   }
 
   private void dismissAlias(RequestContext request) {
@@ -144,7 +145,7 @@ final class BranchRoutes {
     if (rules.isEmpty()) {
       // A pattern of tags, or one with a set, does not match its own text as a branch name.
       rules =
-          request.view().state().getProtectionRulesList().stream()
+          Protection.listOwnRules(request.view()).stream()
               .filter(rule -> rule.getPattern().equals(RefNames.shortenBranch(name)))
               .toList();
     }

@@ -16,16 +16,18 @@ import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.ref.RefNames;
 import dev.legate.core.ref.RefView;
 import dev.legate.federation.Federation;
+import dev.legate.server.auth.Catalog;
 import dev.legate.server.auth.Permission;
 import dev.legate.server.auth.ProjectAccess;
 import dev.legate.server.git.RefFormat;
+import dev.legate.storage.ProjectObjects;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
 import org.eclipse.jgit.lib.ObjectId;
 
 /** Renames and deletes branches. Each is a push, so the rules for pushes apply to it. */
-public record BranchService(Federation federation) {
+public record BranchService(Federation federation, Catalog catalog) {
   /**
    * Refuses if the branch is no longer at {@code expectedId}, or has an open review that is not
    * among {@code shownNumbers}.
@@ -42,7 +44,7 @@ public record BranchService(Federation federation) {
     RefUpdate.Builder deletion =
         RefUpdate.newBuilder().setName(RefNames.BRANCH_PREFIX + name).setOldId(expectedId);
     deletion.getReviewUploadBuilder().getShownReviewsBuilder().addAllNumbers(shownNumbers);
-    new RefWriter(federation)
+    new RefWriter(federation, catalog)
         .updateRef(access, requestId, deletion, ObjectPayload.getDefaultInstance());
   }
 
@@ -99,13 +101,13 @@ public record BranchService(Federation federation) {
       Push.Builder push = Push.newBuilder().setAtomic(true);
       push.addUpdatesBuilder().setName(oldRef).setOldId(tipId).setRenamedTo(newRef);
       push.addUpdatesBuilder().setName(newRef).setNewId(tipId);
-      requireAccepted(
-          federation.execute(
-              access
-                  .newCommand(requestId)
-                  .setObjects(project.objects().referTo(List.of(ObjectId.fromString(tipId))))
-                  .setPush(push)
-                  .build()));
+      new RefWriter(federation, catalog)
+          .executePush(
+              access,
+              requestId,
+              push,
+              project.objects().referTo(List.of(ObjectId.fromString(tipId))),
+              ProjectObjects::newReader);
       return RefState.newBuilder().setName(newRef).setObjectId(tipId).build();
     }
   }

@@ -173,7 +173,7 @@ final class FileWriteRoutes {
               .setOldId(oldId)
               .setNewId(commitId.name())
               .setFastForward(true),
-          quarantine.payload(List.of(commitId)));
+          quarantine);
       return RepeatableIds.isRepeatable(request.context().requestId())
           ? readAppliedCommit(request.context())
           : CommitInfo.from(walk.parseCommit(commitId));

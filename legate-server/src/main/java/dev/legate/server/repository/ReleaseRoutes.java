@@ -1,18 +1,12 @@
 package dev.legate.server.repository;
 
-import static com.google.common.base.Strings.emptyToNull;
 import static dev.legate.server.repository.RepositoryRequest.PATH;
 import static dev.legate.server.repository.RepositoryRequest.READ;
 import static dev.legate.server.repository.RepositoryRequest.WRITE;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import dev.legate.core.OutcomeUnknownException;
-import dev.legate.core.RefusedException;
-import dev.legate.core.proto.RefUpdate;
 import dev.legate.core.proto.Release;
 import dev.legate.core.proto.ReviewCommand;
-import dev.legate.core.ref.RefNames;
-import dev.legate.core.release.FieldStamps;
 import dev.legate.core.release.ReleaseAssets;
 import dev.legate.core.release.Releases;
 import dev.legate.server.auth.Permission;
@@ -28,38 +22,15 @@ import dev.legate.server.review.ReviewStore;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
-import org.eclipse.jgit.lib.ObjectId;
-import org.jspecify.annotations.Nullable;
 
 /** GitHub's release endpoints. */
 final class ReleaseRoutes {
-  private record ReleaseInput(
-      @Nullable String tagName,
-      @Nullable String targetCommitish,
-      @Nullable String name,
-      @Nullable String body,
-      @Nullable Boolean draft,
-      @Nullable Boolean prerelease,
-      @Nullable String makeLatest) {
-    Release applyTo(Release base) {
-      Release.Builder release = base.toBuilder();
-      Optional.ofNullable(tagName).ifPresent(release::setTagName);
-      Release.Builder edit = markEdits(base, release).toBuilder();
-      FieldStamps.editField(edit, "draft", draft);
-      FieldStamps.editField(edit, "target_commitish", emptyToNull(targetCommitish));
-      FieldStamps.editField(edit, "name", name);
-      FieldStamps.editField(edit, "body", body);
-      FieldStamps.editField(edit, "prerelease", prerelease);
-      return edit.build();
-    }
-  }
-
   private final ReviewStore store;
-  private final RefWriter refWriter;
+  private final ReleaseService releaseService;
 
-  ReleaseRoutes(ReviewStore store, RefWriter refWriter) {
+  ReleaseRoutes(ReviewStore store, ReleaseService releaseService) {
     this.store = store;
-    this.refWriter = refWriter;
+    this.releaseService = releaseService;
   }
 
   void register(Routes routes, RepositoryRequest.Opener opener) {
@@ -83,10 +54,7 @@ final class ReleaseRoutes {
     routes.post(
         path,
         WRITE,
-        opener.wrap(request ->
-            putRelease(
-                request,
-                Release.newBuilder().setTargetCommitish(request.getDefaultBranch()).build())));
+        opener.wrap(request -> putRelease(request, ReleaseService.createBase(request))));
     routes.patch(
         path + "/{id}",
         WRITE,
@@ -112,80 +80,8 @@ final class ReleaseRoutes {
   private void putRelease(RepositoryRequest request, Release base) throws IOException {
     RequestContext context = request.context();
     Parameters.rejectFields(context, "generate_release_notes", "discussion_category_name");
-    ReleaseInput input = context.readBody(ReleaseInput.class);
-    Release release = input.applyTo(base);
-    if (base.getId() != 0 && !release.getTagName().equals(base.getTagName())) {
-      throw HttpError.invalid("tag_name cannot change; create another release");
-    }
-    context.markCompoundWrite();
-    boolean createdTag = false;
-    if (request.view().log().findResult(context.requestId()).isEmpty()) {
-      new Releases(request.view()).checkRelease(release);
-      requireLatestAsRequested(request, release, input.makeLatest());
-      createdTag = (base.getId() == 0 || base.getDraft()) && createMissingTag(request, release);
-    }
-    long id = storeRelease(context, release, createdTag);
-    Release stored =
-        store.readResult(
-            context.access().projectId(),
-            snapshot -> new Releases(snapshot.project()).findRelease(id).orElseThrow());
+    Release stored = releaseService.putRelease(request, base, context.readBody(ReleaseInput.class));
     context.respond(base.getId() == 0 ? 201 : 200, renderRelease(request, stored));
-  }
-
-  private long storeRelease(RequestContext context, Release release, boolean createdTag) {
-    try {
-      return store
-          .execute(
-              context.access(),
-              ReviewCommand.newBuilder().setPutRelease(release),
-              context.requestId())
-          .getReviews(0)
-          .getCreatedIds(0);
-    } catch (RefusedException e) {
-      if (!createdTag) {
-        throw e;
-      }
-      // A refusal would claim that the request had no effect.
-      throw new OutcomeUnknownException(
-          "the tag %s was created, but its release was refused: %s"
-              .formatted(release.getTagName(), e.getMessage()),
-          e);
-    }
-  }
-
-  private static void requireLatestAsRequested(
-      RepositoryRequest request, Release release, @Nullable String makeLatest) {
-    if (makeLatest == null || makeLatest.equals("legacy") || release.getPrerelease()) {
-      return;
-    }
-    Releases releases = new Releases(request.view());
-    boolean latest =
-        release.getId() == 0
-            || releases
-                .listReleases(
-                    other -> other.getId() == release.getId() || releases.canBeLatest(other), 0, 1)
-                .stream()
-                .allMatch(newest -> newest.getId() == release.getId());
-    if (!makeLatest.equals(Boolean.toString(latest))) {
-      throw HttpError.invalid(
-          "make_latest=%s is not supported here: the latest release is the last one created"
-              .formatted(makeLatest));
-    }
-  }
-
-  /** Returns whether the tag was created. */
-  private boolean createMissingTag(RepositoryRequest request, Release release) throws IOException {
-    String refName = RefNames.TAG_PREFIX + release.getTagName();
-    if (!release.getDraft() && request.view().refs().find(refName).isEmpty()) {
-      ObjectId commitId = request.resolveCommit(release.getTargetCommitish()).id();
-      refWriter.updateRef(
-          request.context().access(),
-          request.context().requestId() + "/tag",
-          RefUpdate.newBuilder().setName(refName).setNewId(commitId.name()),
-          request.project().objects().referTo(List.of(commitId)));
-      return true;
-    }
-    return false;
   }
 
   private void deleteRelease(RepositoryRequest request) {
@@ -195,17 +91,12 @@ final class ReleaseRoutes {
       store.execute(
           context.access(),
           ReviewCommand.newBuilder()
-              .setPutRelease(markEdits(release, release.toBuilder().clearBody().setDeleted(true))),
+              .setPutRelease(
+                  ReleaseInput.markEdits(
+                      release, release.toBuilder().clearBody().setDeleted(true))),
           context.requestId());
     }
     context.respondNoContent();
-  }
-
-  private static Release markEdits(Release original, Release.Builder edited) {
-    return edited
-        .clearFieldStamps()
-        .putAllFieldStamps(FieldStamps.markEdits(original, edited))
-        .build();
   }
 
   static Optional<Release> findById(RepositoryRequest request) {

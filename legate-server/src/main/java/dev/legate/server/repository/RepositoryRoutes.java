@@ -21,14 +21,18 @@ public final class RepositoryRoutes {
       DiffService diffs,
       LfsService lfs) {
     RepositoryRequest.Opener opener = new RepositoryRequest.Opener(federation, new BrowseService());
-    RefWriter writer = new RefWriter(federation);
-    new BranchRoutes(catalog.protection(), catalog.catalog(), new BranchService(federation))
+    RefWriter writer = new RefWriter(federation, catalog.catalog());
+    new BranchRoutes(
+            catalog.protection(),
+            catalog.catalog(),
+            new BranchService(federation, catalog.catalog()))
         .register(routes, opener);
     new RefRoutes(writer).register(routes, opener);
     new CommitRoutes(diffs).register(routes, opener);
     ArchiveRoutes.register(routes, opener);
     ReviewStore store = new ReviewStore(cluster, federation);
-    new ReleaseRoutes(store, writer).register(routes, opener);
+    new ReleaseRoutes(store, new ReleaseService(federation, catalog.catalog(), store))
+        .register(routes, opener);
     new AssetRoutes(store, lfs).register(routes, opener);
     ContentRoutes.register(routes, opener);
     new FileWriteRoutes(writer, opener).register(routes);

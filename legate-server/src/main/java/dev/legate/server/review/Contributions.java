@@ -7,7 +7,7 @@ import dev.legate.core.proto.Revision;
 import dev.legate.core.proto.RevisionFacts;
 import dev.legate.core.review.ReviewView;
 import dev.legate.core.review.Reviews;
-import dev.legate.core.review.SourceHistory;
+import dev.legate.core.review.branch.SourceHistory;
 import dev.legate.server.diff.CommitRange;
 import dev.legate.server.merge.MergeConflictException;
 import dev.legate.server.merge.TreeMerger;

@@ -3,7 +3,6 @@ package dev.legate.server.review;
 import com.google.common.collect.Lists;
 import dev.legate.cluster.ShardHandle;
 import dev.legate.cluster.SiteCluster;
-import dev.legate.cluster.concurrent.FailureIsolator;
 import dev.legate.core.RefusedException;
 import dev.legate.core.proto.Change;
 import dev.legate.core.proto.Command;
@@ -14,10 +13,8 @@ import dev.legate.core.review.ReviewView;
 import dev.legate.core.stream.LoggedRecord;
 import dev.legate.federation.Federation;
 import dev.legate.storage.admission.Admission;
-import dev.legate.storage.scheduler.PeriodicTask;
 import dev.legate.storage.scheduler.Scheduler;
 import io.micrometer.core.instrument.MeterRegistry;
-import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -27,7 +24,6 @@ import java.util.concurrent.ConcurrentHashMap;
  * These are from before format version 6, or their command had no valid prediction.
  */
 public final class FactsPublisher implements AutoCloseable {
-  private static final Duration INTERVAL = Duration.ofMillis(500);
   private static final int MAX_REVISIONS_PER_COMMAND = 20;
   private static final int ALL_REVIEWS = 0;
 
@@ -37,9 +33,7 @@ public final class FactsPublisher implements AutoCloseable {
   private final Federation federation;
   private final ReviewStore store;
   private final Admission.Job job;
-  private final FailureIsolator isolator;
-  private final PeriodicTask worker;
-  private final Set<Integer> unscannedShardIds = ConcurrentHashMap.newKeySet();
+  private final LeaderWorker worker;
   private final Set<Subject> subjects = ConcurrentHashMap.newKeySet();
 
   public FactsPublisher(
@@ -53,27 +47,19 @@ public final class FactsPublisher implements AutoCloseable {
     this.federation = federation;
     this.store = store;
     this.job = admission.newJob("review facts", Double.MAX_VALUE);
-    this.isolator = new FailureIsolator("review_facts", meters);
-    this.worker = scheduler.createWorker("review-facts", INTERVAL, this::publishPending);
+    this.worker =
+        new LeaderWorker(
+            "review-facts", cluster, scheduler, meters, this::scanShard, this::publishPending);
   }
 
   public void start() {
-    cluster.addLeadershipListener((shardId, _) -> requestScan(shardId));
     cluster.addRecordListener(this::addChangedReviews);
-    cluster.listShards().forEach(location -> requestScan(location.shardId()));
     worker.start();
   }
 
   @Override
   public void close() {
     worker.close();
-  }
-
-  private void requestScan(int shardId) {
-    if (shardId != SiteCluster.METADATA_SHARD_ID) {
-      unscannedShardIds.add(shardId);
-      worker.signal();
-    }
   }
 
   private void addChangedReviews(int shardId, long projectId, List<LoggedRecord> records) {
@@ -95,24 +81,12 @@ public final class FactsPublisher implements AutoCloseable {
 
   /** Returns whether work remains. */
   private boolean publishPending() {
-    for (int shardId : List.copyOf(unscannedShardIds)) {
-      unscannedShardIds.remove(shardId);
-      if (isPostponed(shardId, "shard " + shardId, () -> scanShard(shardId))) {
-        unscannedShardIds.add(shardId);
-      }
-    }
     for (Subject subject : List.copyOf(subjects)) {
       subjects.remove(subject);
-      if (isPostponed(subject.shardId(), subject, () -> publishSubject(subject))) {
-        subjects.add(subject);
-      }
+      worker.runAsLeader(
+          subject.shardId(), subject, () -> publishSubject(subject), () -> subjects.add(subject));
     }
-    return !subjects.isEmpty() || !unscannedShardIds.isEmpty();
-  }
-
-  private boolean isPostponed(int shardId, Object name, FailureIsolator.Task task) {
-    return cluster.isLeader(shardId)
-        && isolator.runTask(name, task) == FailureIsolator.Result.POSTPONED;
+    return !subjects.isEmpty();
   }
 
   private void scanShard(int shardId) {

@@ -2,21 +2,25 @@ package dev.legate.server.review;
 
 import dev.legate.core.RefusedException;
 import dev.legate.core.catalog.CatalogView;
+import dev.legate.core.codeowners.CodeOwners;
 import dev.legate.core.proto.Account;
 import dev.legate.core.proto.Actor;
 import dev.legate.core.proto.Grant;
 import dev.legate.core.proto.Project;
 import dev.legate.core.proto.ProtectionRule;
 import dev.legate.core.proto.Refusal.Code;
+import dev.legate.core.proto.Review;
 import dev.legate.core.proto.ReviewUser;
-import dev.legate.core.review.CodeOwners;
 import dev.legate.server.auth.Authorizer;
 import dev.legate.server.auth.Catalog;
 import dev.legate.server.auth.Permission;
+import dev.legate.server.ruleset.RuleCheck;
+import java.io.IOException;
 import java.time.Instant;
 import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.eclipse.jgit.lib.PersonIdent;
 
@@ -79,6 +83,26 @@ public final class ReviewUsers {
         .isPresent();
   }
 
+  /** Returns the logins of the review's contributors, also those before and after a rename. */
+  public Set<String> listContributorLogins(ReviewSnapshot snapshot, Review review)
+      throws IOException {
+    return catalog
+        .view()
+        .expandLogins(
+            snapshot.getFacts(review, review.getCurrentRevision()).getContributorLoginsList());
+  }
+
+  /** Returns the present and former logins of {@code user}. */
+  public Set<String> listLogins(ReviewUser user) {
+    return catalog.view().expandLogins(List.of(user.getLogin()));
+  }
+
+  /** Returns the check of the rulesets that bind {@code actor} in a project. */
+  public RuleCheck createRuleCheck(long projectId, Actor actor) {
+    CatalogView view = catalog.view();
+    return new RuleCheck(view, view.requireProject(projectId), actor);
+  }
+
   /** An administrator is exempt only with a credential whose scopes confer that role. */
   public boolean mayMerge(Project project, ProtectionRule rule, Actor actor) {
     long userId = actor.getUserId();
@@ -114,7 +138,7 @@ public final class ReviewUsers {
     }
     int slash = owner.indexOf('/');
     if (slash < 0) {
-      return owner.substring(1).equalsIgnoreCase(user.getLogin());
+      return listLogins(user).stream().anyMatch(owner.substring(1)::equalsIgnoreCase);
     }
     return view.findAccount(owner.substring(1, slash))
         .flatMap(organization -> view.findTeam(organization.getId(), owner.substring(slash + 1)))

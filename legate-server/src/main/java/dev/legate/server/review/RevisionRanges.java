@@ -175,7 +175,9 @@ public final class RevisionRanges {
 
   private static Optional<ObjectId> findFollowedTip(
       ReviewSnapshot snapshot, Review review, Revision revision) {
-    return Reviews.isOpen(review) && isCurrent(review, revision)
+    return Reviews.isOpen(review)
+            && isCurrent(review, revision)
+            && !revision.getImported().getCommitMissing()
         ? snapshot.findBranchTip(review.getTargetBranch())
         : Optional.empty();
   }
@@ -185,6 +187,17 @@ public final class RevisionRanges {
   }
 
   private static RefusedException refuseUnavailable(Review review, Revision revision) {
+    if (revision.getImported().getCommitMissing()) {
+      return new RefusedException(
+          Code.INVALID,
+          "the changes of revision %d of review #%d are unavailable, because %s"
+              .formatted(
+                  revision.getNumber(),
+                  review.getNumber(),
+                  revision.getImported().getWithheld()
+                      ? "it is private at the old host"
+                      : "the old host did not have its commit"));
+    }
     return new RefusedException(
         Code.INVALID,
         "the changes of revision %d of review #%d are unavailable, because its base in %s was removed or has too many merge bases; fetch %s for its commits"

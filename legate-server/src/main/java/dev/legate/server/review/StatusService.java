@@ -43,7 +43,11 @@ public final class StatusService {
     long id =
         executeCommand(
             access,
-            ReviewCommand.newBuilder().setAddStatus(status),
+            ReviewCommand.newBuilder()
+                .setAddStatus(
+                    status.toBuilder()
+                        .addAllCreatorFormerLogins(
+                            access.principal().user().getFormerLoginsList())),
             status.getCommitId(),
             requestId);
     return store.readResult(
@@ -57,7 +61,11 @@ public final class StatusService {
     long id =
         executeCommand(
             access,
-            ReviewCommand.newBuilder().setEditCheckRun(edit),
+            ReviewCommand.newBuilder()
+                .setEditCheckRun(
+                    edit.toBuilder()
+                        .addAllCreatorFormerLogins(
+                            access.principal().user().getFormerLoginsList())),
             edit.getCommitId(),
             requestId);
     return store.readResult(

@@ -110,6 +110,9 @@ public final class SuggestionService {
                     .setReview(
                         ReviewCommand.newBuilder().setNumber(number).setAdvanceHead(advance));
             try (ObjectReader reader = quarantine.newReader()) {
+              users
+                  .createRuleCheck(access.projectId(), access.toActor())
+                  .requireRevisionAllowed(snapshot.project(), reader, review, commitId);
               FactsPredictor.addFacts(snapshot.project(), reader, command);
             }
             return store.execute(access, command.setObjects(quarantine.payload(List.of(commitId))));

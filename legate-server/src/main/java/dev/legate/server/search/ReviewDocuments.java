@@ -230,7 +230,12 @@ final class ReviewDocuments {
       Condition condition, Term scope, IndexSearcher searcher) throws IOException {
     String value = condition.value();
     if (condition.field() != SearchField.TEXT) {
-      return Optional.of(matchKeyword(condition.field(), value));
+      BooleanQuery.Builder keywords =
+          new BooleanQuery.Builder().add(matchKeyword(condition.field(), value), Occur.SHOULD);
+      condition
+          .synonyms()
+          .forEach(synonym -> keywords.add(matchKeyword(condition.field(), synonym), Occur.SHOULD));
+      return Optional.of(keywords.build());
     }
     Query words = matchPhrase(SearchField.TEXT.name(), value);
     if (words == null) {

@@ -7,6 +7,7 @@ import com.google.common.base.CharMatcher;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.legate.core.RefusedException;
 import dev.legate.core.catalog.CatalogNames;
+import dev.legate.core.catalog.CatalogView;
 import dev.legate.core.proto.Project;
 import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.review.ReviewLimits;
@@ -57,8 +58,15 @@ record SearchQuery(List<Condition> conditions, Order order) {
       Pattern.compile(
           "(?U)(?<negation>-(?=\\S))?(?<term>(?:(?<qualifier>[a-zA-Z][a-zA-Z-]*+):)?(?:\"(?<quoted>[^\"]*+)\"?|(?<plain>\\S++)))");
 
-  /** {@code value} is {@linkplain #normalize normalized}. */
-  record Condition(SearchField field, String value, boolean negated) {}
+  /**
+   * @param value is {@linkplain #normalize normalized}
+   * @param synonyms other values that match, which are the other logins of a renamed user
+   */
+  record Condition(SearchField field, String value, boolean negated, List<String> synonyms) {
+    Condition(SearchField field, String value, boolean negated) {
+      this(field, value, negated, List.of());
+    }
+  }
 
   /** The order of results. */
   enum Order {
@@ -105,6 +113,24 @@ record SearchQuery(List<Condition> conditions, Order order) {
     }
     ReviewLimits.checkCount("terms in the query", conditions.size(), MAX_CONDITION_COUNT);
     return new SearchQuery(List.copyOf(conditions), order);
+  }
+
+  /** Makes each term that names a user match all logins that the user has had. */
+  SearchQuery expandLogins(CatalogView catalog) {
+    return new SearchQuery(
+        conditions.stream().map(condition -> expandLogin(catalog, condition)).toList(), order);
+  }
+
+  private static Condition expandLogin(CatalogView catalog, Condition condition) {
+    if (!condition.field().namesUser()) {
+      return condition;
+    }
+    List<String> synonyms =
+        catalog.expandLogins(List.of(condition.value())).stream()
+            .map(SearchQuery::normalize)
+            .filter(login -> !login.equals(condition.value()))
+            .toList();
+    return new Condition(condition.field(), condition.value(), condition.negated(), synonyms);
   }
 
   /** Returns the form in which values are indexed and compared. */

@@ -3,6 +3,7 @@ package dev.legate.server.search;
 import dev.legate.cluster.ShardHandle;
 import dev.legate.cluster.SiteLog;
 import dev.legate.core.RefusedException;
+import dev.legate.core.catalog.CatalogView;
 import dev.legate.core.proto.Refusal.Code;
 import dev.legate.server.auth.Authorizer;
 import dev.legate.server.auth.Principal;
@@ -13,6 +14,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.LongPredicate;
 import org.apache.lucene.index.Term;
 
@@ -46,15 +48,20 @@ final class ShardSearcher {
                 ? ReviewDocuments.createShardTerm(request.getShardId())
                 : ReviewDocuments.createProjectTerm(request.getShardId(), request.getProjectId());
         Map<Long, Optional<ProjectAccess>> accessByProjectId = new HashMap<>();
+        Set<Long> unservedIds = Set.copyOf(request.getUnservedProjectIdsList());
         ShardSearchResponse.Builder response = ShardSearchResponse.newBuilder();
         for (String text : request.getQueriesList()) {
-          SearchQuery query = SearchQuery.parse(text, principal.login());
+          SearchQuery query =
+              SearchQuery.parse(text, principal.login())
+                  .expandLogins(new CatalogView(cluster.catalog()));
           LongPredicate projectFilter =
               projectId ->
-                  accessByProjectId
-                      .computeIfAbsent(projectId, _ -> authorizer.findAccess(principal, projectId))
-                      .filter(access -> query.matchesProject(access.project()))
-                      .isPresent();
+                  unservedIds.contains(projectId) == request.getOnlyUnserved()
+                      && accessByProjectId
+                          .computeIfAbsent(
+                              projectId, _ -> authorizer.findAccess(principal, projectId))
+                          .filter(access -> query.matchesProject(access.project()))
+                          .isPresent();
           MatchCollector collector =
               new MatchCollector(query.order(), request.getLimit(), projectFilter);
           index.search(query, scope, collector);

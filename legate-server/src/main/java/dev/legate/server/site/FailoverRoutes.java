@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNullElse;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.legate.federation.FederationNode;
+import dev.legate.federation.failover.PromotionService;
 import dev.legate.server.auth.Catalog;
 import dev.legate.server.http.AccessRule;
 import dev.legate.server.http.HttpError;
@@ -20,11 +21,15 @@ import java.util.Set;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
-/** Makes a sealed site rejoin, or this site the primary. */
+/** Makes a sealed site rejoin, or a site the primary. */
 final class FailoverRoutes {
   private record RejoinBody(@Nullable Boolean replace) {}
 
-  private record PromoteBody(@Nullable List<String> lost) {}
+  private record PromoteBody(
+      @Nullable List<String> lost,
+      @Nullable Boolean keepCredentials,
+      @Nullable Boolean renewNumbers,
+      @Nullable Boolean allowMissingProjects) {}
 
   private final FederationNode federation;
   private final Catalog catalog;
@@ -39,6 +44,15 @@ final class FailoverRoutes {
   void register(Routes routes) {
     routes.post(API_PATH + "/sites/{site}/rejoin", AccessRule.SITE_ADMIN, this::rejoinSite);
     routes.post(API_PATH + "/sites/{site}/promote", AccessRule.SITE_ADMIN, this::promoteSite);
+    routes.post(
+        API_PATH + "/sites/{site}/switchover", AccessRule.SITE_ADMIN, this::startSwitchover);
+  }
+
+  private void startSwitchover(RequestContext request) {
+    federation
+        .switchovers()
+        .startSwitchover(request.principal().toActor(), request.pathParam("site"));
+    request.respond(202, sites.describeSites());
   }
 
   private void rejoinSite(RequestContext request) {
@@ -55,7 +69,8 @@ final class FailoverRoutes {
           "this is site %s; send the promotion of %s to that site"
               .formatted(federation.site(), request.pathParam("site")));
     }
-    List<String> lost = requireNonNullElse(request.readBody(PromoteBody.class).lost(), List.of());
+    PromoteBody body = request.readBody(PromoteBody.class);
+    List<String> lost = requireNonNullElse(body.lost(), List.of());
     if (lost.stream().anyMatch(Objects::isNull)) {
       throw HttpError.invalid("each element of lost must be the name of a site");
     }
@@ -71,7 +86,19 @@ final class FailoverRoutes {
               "lastContact",
               federation.promotions().findLastContact(site).map(Instant::toString).orElse(null));
     }
-    int incarnation = federation.promotions().promote(request.principal().toActor(), lostSites);
-    request.respond(202, json.put("incarnation", incarnation));
+    PromotionService.StartedPromotion started =
+        federation
+            .promotions()
+            .promote(
+                request.principal().toActor(),
+                new PromotionService.Options(
+                    lostSites,
+                    Boolean.TRUE.equals(body.keepCredentials()),
+                    Boolean.TRUE.equals(body.renewNumbers()),
+                    Boolean.TRUE.equals(body.allowMissingProjects())));
+    request.respond(
+        202,
+        json.put("incarnation", started.incarnation())
+            .put("expiresCredentials", started.expiresCredentials()));
   }
 }

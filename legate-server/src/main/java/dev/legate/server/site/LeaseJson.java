@@ -3,8 +3,11 @@ package dev.legate.server.site;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.base.Strings;
 import dev.legate.core.ProjectView;
+import dev.legate.core.alias.NameAvailability;
+import dev.legate.core.alias.StoredNames;
 import dev.legate.core.lease.ScopeQueries;
 import dev.legate.core.lease.Scopes;
+import dev.legate.core.lease.SiteScopes;
 import dev.legate.core.proto.Lease;
 import dev.legate.core.proto.LeasePin;
 import dev.legate.core.proto.RefState;
@@ -12,6 +15,7 @@ import dev.legate.core.ref.Protection;
 import dev.legate.core.ref.RefNames;
 import dev.legate.server.http.Json;
 import java.time.Instant;
+import java.util.TreeSet;
 
 /** Describes which site owns a name, and why. */
 public final class LeaseJson {
@@ -29,6 +33,15 @@ public final class LeaseJson {
         .put("pinnedTo", view.leases().findPin(scope).map(LeasePin::getSite).orElse(null))
         .put("returnsTo", Strings.emptyToNull(row.getHomeSite()))
         .put("reason", explainOwner(view, scope));
+  }
+
+  /** Returns whether {@code scope} names a branch that this site can create provisionally. */
+  static boolean canBeProvisional(ProjectView view, String scope) {
+    return RefNames.isBranch(scope)
+        && !scope.endsWith("*")
+        && !SiteScopes.isUnderSiteName(view, scope)
+        && NameAvailability.isAvailable(view, scope, view.site())
+        && StoredNames.selectName(view, scope, new TreeSet<>()).isPresent();
   }
 
   /** Returns the reason for the owner of {@code scope}, as a lowercase clause. */

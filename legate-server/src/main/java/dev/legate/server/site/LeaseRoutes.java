@@ -187,8 +187,13 @@ final class LeaseRoutes {
                           .formatted(delegation.getScope())));
       String owner = lease.path("site").asText();
       String remoteWrites = federation.isConnected(owner) ? "forwarded" : "refused";
+      boolean isLocal = owner.equals(federation.site());
       request.respond(
-          lease.put("writesHere", owner.equals(federation.site()) ? "local" : remoteWrites));
+          lease
+              .put("writesHere", isLocal ? "local" : remoteWrites)
+              .put(
+                  "provisionalHere",
+                  !isLocal && LeaseJson.canBeProvisional(project.view(), scope)));
     }
   }
 }

@@ -59,6 +59,10 @@ final class ReplicationRoutes {
             .queryParam("ref")
             .orElseThrow(() -> HttpError.invalid("the ref parameter is required"));
     String name = ref.startsWith("refs/") ? ref : RefNames.BRANCH_PREFIX + ref;
+    // The history names the commits that an import has withheld since, which exist until a prune.
+    if (name.startsWith(RefNames.IMPORTED_PREFIX) || name.equals(RefNames.GERRIT_CONFIG)) {
+      request.access().require(Permission.ADMIN);
+    }
     PageRequest page = request.page();
     try (ProjectHandle project =
         federation.readAfterClaims(

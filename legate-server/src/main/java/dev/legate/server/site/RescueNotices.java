@@ -1,15 +1,18 @@
 package dev.legate.server.site;
 
 import com.google.common.collect.Iterables;
+import dev.legate.core.RefusedException;
 import dev.legate.core.catalog.CatalogNames;
 import dev.legate.core.catalog.CatalogView;
 import dev.legate.core.lease.Scopes;
 import dev.legate.core.proto.CatalogCommand;
 import dev.legate.core.proto.Project;
+import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.proto.RescueNotice;
 import dev.legate.server.auth.Authorizer;
 import dev.legate.server.auth.Catalog;
 import dev.legate.server.auth.Principal;
+import dev.legate.server.auth.ProjectAccess;
 import dev.legate.server.auth.TokenScope;
 import java.util.ArrayList;
 import java.util.List;
@@ -71,10 +74,26 @@ public final class RescueNotices {
         .map(notice -> new Entry(view.requireProject(notice.getProjectId()), notice))
         .filter(entry ->
             entry.isProjectDeleted()
+                || entry.notice().getNameHolderId() != 0
                 || ((!entry.notice().getRescueRef().equals(entry.notice().getRef())
                         || !entry.notice().getDescription().isEmpty())
                     && authorizer.findAccess(user, entry.project().getId()).isPresent()))
         .toList();
+  }
+
+  /** Refuses a push that may come from a clone of a rescued project which had the same name. */
+  public void requireIntendedProject(ProjectAccess access) {
+    CatalogView view = catalog.view();
+    for (RescueNotice notice : view.listRescueNotices(access.principal().id())) {
+      if (notice.getNameHolderId() == access.projectId()) {
+        throw new RefusedException(
+            Code.CONFLICT,
+            "the project of this name that you pushed to at %s is now %s; change the remote of its clones, and dismiss the notice on your dashboard to push here"
+                .formatted(
+                    notice.getSite(),
+                    CatalogNames.formatFullName(view.requireProject(notice.getProjectId()))));
+      }
+    }
   }
 
   public void dismissNotices(Principal user, String requestId) {

@@ -13,13 +13,14 @@ import com.google.common.primitives.Longs;
 import dev.legate.cluster.SiteCluster;
 import dev.legate.core.RefusedException;
 import dev.legate.core.catalog.CatalogNames;
+import dev.legate.core.catalog.SubscriptionView;
 import dev.legate.core.proto.Actor;
 import dev.legate.core.proto.Refusal.Code;
 import dev.legate.federation.FederationNode;
 import dev.legate.federation.SiteStatus;
 import dev.legate.federation.SiteSummary;
-import dev.legate.federation.admin.ContentVerifier;
-import dev.legate.federation.admin.SiteVerifier;
+import dev.legate.federation.verify.ContentVerifier;
+import dev.legate.federation.verify.SiteVerifier;
 import dev.legate.server.auth.Catalog;
 import dev.legate.server.cluster.LastBackup;
 import dev.legate.server.http.AccessRule;
@@ -29,6 +30,7 @@ import dev.legate.server.http.RequestContext;
 import dev.legate.server.http.Routes;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
@@ -37,7 +39,10 @@ import org.jspecify.annotations.Nullable;
 
 /** The status of this site, and the administration of the installation's sites. */
 final class SiteRoutes {
-  private record AddSiteBody(@Nullable Map<String, String> addresses) {}
+  private record AddSiteBody(
+      @Nullable Map<String, String> addresses,
+      @Nullable List<String> patterns,
+      @Nullable Boolean readOnly) {}
 
   private record RetireSiteBody(@Nullable String confirm) {}
 
@@ -59,6 +64,7 @@ final class SiteRoutes {
     routes.post(API_PATH + "/sites/{site}/verify", AccessRule.SITE_ADMIN, this::verifyProjects);
     routes.post(
         API_PATH + "/sites/{site}/verify-content", AccessRule.SITE_ADMIN, this::verifyContent);
+    new SubscriptionRoutes(federation, catalog).register(routes);
     new FailoverRoutes(federation, catalog, this).register(routes);
   }
 
@@ -76,8 +82,10 @@ final class SiteRoutes {
     status.role().conflictingSites().forEach(json.putArray("conflictingSites")::add);
     json.put("disks", cluster.witness().getDiskStatus().state().name().toLowerCase(Locale.ROOT))
         .put("unreplicatedMillis", status.getUnreplicatedAge().toMillis());
+    putSwitchover(json);
     Map<String, SiteSummary> sites =
         Maps.uniqueIndex(federation.summarizeSites(), SiteSummary::name);
+    Optional.ofNullable(sites.get(status.site())).ifPresent(self -> putSubscription(json, self));
     ArrayNode peers = json.putArray("peers");
     for (SiteStatus.Peer peer : status.peers()) {
       ObjectNode entry = toJson(peer);
@@ -118,6 +126,7 @@ final class SiteRoutes {
         .put("connected", peer.link().connected())
         .put("since", peer.link().since().toString())
         .put("roundTripMillis", peer.link().roundTripTime().toMillis())
+        .put("tunnelSite", peer.tunnelSite().orElse(null))
         .put("pendingRecords", peer.pendingRecords())
         .put("pendingBytes", peer.pendingBytes())
         .put("pendingProjects", peer.pendingProjects())
@@ -138,6 +147,7 @@ final class SiteRoutes {
             .put("site", site.name())
             .put("role", site.role())
             .put("incarnation", site.incarnation());
+    putSubscription(json, site);
     site.report()
         .ifPresent(report -> {
           json.put("state", formatState(report.getState()))
@@ -151,22 +161,52 @@ final class SiteRoutes {
     return json;
   }
 
+  /** Omits the patterns, because the names of private projects are not for every user. */
+  private static void putSubscription(ObjectNode json, SiteSummary site) {
+    json.put("partialSubscription", site.hasPartialSubscription())
+        .put("pendingSubscriptionProjects", site.countPendingProjects().orElse(null));
+  }
+
   ObjectNode describeSites() {
     ObjectNode json = Json.object();
     json.putArray("sites")
         .addAll(federation.summarizeSites().stream().map(SiteRoutes::toJson).toList());
+    putSwitchover(json);
     return json.put("outdatedProjects", federation.membership().countOutdatedProjects());
   }
 
+  private void putSwitchover(ObjectNode json) {
+    json.set(
+        "switchover",
+        federation
+            .findSwitchover()
+            .map(switchover ->
+                Json.object()
+                    .put("from", switchover.formerPrimary())
+                    .put("to", switchover.target())
+                    .put("completedProjects", switchover.progress().getCompletedProjects())
+                    .put("totalProjects", switchover.progress().getTotalProjects())
+                    .put("reason", Strings.emptyToNull(switchover.progress().getWaitReason())))
+            .orElse(null));
+  }
+
   private void addSite(RequestContext request) {
-    Map<String, String> addresses =
-        requireNonNullElse(request.readBody(AddSiteBody.class).addresses(), Map.of());
+    AddSiteBody body = request.readBody(AddSiteBody.class);
+    Map<String, String> addresses = requireNonNullElse(body.addresses(), Map.of());
     if (addresses.values().stream().anyMatch(Objects::isNull)) {
       throw HttpError.invalid("each value of addresses must be host:port");
     }
+    List<String> patterns = requireNonNullElse(body.patterns(), List.of());
+    if (patterns.isEmpty() && Boolean.TRUE.equals(body.readOnly())) {
+      patterns = List.of(SubscriptionView.ALL_PROJECTS);
+    }
     federation
         .membership()
-        .addSite(request.principal().toActor(), request.pathParam("site"), addresses);
+        .addSite(
+            request.principal().toActor(),
+            request.pathParam("site"),
+            addresses,
+            SubscriptionRoutes.createSubscription(request, patterns, body.readOnly()));
     request.respond(describeSites());
   }
 

@@ -12,7 +12,7 @@ import dev.legate.server.http.RequestIds;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
-import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
 import org.apache.sshd.server.Environment;
 import org.apache.sshd.server.ExitCallback;
 import org.apache.sshd.server.channel.ChannelSession;
@@ -31,14 +31,14 @@ final class ChannelCommand implements Command {
   private final SshCommands commands;
   private final Credential credential;
   private final String commandLine;
-  private final Executor executor;
+  private final ExecutorService executor;
   private InputStream input = InputStream.nullInputStream();
   private OutputStream output = OutputStream.nullOutputStream();
   private OutputStream errors = OutputStream.nullOutputStream();
   private ExitCallback exitCallback = (_, _, _) -> {};
 
   ChannelCommand(
-      SshCommands commands, Credential credential, String commandLine, Executor executor) {
+      SshCommands commands, Credential credential, String commandLine, ExecutorService executor) {
     this.commands = commands;
     this.credential = credential;
     this.commandLine = commandLine;
@@ -87,7 +87,15 @@ final class ChannelCommand implements Command {
       user = principal.login();
       commands.execute(
           commandLine,
-          new SshCommands.Invocation(principal, requestId, protocol, input, output, errors));
+          new SshCommands.Invocation(
+              principal,
+              requestId,
+              protocol,
+              input,
+              output,
+              errors,
+              channel,
+              executor::isShutdown));
       output.flush();
       exitCode = 0;
     } catch (RefusedException | OutcomeUnknownException e) {

@@ -9,6 +9,7 @@ import dev.legate.cluster.tls.NodeIdentity;
 import dev.legate.core.RefusedException;
 import dev.legate.core.proto.Refusal.Code;
 import dev.legate.federation.Federation;
+import dev.legate.federation.proto.RelayOutcome;
 import dev.legate.server.auth.Permission;
 import dev.legate.server.auth.Principal;
 import dev.legate.server.auth.ProjectAccess;
@@ -24,12 +25,14 @@ import dev.legate.server.proto.GitSession;
 import dev.legate.server.proto.GitSessionPart;
 import dev.legate.server.proto.ProxyAttempt;
 import dev.legate.storage.admission.Admission;
+import dev.legate.storage.admission.RequestKind;
 import dev.legate.storage.admission.Task;
 import dev.legate.storage.io.Spool;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.function.Supplier;
 
 /**
@@ -103,7 +106,8 @@ final class GitSessions {
       Supplier<Task> tasks =
           () -> admission.startRelay(access.principal().login(), TRANSPORT_BYTES);
       var relay = new SessionRelay(cluster, session, replayable, output, tasks, idleTimeout);
-      isRelayed = ProjectHolders.forwardUnlessLocal(cluster, access, _ -> 0, relay);
+      isRelayed =
+          ProjectHolders.forwardUnlessLocal(cluster, access, !session.getPush(), _ -> 0, relay);
     }
     if (!isRelayed) {
       serveLocally(access, session, input, output);
@@ -123,28 +127,46 @@ final class GitSessions {
   private void serveLocally(
       ProjectAccess access, GitSession session, InputStream clientInput, OutputStream clientOutput)
       throws IOException {
-    try (Task task = admission.startRequest(access.principal().login(), TRANSPORT_BYTES)) {
+    try (Task task =
+        admission.startRequest(
+            access.principal().login(),
+            session.getPush() ? RequestKind.PUSH : RequestKind.FETCH,
+            /* isContinuation= */ false,
+            TRANSPORT_BYTES)) {
       task.getWorkingSet().assumeStreaming();
       InputStream input =
           catalog.authorizer().createRevalidator(access).wrapInput(task.watchInput(clientInput));
       OutputStream output = task.watchOutput(clientOutput);
-      if (!federation.servesProject(access.projectId())) {
+      long projectId = access.projectId();
+      if (!(session.getPush()
+          ? federation.writesProject(projectId)
+          : federation.servesProject(projectId))) {
+        task.releaseSlot();
+        GitSession relayed =
+            session.toBuilder()
+                .setProjectId(projectId)
+                .setBaseUrl(baseUrl)
+                .setSshBaseUrl(sshBaseUrl)
+                .build();
         new PrimarySessions(federation, idleTimeout)
-            .relaySession(access.projectId(), session, input, output);
+            .relaySession(projectId, relayed, input, output);
       } else if (session.getPush()) {
         if (session.getAttempt() != ProxyAttempt.SECOND_ATTEMPT) {
-          git.pushes().advertise(access, PushClient.NOT_REPEATING, output);
+          git.pushes().advertise(access, PushClient.NOT_REPEATING, System.nanoTime(), output);
           output.flush();
         }
+        boolean isFromReplica = session.getProjectId() != 0;
         git.pushes()
             .receive(
                 access,
                 new PushOrigin(
                     session.getRequestId(),
-                    baseUrl,
-                    sshBaseUrl,
+                    isFromReplica ? session.getBaseUrl() : baseUrl,
+                    isFromReplica ? session.getSshBaseUrl() : sshBaseUrl,
                     PushClient.NOT_REPEATING,
-                    session.getAttempt()),
+                    session.getAttempt(),
+                    Optional.empty(),
+                    System.nanoTime()),
                 input,
                 output);
       } else {
@@ -157,9 +179,10 @@ final class GitSessions {
 
   private void serveForReplica(
       NodeIdentity caller, RpcStream<GitSessionPart, GitSessionPart> stream) throws IOException {
-    federation.primaryRelay().requireReplica(caller);
     GitSessionPart head = stream.receive(idleTimeout);
     if (head != null) {
+      Supplier<RelayOutcome> outcome =
+          federation.primaryRelay().beginRequest(caller.site(), head.getSession().getProjectId());
       var relay = new RelayStreams(stream, idleTimeout);
       // The replica has already told the client about a move.
       serve(
@@ -167,6 +190,7 @@ final class GitSessions {
           relay.openInput(),
           relay.openOutput(),
           OutputStream.nullOutputStream());
+      stream.send(GitSessionPart.newBuilder().setOutcome(outcome.get()).build(), idleTimeout);
     }
   }
 
@@ -176,7 +200,7 @@ final class GitSessions {
       return;
     }
     ProjectAccess access = authorize(head.getSession());
-    if (cluster.confirmLocal(access.projectId())) {
+    if (ProjectHolders.confirmLocal(cluster, access.projectId(), !head.getSession().getPush())) {
       stream.send(GitSessionPart.getDefaultInstance(), idleTimeout);
       var relay = new RelayStreams(stream, idleTimeout);
       serveLocally(access, head.getSession(), relay.openInput(), relay.openOutput());

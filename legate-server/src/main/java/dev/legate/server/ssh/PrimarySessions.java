@@ -1,5 +1,6 @@
 package dev.legate.server.ssh;
 
+import dev.legate.cluster.rpc.RpcChannel;
 import dev.legate.cluster.rpc.RpcException;
 import dev.legate.cluster.rpc.RpcMethod;
 import dev.legate.cluster.rpc.RpcStream;
@@ -8,14 +9,18 @@ import dev.legate.core.RefusedException;
 import dev.legate.core.proto.Refusal.Code;
 import dev.legate.federation.Federation;
 import dev.legate.federation.failover.PrimaryRelay;
+import dev.legate.federation.proto.RelayOutcome;
 import dev.legate.server.proto.GitSession;
 import dev.legate.server.proto.GitSessionPart;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.time.Duration;
+import java.util.Optional;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/** Relays the Git sessions that a rejoining site cannot serve yet to the primary. */
+/** Relays the Git sessions that this site cannot serve to the primary. */
 final class PrimarySessions {
   static final RpcMethod<GitSessionPart, GitSessionPart> RELAY =
       RpcMethod.streaming(
@@ -23,6 +28,8 @@ final class PrimarySessions {
               GitSessionPart.getDefaultInstance(),
               GitSessionPart.getDefaultInstance())
           .allowOtherSites();
+
+  private static final Logger logger = LoggerFactory.getLogger(PrimarySessions.class);
 
   private final Federation federation;
   private final Duration idleTimeout;
@@ -35,19 +42,25 @@ final class PrimarySessions {
   void relaySession(long projectId, GitSession session, InputStream input, OutputStream output)
       throws IOException {
     PrimaryRelay primary = federation.primaryRelay();
-    try (RpcStream<GitSessionPart, GitSessionPart> stream = primary.openStream(projectId, RELAY)) {
+    String failure =
+        "the link to %s failed while it served the request".formatted(federation.primary());
+    Optional<RelayOutcome> outcome = Optional.empty();
+    try (RpcStream<GitSessionPart, GitSessionPart> stream =
+        primary.openStream(projectId, RELAY, /* isTransfer= */ true)) {
       stream.send(GitSessionPart.newBuilder().setSession(session).build(), idleTimeout);
       var relay = new RelayStreams(stream, idleTimeout);
-      Thread.ofVirtual().start(() -> relay.sendAll(input));
-      relay.receiveAll(output, _ -> {});
+      Thread.ofVirtual().start(() -> relay.sendAll(input, RpcChannel.OTHER_SITE_WINDOW_BYTES));
+      outcome = relay.receiveAll(output, _ -> {});
     } catch (RpcException e) {
-      String message =
-          "the link to %s failed while it served the request".formatted(federation.primary());
-      throw session.getPush()
-          ? new OutcomeUnknownException("outcome unknown: " + message, e)
-          : new RefusedException(Code.UNAVAILABLE, message);
+      logger.debug("A session at the primary failed", e);
     }
     // Git waits for the end of the session before it exits.
-    primary.catchUpIfAdmitted(projectId);
+    primary.catchUp(
+        projectId,
+        outcome.orElseThrow(() ->
+            session.getPush()
+                ? new OutcomeUnknownException("outcome unknown: " + failure)
+                : new RefusedException(Code.UNAVAILABLE, failure)),
+        session.getPush());
   }
 }

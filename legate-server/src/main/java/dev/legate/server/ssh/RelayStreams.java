@@ -2,11 +2,12 @@ package dev.legate.server.ssh;
 
 import static com.google.common.util.concurrent.Uninterruptibles.tryAcquireUninterruptibly;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.ByteString;
-import dev.legate.cluster.rpc.RpcChannel;
 import dev.legate.cluster.rpc.RpcException;
 import dev.legate.cluster.rpc.RpcStream;
 import dev.legate.core.RefusedException;
+import dev.legate.federation.proto.RelayOutcome;
 import dev.legate.server.proto.GitSessionPart;
 import dev.legate.storage.io.BlockInputStream;
 import java.io.BufferedOutputStream;
@@ -14,6 +15,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
 
@@ -36,7 +38,7 @@ final class RelayStreams {
   }
 
   /** Forwards the client's bytes as they arrive. A failure shows up in {@link #receiveAll}. */
-  void sendAll(InputStream client) {
+  void sendAll(InputStream client, int windowBytes) {
     byte[] buffer = new byte[CHUNK_BYTES];
     try {
       try {
@@ -44,7 +46,7 @@ final class RelayStreams {
         for (int count = client.read(buffer); count >= 0; count = client.read(buffer)) {
           send(buffer, 0, count);
           unmarkedBytes += count;
-          if (unmarkedBytes >= RpcChannel.SAME_SITE_WINDOW_BYTES) {
+          if (unmarkedBytes >= windowBytes) {
             startNextWindow();
             unmarkedBytes = 0;
           }
@@ -57,12 +59,17 @@ final class RelayStreams {
     }
   }
 
-  void receiveAll(OutputStream client, Consumer<ByteString> observer) throws IOException {
+  /** Returns the outcome with which the primary ends the session of a replica. */
+  @CanIgnoreReturnValue
+  Optional<RelayOutcome> receiveAll(OutputStream client, Consumer<ByteString> observer)
+      throws IOException {
     try {
       for (GitSessionPart part = stream.receive(MAX_SESSION_DURATION);
           part != null;
           part = stream.receive(MAX_SESSION_DURATION)) {
-        if (part.getContent().isEmpty()) {
+        if (part.hasOutcome()) {
+          return Optional.of(part.getOutcome());
+        } else if (part.getContent().isEmpty()) {
           windowPermits.release();
         } else {
           observer.accept(part.getContent());
@@ -70,6 +77,7 @@ final class RelayStreams {
           client.flush();
         }
       }
+      return Optional.empty();
     } finally {
       // A waiting sender then finds the stream ended.
       windowPermits.release();

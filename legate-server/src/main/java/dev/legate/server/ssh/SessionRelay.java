@@ -2,6 +2,7 @@ package dev.legate.server.ssh;
 
 import com.google.protobuf.ByteString;
 import dev.legate.cluster.SiteCluster;
+import dev.legate.cluster.rpc.RpcChannel;
 import dev.legate.cluster.rpc.RpcException;
 import dev.legate.cluster.rpc.RpcStream;
 import dev.legate.core.OutcomeUnknownException;
@@ -75,7 +76,8 @@ final class SessionRelay implements ProjectHolders.Forwarder {
         return false;
       }
       var relay = new RelayStreams(stream, idleTimeout);
-      Thread.ofVirtual().start(() -> relay.sendAll(input.openStream()));
+      Thread.ofVirtual()
+          .start(() -> relay.sendAll(input.openStream(), RpcChannel.SAME_SITE_WINDOW_BYTES));
       relay.receiveAll(task.watchOutput(output), this::trackProgress);
       return true;
     } catch (RpcException e) {

@@ -3,6 +3,7 @@ package dev.legate.server.ssh;
 import dev.legate.cluster.SiteCluster;
 import dev.legate.federation.Federation;
 import dev.legate.server.catalog.CatalogModule;
+import dev.legate.server.gerrit.GerritCommands;
 import dev.legate.server.git.GitModule;
 import dev.legate.server.http.AccessRule;
 import dev.legate.server.http.Routes;
@@ -35,6 +36,7 @@ public final class SshModule implements AutoCloseable {
       CatalogModule catalog,
       GitModule git,
       LfsTickets tickets,
+      GerritCommands gerrit,
       MeterRegistry meters) {
     hostKey = HostKey.memoize(catalog.catalog());
     var sessions =
@@ -53,7 +55,7 @@ public final class SshModule implements AutoCloseable {
             config,
             hostKey,
             catalog.authenticator()::authenticateSshKey,
-            new SshCommands(sessions, catalog, tickets, baseUrl),
+            new SshCommands(sessions, catalog, tickets, gerrit, baseUrl),
             meters);
   }
 

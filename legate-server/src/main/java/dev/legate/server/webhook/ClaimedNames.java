@@ -25,6 +25,9 @@ final class ClaimedNames {
   /** Bounds the cursor. Further branches appear under their stored names, and are then renamed. */
   private static final int MAX_NAME_COUNT = 1000;
 
+  /** By how much the clock of a node that serves fetches may be behind. */
+  private static final long CLOCK_MARGIN_MILLIS = 500;
+
   private final ProjectView view;
   private final DeliveryCursor.Builder cursor;
   private final Map<String, String> namesByStoredRef;
@@ -40,10 +43,12 @@ final class ClaimedNames {
     for (ProjectRecord record : records) {
       for (BranchAlias alias : record.getResult().getNewAliasesList()) {
         if (AliasView.findByStoredRef(view, alias.getStoredRef()).filter(alias::equals).isPresent()
-            && federation.isConnected(alias.getSite())
-            && federation.isConnected(view.leases().getOwner(alias.getName()))
-            && (PendingClaims.isRecent(record.getTimeMillis(), nowMillis)
-                || PendingClaims.isRecent(findArrivalMillis(record), nowMillis))) {
+            // Even in a cut, because a node that has yet to notice it can omit the branch from a
+            // fetch.
+            && (PendingClaims.isRecent(alias.getCreatedAtMillis(), nowMillis - CLOCK_MARGIN_MILLIS)
+                || (federation.isConnected(alias.getSite())
+                    && federation.isConnected(view.leases().getOwner(alias.getName()))
+                    && PendingClaims.isRecent(findArrivalMillis(record), nowMillis)))) {
           return true;
         }
       }

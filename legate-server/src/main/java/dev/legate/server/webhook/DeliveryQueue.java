@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
@@ -71,6 +72,20 @@ public final class DeliveryQueue {
 
   boolean hasPending() {
     return getCursor().getLastDeliveryId() > getLastCompletedId() || !listOvertaken().isEmpty();
+  }
+
+  /** Returns whether any event has yet to be enqueued or delivered. */
+  boolean hasWork() {
+    return hasPending() || !RecordReader.isAtEnd(project.log(), getCursor());
+  }
+
+  /** Like {@link #hasWork}, but disregards what waits behind a delivery from before the cutoff. */
+  boolean hasWorkSince(long cutoffMillis) {
+    Predicate<Delivery> isRecent = delivery -> delivery.getCreatedAtMillis() >= cutoffMillis;
+    return streamRetriable().anyMatch(isRecent)
+        || findFirst()
+            .map(isRecent::test)
+            .orElseGet(() -> !isFull() && !RecordReader.isAtEnd(project.log(), getCursor()));
   }
 
   boolean isFull() {

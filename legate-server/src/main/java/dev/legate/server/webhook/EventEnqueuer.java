@@ -77,7 +77,7 @@ final class EventEnqueuer {
     try (ProjectHandle handle = cluster.read(project.getId())) {
       DeliveryQueue queue = new DeliveryQueue(handle.view(), hook);
       LogView log = handle.view().log();
-      if (queue.isFull() || log.state().getNextSnapshotChunk() > 0) {
+      if (queue.isFull() || handle.view().isReplayingHistory()) {
         return Optional.empty();
       }
       DeliveryCursor.Builder cursor = queue.getCursor().toBuilder();
@@ -150,7 +150,7 @@ final class EventEnqueuer {
             Math.max(
                 hook.getHasAllPeriods() ? 0 : hook.getActivatedAtMillis(),
                 isTransferred
-                    ? ProjectTransfers.findTimeMillis(catalog.view(), project).orElse(0L)
+                    ? ProjectTransfers.findLegacyTimeMillis(catalog.view(), project).orElse(0L)
                     : 0));
   }
 
@@ -271,6 +271,7 @@ final class EventEnqueuer {
       int index = -1;
       for (ProjectRecord record : records) {
         if (!ActivePeriods.containsRecord(cursor.getActivePeriods(), record)
+            || handle.view().precedesSubscription(record)
             || (hook.getTargetId() != project.getId()
                 && ProjectTransfers.belongsToFormerOwner(
                     catalog.view(), project, handle.view(), record))) {

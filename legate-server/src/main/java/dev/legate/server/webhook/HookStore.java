@@ -50,7 +50,11 @@ public final class HookStore {
 
   /** Returns the active hooks of all targets, from this node's copy. */
   List<Webhook> listActiveHooks() {
-    return readHooks(catalog.settings(), KEY_PREFIX).stream().filter(Webhook::getActive).toList();
+    return listAllHooks().stream().filter(Webhook::getActive).toList();
+  }
+
+  List<Webhook> listAllHooks() {
+    return readHooks(catalog.settings(), KEY_PREFIX);
   }
 
   /** Never waits for another node, so the thread that applies records can call it. */

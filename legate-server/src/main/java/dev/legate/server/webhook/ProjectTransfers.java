@@ -37,11 +37,18 @@ final class ProjectTransfers {
   }
 
   /**
-   * Returns the time of the latest transfer, for rebuilt records, which have no catalog version.
+   * Returns whether the site that requested the latest transfer had the record. This decides for
+   * rebuilt records, which have neither a catalog version nor an arrival.
    */
-  static Optional<Long> findTimeMillis(CatalogView catalog, Project project) {
+  static boolean precedesRequest(Project project, RecordId id) {
+    return id.sequence() <= project.getTransferSequencesOrDefault(id.getStream(), -1);
+  }
+
+  /** Returns the time of the latest transfer, if it was stored without sequence numbers. */
+  static Optional<Long> findLegacyTimeMillis(CatalogView catalog, Project project) {
     return catalog.listRevocationsAfter(project.getId(), project.getTransferVersion() - 1).stream()
         .filter(transfer -> transfer.getCatalogVersion() == project.getTransferVersion())
+        .filter(_ -> project.getTransferSequencesCount() == 0)
         .findFirst()
         .map(Revocation::getTimeMillis);
   }

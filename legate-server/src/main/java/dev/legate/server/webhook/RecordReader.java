@@ -86,6 +86,8 @@ final class RecordReader {
                 catalog.view(),
                 id ->
                     id.timeMillis() >= cursor.getRebuildFromMillis()
+                        && !(cursor.getTransferVersion() > 0
+                            && ProjectTransfers.precedesRequest(project, id))
                         && ActivePeriods.containsId(cursor.getActivePeriods(), id)
                         && !order.isProcessed(
                             id, cursor.getProcessed(), cursor.getLogPosition() + 1))

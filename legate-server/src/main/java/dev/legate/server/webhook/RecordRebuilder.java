@@ -50,7 +50,8 @@ final class RecordRebuilder {
     this.view = view;
     this.reviews = new ReviewView(view);
     this.catalog = catalog;
-    this.isMissing = isMissing;
+    // What an import brought has a stamp without a site, and causes no event.
+    this.isMissing = id -> !id.origin().isEmpty() && isMissing.test(id);
     this.sorter = new RecordSorter(view.log().getApplied());
   }
 
@@ -109,8 +110,17 @@ final class RecordRebuilder {
             .setOldId(entry.getOldId())
             .setNewId(entry.getNewId())
             .setRenamedTo(entry.getRenamedTo())
-            .setVersion(entry.getVersion());
-    sorter.addChange(RecordId.of(entry), actor, Change.newBuilder().setRef(ref).build());
+            .setImported(entry.getImported())
+            .setVersion(entry.getVersion())
+            .setOriginalTimeMillis(entry.getOriginalTimeMillis());
+    Change change = Change.newBuilder().setRef(ref).build();
+    if (entry.getLogicalTime() == 0) {
+      sorter.addChange(RecordId.of(entry), actor, change);
+    } else {
+      sorter.addChange(RecordId.of(entry), actor, change, entry.getLogicalTime());
+      sorter.addCausalHistory(
+          RecordId.of(entry), entry.getLogicalTime(), entry.getDependenciesMap());
+    }
   }
 
   private void addTimeline(Review current) {

@@ -38,6 +38,7 @@ final class RecordSorter {
     final RecordId id;
     final Actor actor;
     final List<Change> changes = new ArrayList<>();
+    final ProjectRecord.Builder header = ProjectRecord.newBuilder();
     final Set<RecordId> predecessors = new HashSet<>();
     long logicalTime = NO_LOGICAL_TIME;
     long byteCount;
@@ -91,6 +92,14 @@ final class RecordSorter {
       stream.byteCount -= dropped.byteCount;
       stream.firstDroppedId = dropped.id;
       minDroppedLogicalTime = Math.min(minDroppedLogicalTime, dropped.logicalTime);
+    }
+  }
+
+  /** Restores these fields of the record {@code id}, which has been added. */
+  void addCausalHistory(RecordId id, long logicalTime, Map<String, Long> dependencies) {
+    Node node = getStream(id).nodes.get(id);
+    if (node != null) {
+      node.header.setLogicalTime(logicalTime).putAllDependencies(dependencies);
     }
   }
 
@@ -158,7 +167,7 @@ final class RecordSorter {
   }
 
   private static ProjectRecord toRecord(Node node) {
-    return ProjectRecord.newBuilder()
+    return node.header
         .setOrigin(node.id.origin())
         .setSequence(node.id.sequence())
         .setTimeMillis(node.id.timeMillis())

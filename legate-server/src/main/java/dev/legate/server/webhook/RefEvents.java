@@ -51,8 +51,12 @@ final class RefEvents implements WebhookEvent.Source {
             new WebhookEvent("repository", "created", payload -> payload.put("action", "created")));
       }
       RefChange ref = change.getRef();
-      if (RefNames.isBranch(ref.getName()) || ref.getName().startsWith(RefNames.TAG_PREFIX)) {
-        String key = "%s/%d/%d".formatted(ref.getName(), ref.getVersion(), record.getTimeMillis());
+      if (!ref.getImported()
+          && (RefNames.isBranch(ref.getName()) || ref.getName().startsWith(RefNames.TAG_PREFIX))) {
+        // A replay keeps its key, because the sealed site's hooks may have sent the original.
+        long timeMillis =
+            ref.getOriginalTimeMillis() == 0 ? record.getTimeMillis() : ref.getOriginalTimeMillis();
+        String key = "%s/%d/%d".formatted(ref.getName(), ref.getVersion(), timeMillis);
         if (ref.getOldId().isEmpty() || ref.getNewId().isEmpty()) {
           events.add(describeCreationOrDeletion(project, ref, key));
         }
@@ -124,7 +128,7 @@ final class RefEvents implements WebhookEvent.Source {
   }
 
   /** Returns the ID of a ref when {@code record} was written, or the empty string. */
-  private static String findTipAtRecord(RefView refs, String name, ProjectRecord record) {
+  static String findTipAtRecord(RefView refs, String name, ProjectRecord record) {
     AtomicReference<String> tipId = new AtomicReference<>(refs.getObjectId(name));
     refs.scanHistoryBackward(
         name,
@@ -143,7 +147,7 @@ final class RefEvents implements WebhookEvent.Source {
     if (id.origin().equals(RecordId.of(record).origin())) {
       return id.sequence() > record.getSequence();
     }
-    // A rebuilt record has neither a logical time nor dependencies.
+    // A record that was rebuilt from rows of a format before 6 has no dependencies.
     return record.getLogicalTime() == 0
         ? id.timeMillis() > record.getTimeMillis()
         : id.sequence() > record.getDependenciesOrDefault(id.getStream(), 0);

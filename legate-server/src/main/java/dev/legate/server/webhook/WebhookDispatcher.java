@@ -196,8 +196,7 @@ final class WebhookDispatcher implements AutoCloseable {
     return view.log().getApplied().getHeadsCount() > 0
         && hooks.listObservers(project).stream()
             .map(hook -> new DeliveryQueue(view, hook))
-            .anyMatch(queue ->
-                queue.hasPending() || !RecordReader.isAtEnd(view.log(), queue.getCursor()));
+            .anyMatch(DeliveryQueue::hasWork);
   }
 
   private Optional<Duration> enqueueEvents(long projectId) {

@@ -19,7 +19,7 @@ public final class WebhookModule implements AutoCloseable {
   private final WebhookSender sender;
   private final WebhookDispatcher dispatcher;
   private final WebhookService service;
-  private final PeriodicTask editorCheck;
+  private final PeriodicTask hookCheck;
   private long checkedSettingsVersion;
 
   public WebhookModule(
@@ -44,9 +44,14 @@ public final class WebhookModule implements AutoCloseable {
             List.of(new RefEvents(), reviewEvents),
             isolator,
             clock);
+    HookSecrets secrets = new HookSecrets(catalog, cluster.witness());
     sender =
         new WebhookSender(
-            allowList, meters, clock, () -> cluster.getRetentionTime(RetryPolicy.MAX_DELIVERY_AGE));
+            allowList,
+            secrets,
+            meters,
+            clock,
+            () -> cluster.getRetentionTime(RetryPolicy.MAX_DELIVERY_AGE));
     dispatcher =
         new WebhookDispatcher(
             cluster, catalog, hooks, enqueuer, sender, isolator, admission, clock);
@@ -56,16 +61,16 @@ public final class WebhookModule implements AutoCloseable {
             federation,
             catalog,
             hooks,
+            secrets,
             allowList,
             enqueuer,
             dispatcher,
             new QueueUpdater(cluster, catalog),
             clock);
-    editorCheck =
+    federation.setErasureHold(new PendingEvents(catalog, hooks, clock)::findWaitReason);
+    hookCheck =
         scheduler.repeat(
-            "webhook-editors",
-            Duration.ofSeconds(1),
-            () -> checkEditors(cluster, federation, catalog));
+            "webhook-check", Duration.ofSeconds(1), () -> checkHooks(cluster, federation, catalog));
   }
 
   public WebhookService service() {
@@ -78,12 +83,12 @@ public final class WebhookModule implements AutoCloseable {
 
   @Override
   public void close() {
-    editorCheck.close();
+    hookCheck.close();
     dispatcher.close();
     sender.close();
   }
 
-  private void checkEditors(SiteCluster cluster, Federation federation, Catalog catalog) {
+  private void checkHooks(SiteCluster cluster, Federation federation, Catalog catalog) {
     if (!cluster.isReady()
         || !cluster.isLeader(SiteCluster.METADATA_SHARD_ID)
         || !federation.isReadable()) {
@@ -92,7 +97,9 @@ public final class WebhookModule implements AutoCloseable {
     long version = catalog.settings().getVersion();
     if (version != checkedSettingsVersion) {
       service.deactivateRevokedHooks();
-      checkedSettingsVersion = version;
+      if (service.encryptSecrets()) {
+        checkedSettingsVersion = version;
+      }
     }
   }
 }

@@ -187,7 +187,7 @@ final class WebhookRoutes {
             .put("url", hook.getUrl())
             .put("content_type", hook.getFormEncoded() ? "form" : "json")
             .put("insecure_ssl", "0");
-    if (!hook.getSecret().isEmpty()) {
+    if (HookSecrets.hasSecret(hook)) {
       config.put("secret", WebhookService.MASKED_SECRET);
     }
     return json;

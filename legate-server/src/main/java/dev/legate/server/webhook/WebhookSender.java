@@ -31,6 +31,7 @@ final class WebhookSender implements AutoCloseable {
   private static final Duration TIMEOUT = Duration.ofSeconds(10);
 
   private final AllowList allowList;
+  private final HookSecrets secrets;
   private final Counter delivered;
   private final Counter retried;
   private final Counter failed;
@@ -45,9 +46,14 @@ final class WebhookSender implements AutoCloseable {
           .build();
 
   WebhookSender(
-      AllowList allowList, MeterRegistry meters, Clock clock, InstantSource majorityClock) {
+      AllowList allowList,
+      HookSecrets secrets,
+      MeterRegistry meters,
+      Clock clock,
+      InstantSource majorityClock) {
     this.majorityClock = majorityClock;
     this.allowList = allowList;
+    this.secrets = secrets;
     this.delivered = meters.counter(ATTEMPTS_METER, "outcome", "delivered");
     this.retried = meters.counter(ATTEMPTS_METER, "outcome", "retried");
     this.failed = meters.counter(ATTEMPTS_METER, "outcome", "failed");
@@ -113,8 +119,8 @@ final class WebhookSender implements AutoCloseable {
             .header("X-GitHub-Delivery", entry.delivery().getGuid())
             .header("X-GitHub-Hook-ID", Integer.toString(hook.getId()))
             .POST(HttpRequest.BodyPublishers.ofByteArray(body));
-    if (!hook.getSecret().isEmpty()) {
-      byte[] key = hook.getSecret().getBytes(UTF_8);
+    if (HookSecrets.hasSecret(hook)) {
+      byte[] key = secrets.readSecret(hook).getBytes(UTF_8);
       request
           .header("X-Hub-Signature", "sha1=" + Hashing.hmacSha1(key).hashBytes(body))
           .header("X-Hub-Signature-256", "sha256=" + Hashing.hmacSha256(key).hashBytes(body));

@@ -61,6 +61,7 @@ public final class WebhookService {
   private final Federation federation;
   private final Catalog catalog;
   private final HookStore hooks;
+  private final HookSecrets secrets;
   private final AllowList allowList;
   private final EventEnqueuer enqueuer;
   private final WebhookDispatcher dispatcher;
@@ -102,6 +103,7 @@ public final class WebhookService {
       Federation federation,
       Catalog catalog,
       HookStore hooks,
+      HookSecrets secrets,
       AllowList allowList,
       EventEnqueuer enqueuer,
       WebhookDispatcher dispatcher,
@@ -111,6 +113,7 @@ public final class WebhookService {
     this.federation = federation;
     this.catalog = catalog;
     this.hooks = hooks;
+    this.secrets = secrets;
     this.allowList = allowList;
     this.enqueuer = enqueuer;
     this.dispatcher = dispatcher;
@@ -216,6 +219,7 @@ public final class WebhookService {
       dispatcher.wakeLeaders(target.id);
     } else if (previous.getActive() && !hook.getActive()) {
       endPeriods(previous);
+      catalog.awaitRevokedSetting();
     }
     return hook.build();
   }
@@ -236,11 +240,40 @@ public final class WebhookService {
     }
   }
 
-  public void deleteHook(Target target, int hookId, String requestId) {
-    if (catalog.isApplied(requestId)) {
-      return;
+  /**
+   * Brings the secrets of an earlier release, or of lost disks, under the current key.
+   *
+   * @return false if the step must be repeated
+   */
+  boolean encryptSecrets() {
+    boolean isComplete = true;
+    for (Webhook hook : hooks.listAllHooks()) {
+      try {
+        if (secrets.needsEncryption(hook)) {
+          Webhook.Builder encrypted = hook.toBuilder();
+          secrets.writeSecret(encrypted, secrets.readSecret(hook));
+          hooks.replaceHook(
+              Actor.getDefaultInstance(), hook, encrypted.build(), /* requestId= */ "");
+        }
+      } catch (RefusedException e) {
+        logger.debug("The secret of a webhook is encrypted later: hookId={}", hook.getId(), e);
+        isComplete = false;
+      }
+      if (HookSecrets.hasSecret(hook) && !secrets.tryStoreKey()) {
+        return false;
+      }
     }
-    Webhook hook = getHook(target, hookId);
+    return isComplete;
+  }
+
+  public void deleteHook(Target target, int hookId, String requestId) {
+    if (!catalog.isApplied(requestId)) {
+      removeHook(target, getHook(target, hookId), requestId);
+    }
+    catalog.awaitRevokedSetting();
+  }
+
+  private void removeHook(Target target, Webhook hook, String requestId) {
     // The hook goes last, so that repeating an interrupted deletion removes the remaining logs.
     hooks.replaceHook(
         target.actor, hook, hook.toBuilder().setActive(false).build(), /* requestId= */ "");
@@ -354,12 +387,13 @@ public final class WebhookService {
   private void applySettings(Webhook.Builder hook, Settings settings) {
     Optional.ofNullable(settings.url()).map(String::strip).ifPresent(hook::setUrl);
     if (MASKED_SECRET.equals(settings.secret())) {
-      if (hook.getSecret().isEmpty()) {
+      if (!HookSecrets.hasSecret(hook)) {
         throw new RefusedException(
             Code.INVALID, "secret is the mask %s; send the secret itself".formatted(MASKED_SECRET));
       }
-    } else if (settings.secret() != null && !settings.secret().equals(hook.getSecret())) {
-      hook.setSecret(settings.secret()).setSecretVersion(hook.getSecretVersion() + 1);
+    } else if (settings.secret() != null && !secrets.hasEqualSecret(hook, settings.secret())) {
+      secrets.writeSecret(hook, settings.secret());
+      hook.setSecretVersion(hook.getSecretVersion() + 1);
     }
     Optional.ofNullable(settings.formEncoded()).ifPresent(hook::setFormEncoded);
     Optional.ofNullable(settings.active()).ifPresent(hook::setActive);

@@ -45,6 +45,23 @@ class ResponseCacheTest {
     assertThat(fetch(10)).hasSize(10);
   }
 
+  @Test
+  void computesThePackOfAMovingTipOnce() throws IOException {
+    for (int tip = 0; tip < 50; tip++) {
+      for (int clone = 0; clone < 30; clone++) {
+        cache.write(
+            HashCode.fromInt(tip),
+            Task.UNLIMITED,
+            OutputStream.nullOutputStream(),
+            output -> {
+              computationCount++;
+              output.write(new byte[50_000]);
+            });
+      }
+    }
+    assertThat(computationCount).isEqualTo(50);
+  }
+
   private byte[] fetch(int byteCount) throws IOException {
     ByteArrayOutputStream response = new ByteArrayOutputStream();
     cache.write(

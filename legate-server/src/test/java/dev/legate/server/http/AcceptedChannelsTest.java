@@ -3,6 +3,7 @@ package dev.legate.server.http;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.util.concurrent.TimeUnit.MINUTES;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import com.google.common.io.Closer;
 import java.io.IOException;
@@ -10,12 +11,15 @@ import java.net.InetAddress;
 import java.net.Socket;
 import java.net.SocketTimeoutException;
 import java.nio.channels.SelectableChannel;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.stream.Stream;
+import org.eclipse.jetty.io.EndPoint;
 import org.eclipse.jetty.io.SelectorManager;
+import org.eclipse.jetty.server.Connector;
 import org.eclipse.jetty.server.Server;
 import org.eclipse.jetty.server.ServerConnector;
 import org.junit.jupiter.api.AfterEach;
@@ -76,6 +80,31 @@ class AcceptedChannelsTest {
       assertThat(clients.removeLast().getInputStream().read()).isEqualTo(-1);
       clients.getLast().getOutputStream().write("GET / HTTP/1.0\r\n\r\n".getBytes(US_ASCII));
       assertThat(clients.getLast().getInputStream()).asString(US_ASCII).startsWith("HTTP/1.1 404");
+    }
+  }
+
+  @Test
+  void closesIdleConnectionsOnlyNearTheLimit() throws Exception {
+    int port = startServer(new CountDownLatch(0));
+    try (Closer sockets = Closer.create()) {
+      Socket first = sockets.register(new Socket(InetAddress.getLoopbackAddress(), port));
+      Connector connector = server.getConnectors()[0];
+      await()
+          .forever()
+          .until(() ->
+              connector.getConnectedEndPoints().stream().anyMatch(EndPoint::isFillInterested));
+      channels.closeIdleIfCrowded(connector, Duration.ZERO);
+      assertThat(connector.getConnectedEndPoints()).singleElement().matches(EndPoint::isOpen);
+      for (int index = 1; index < MAX_COUNT; index++) {
+        sockets.register(new Socket(InetAddress.getLoopbackAddress(), port));
+      }
+      await().forever().until(() -> connector.getConnectedEndPoints().size() == MAX_COUNT);
+      channels.closeIdleIfCrowded(connector, Duration.ofDays(1));
+      assertThat(connector.getConnectedEndPoints()).hasSize(MAX_COUNT).allMatch(EndPoint::isOpen);
+
+      channels.closeIdleIfCrowded(connector, Duration.ZERO);
+
+      assertThat(first.getInputStream().read()).isEqualTo(-1);
     }
   }
 

@@ -116,6 +116,19 @@ class DeliveryQueueTest {
     assertThat(queue.hasPending()).isFalse();
   }
 
+  @Test
+  void hasNoRecentWorkBehindADeliveryThatPrecedesTheCutoff() {
+    assertThat(queue.hasWorkSince(0)).isFalse();
+    appendDeliveries(2, 2);
+    assertThat(queue.hasWorkSince(0)).isTrue();
+    assertThat(queue.hasWorkSince(1)).isFalse();
+
+    assertThat(drainQueue(delivery -> delivery.getId() != 1)).hasSize(1);
+
+    assertThat(queue.hasWorkSince(0)).isTrue();
+    assertThat(queue.hasWorkSince(1)).isFalse();
+  }
+
   /** Makes every attempt that the queue allows in 100 rounds, and returns the accepted ones. */
   private List<Delivery> drainQueue(Predicate<Delivery> accepts) {
     List<Delivery> accepted = new ArrayList<>();

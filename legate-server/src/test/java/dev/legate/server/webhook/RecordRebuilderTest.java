@@ -15,6 +15,7 @@ import dev.legate.core.proto.Change;
 import dev.legate.core.proto.Command;
 import dev.legate.core.proto.JoinSites;
 import dev.legate.core.proto.Project;
+import dev.legate.core.proto.ProjectRecord;
 import dev.legate.core.proto.Push;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -67,6 +68,47 @@ class RecordRebuilderTest {
         .containsExactly("refs/heads/feature", "refs/heads/topic", "refs/heads/next");
   }
 
+  @Test
+  void rebuildsTheDependenciesOfANewBranch() {
+    executeCommand(
+        Command.newBuilder()
+            .setJoinSites(JoinSites.newBuilder().addSites("frankfurt").addSites("bangalore")));
+    executeCommand(Command.newBuilder().setPush(createPush("main", BASE_ID)).setTimeMillis(9000));
+    WriteBuffer replicaStore = new WriteBuffer(new MemoryStore());
+    ShardStateMachine replica = new ShardStateMachine("bangalore", 0);
+    ProjectView primary = new ProjectView(store, "frankfurt", PROJECT_ID);
+    primary
+        .log()
+        .scan(
+            1,
+            logged -> {
+              Command.Builder delivery = Command.newBuilder().setSender(primary.getEffectiveTerm());
+              delivery
+                  .getApplyRecordBuilder()
+                  .setSender("frankfurt")
+                  .setEncodedRecord(logged.encoded());
+              requireAccepted(replica.apply(replicaStore, completeCommand(delivery)).result());
+              return true;
+            });
+    Command.Builder push =
+        Command.newBuilder().setPush(createPush("bangalore/a", HEAD_ID)).setTimeMillis(1000);
+    requireAccepted(replica.apply(replicaStore, completeCommand(push)).result());
+    ProjectView view = new ProjectView(replicaStore, "bangalore", PROJECT_ID);
+
+    ProjectRecord rebuilt =
+        new RecordRebuilder(
+                view,
+                new CatalogView(new ProjectView(replicaStore, "bangalore", CATALOG_ID)),
+                _ -> true)
+            .rebuildRecords(Project.getDefaultInstance())
+            .records()
+            .getLast();
+
+    assertThat(rebuilt.getOrigin()).as("origin of the last record").isEqualTo("bangalore");
+    assertThat(RefEvents.findTipAtRecord(view.refs(), "refs/heads/main", rebuilt))
+        .isEqualTo(BASE_ID);
+  }
+
   private static Push.Builder createPush(String branch, String tipId) {
     Push.Builder push = Push.newBuilder();
     push.addUpdatesBuilder().setName("refs/heads/" + branch).setNewId(tipId);
@@ -83,10 +125,14 @@ class RecordRebuilderTest {
   }
 
   private void executeCommand(Command.Builder command) {
-    command
+    requireAccepted(machine.apply(store, completeCommand(command)).result());
+  }
+
+  private static Command completeCommand(Command.Builder command) {
+    return command
         .setFormatVersion(FormatVersion.CURRENT)
         .setProjectId(PROJECT_ID)
-        .setActor(Actor.newBuilder().setUserId(1).setLogin("asha"));
-    requireAccepted(machine.apply(store, command.build()).result());
+        .setActor(Actor.newBuilder().setUserId(1).setLogin("asha").setAdmin(true))
+        .build();
   }
 }

@@ -7,17 +7,14 @@ import java.time.Duration;
  *
  * @param memoryBytes heap that all requests and jobs may reserve together
  * @param maxRequestsPerUser requests of one user in progress, beyond which more are refused
- * @param foregroundRequestsPerUser requests of one user in progress, beyond which more are paced
  * @param maxPacedProcessors processors that paced work may use even on an idle node
- * @param targetUtilization fraction of all processors up to which paced work may load a node that
- *     has other users
- * @param queueTimeout how long a request waits for memory, or for its user's earlier requests
+ * @param targetUtilization fraction of all processors up to which no work is slowed or refused
+ * @param queueTimeout how long a request waits for memory, or for a slot
  * @param stallTimeout how long a client may transfer almost nothing while others wait for memory
  */
 public record AdmissionConfig(
     long memoryBytes,
     int maxRequestsPerUser,
-    int foregroundRequestsPerUser,
     int maxPacedProcessors,
     double targetUtilization,
     Duration queueTimeout,
@@ -34,7 +31,6 @@ public record AdmissionConfig(
     return new AdmissionConfig(
         runtime.maxMemory() / 2,
         1024,
-        Math.max(8, 2 * runtime.availableProcessors()),
         runtime.availableProcessors(),
         0.6,
         Duration.ofSeconds(60),

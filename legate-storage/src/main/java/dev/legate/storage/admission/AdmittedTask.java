@@ -8,22 +8,41 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
-/** A {@link Task} that {@link Admission} limits. */
-record AdmittedTask(
-    CpuMeter cpu,
-    MemoryAccount memory,
-    WorkingSet workingSet,
-    List<Runnable> closeActions,
-    AtomicBoolean effect)
-    implements Task {
-  AdmittedTask(CpuMeter cpu, MemoryAccount memory, WorkingSet workingSet, Runnable onClose) {
-    this(cpu, memory, workingSet, new ArrayList<>(List.of(onClose)), new AtomicBoolean());
+/** A {@link Task} that {@link Admission} limits. It equals only itself, so it can be a key. */
+final class AdmittedTask implements Task {
+  private final CpuMeter cpu;
+  private final MemoryAccount memory;
+  private final WorkingSet workingSet;
+  private final Runnable slotReleaser;
+  private final List<Runnable> closeActions = new ArrayList<>();
+  private final AtomicBoolean effect = new AtomicBoolean();
+
+  AdmittedTask(
+      CpuMeter cpu,
+      MemoryAccount memory,
+      WorkingSet workingSet,
+      Runnable slotReleaser,
+      Runnable onClose) {
+    this.cpu = cpu;
+    this.memory = memory;
+    this.workingSet = workingSet;
+    this.slotReleaser = slotReleaser;
+    closeActions.add(onClose);
+  }
+
+  MemoryAccount getMemory() {
+    return memory;
   }
 
   @Override
   public void checkpoint() {
     cpu.checkpoint();
     memory.client.sendKeepaliveIfDue();
+  }
+
+  @Override
+  public void releaseSlot() {
+    slotReleaser.run();
   }
 
   @Override
@@ -94,6 +113,7 @@ record AdmittedTask(
   @Override
   public void close() {
     memory.close();
+    releaseSlot();
     closeActions.forEach(Runnable::run);
     closeActions.clear();
   }

@@ -1,10 +1,11 @@
 package dev.legate.storage.admission;
 
 import java.time.Duration;
+import java.util.function.LongConsumer;
 
 /**
- * Measures the processor time of one task and charges it to the owner's {@link CpuBucket}. Pacing
- * is cooperative, because virtual threads are never preempted. A task holds no permit, so one that
+ * Measures the processor time of one task and charges it to the {@link CpuPacer}. Pacing is
+ * cooperative, because virtual threads are never preempted. A paced task holds no slot, so one that
  * blocks on a client or a disk delays nobody.
  */
 final class CpuMeter {
@@ -16,18 +17,15 @@ final class CpuMeter {
   /** An upper bound for the kernel's copy and for TLS. */
   private static final long MAX_NANOS_PER_TRANSFERRED_BYTE = 2;
 
-  private final CpuBucket bucket;
+  private final LongConsumer charger;
   private boolean hasCheckpoint;
   private long checkpointNanos;
   private long unchargedNanos;
 
-  CpuMeter(CpuBucket bucket) {
-    this.bucket = bucket;
-  }
-
-  /** Lets the task compute for {@code creditNanos} before it is paced. */
-  void addCredit(long creditNanos) {
-    unchargedNanos -= creditNanos;
+  /** Lets the task compute for {@code creditNanos} before it calls {@code charger}. */
+  CpuMeter(LongConsumer charger, long creditNanos) {
+    this.charger = charger;
+    unchargedNanos = -creditNanos;
   }
 
   long getCheckpointNanos() {
@@ -53,7 +51,7 @@ final class CpuMeter {
       unchargedNanos += Math.min(nowNanos - checkpointNanos, maxIntervalNanos);
     }
     if (unchargedNanos >= TIME_SLICE_NANOS) {
-      bucket.charge(unchargedNanos);
+      charger.accept(unchargedNanos);
       unchargedNanos = 0;
       if (Thread.currentThread().isVirtual()) {
         Thread.yield();

@@ -26,6 +26,9 @@ public interface Task extends AutoCloseable {
    */
   default void checkpoint() {}
 
+  /** Lets the next request start, because this one now waits for another node. */
+  default void releaseSlot() {}
+
   /** Returns an empty reservation, which ends with this task at the latest. */
   default Reservation newReservation() {
     return new Reservation(_ -> {});

@@ -13,6 +13,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.StampedLock;
 import java.util.function.LongSupplier;
@@ -43,6 +44,7 @@ public final class Database implements AutoCloseable {
   private static final Logger logger = LoggerFactory.getLogger(Database.class);
   private static final int READ_CACHE_SLOT_COUNT = 1 << 14;
 
+  private static final long MAX_UNSYNCED_BYTES = 1 << 20;
   private static final double DEFAULT_BLOB_AGE_CUTOFF = 0.25;
   private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(10);
 
@@ -61,6 +63,7 @@ public final class Database implements AutoCloseable {
   private final ReadCache readCache;
   private final EmptyRangeCache emptyRanges;
   private final LongAdder scannedEntries = new LongAdder();
+  private final AtomicLong unsyncedBytes = new AtomicLong();
 
   /** Held shared by every native call, because a call on a closed instance crashes the JVM. */
   private final StampedLock openLock = new StampedLock();
@@ -224,10 +227,21 @@ public final class Database implements AutoCloseable {
 
   /** Makes every finished write durable. */
   public void sync() throws IOException {
+    unsyncedBytes.set(0);
     try {
       runWrite(() -> rocks.flushWal(/* sync= */ true));
     } catch (UncheckedIOException e) {
       throw requireNonNull(e.getCause());
+    }
+  }
+
+  /**
+   * Bounds the dirty pages of the write-ahead log, behind which the Raft log's syncs would queue.
+   * Writers do not wait for this sync, unlike for RocksDB's own (journal/apply-stall.md).
+   */
+  public void syncIfDue() throws IOException {
+    if (unsyncedBytes.get() >= MAX_UNSYNCED_BYTES) {
+      sync();
     }
   }
 
@@ -303,6 +317,7 @@ public final class Database implements AutoCloseable {
 
   void writeBatch(WriteBatch batch) {
     runWrite(() -> rocks.write(writeOptions, batch));
+    unsyncedBytes.addAndGet(batch.getDataSize());
   }
 
   ColumnFamilyHandle getFamily(Keyspace keyspace) {

@@ -30,13 +30,24 @@ final class DatabaseOptions implements AutoCloseable {
 
   private static final long REFILL_PERIOD_MICROS = 10_000;
 
+  /**
+   * Keeps scans from evicting index and filter blocks. The default is 0.5 in C++, but 0 in Java.
+   */
+  private static final double HIGH_PRIORITY_RATIO = 0.5;
+
   private final Deque<AbstractNativeReference> resources = new ArrayDeque<>();
   private final RateLimiter backgroundLimiter;
   private final DBOptions instanceOptions;
   private final List<ColumnFamilyDescriptor> familyDescriptors;
 
   DatabaseOptions(long cacheBytes) {
-    var cache = track(new LRUCache(cacheBytes));
+    var cache =
+        track(
+            new LRUCache(
+                cacheBytes,
+                /* numShardBits= */ -1,
+                /* strictCapacityLimit= */ false,
+                HIGH_PRIORITY_RATIO));
     backgroundLimiter = track(new RateLimiter(Integer.MAX_VALUE, REFILL_PERIOD_MICROS));
     instanceOptions =
         track(new DBOptions())
@@ -53,8 +64,12 @@ final class DatabaseOptions implements AutoCloseable {
             // The default is the limiter's rate, which would not slow writes before they stop.
             .setDelayedWriteRate(16 << 20)
             .setMaxOpenFiles(1024)
-            .setBytesPerSync(1 << 20)
-            .setWalBytesPerSync(1 << 20)
+            // A flush waits for its previous range, and so builds no queue in front of the Raft
+            // log.
+            .setStrictBytesPerSync(true)
+            .setBytesPerSync(512 << 10)
+            // The writer would wait for those ranges too. See Database.syncIfDue.
+            .setWalBytesPerSync(0)
             .setAllowFAllocate(false)
             .setInfoLogLevel(InfoLogLevel.WARN_LEVEL)
             .setKeepLogFileNum(4);
@@ -89,6 +104,7 @@ final class DatabaseOptions implements AutoCloseable {
 
   private ColumnFamilyOptions newFamilyOptions(LRUCache cache, long cacheBytes) {
     // A table's next write is mostly beside its last one. The Java API has no setter for this.
+    // RocksDB omits the hints only for batches that it inserts in parallel.
     Properties hints = new Properties();
     hints.setProperty("memtable_insert_with_hint_prefix_extractor", "capped:" + TABLE_PREFIX_BYTES);
     return track(requireNonNull(ColumnFamilyOptions.getColumnFamilyOptionsFromProps(hints)))

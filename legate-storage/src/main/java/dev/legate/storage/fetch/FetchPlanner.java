@@ -108,10 +108,10 @@ public final class FetchPlanner {
    */
   public Optional<OutgoingPack> planSmallPack(ObjectFilter filter, boolean isThin)
       throws IOException {
+    // A shallow clone needs whole trees, which the sets list without reading the size of each file.
     if (haves.isEmpty()
-        && shallows.isEmpty()
         && canUseSets(filter)
-        && getReachability().hasBitmaps()) {
+        && (!shallows.isEmpty() || getReachability().hasBitmaps())) {
       return Optional.empty();
     }
     Optional<Set<RevCommit>> commits = listMissingCommits(MAX_SMALL_PACK_COMMITS);
@@ -232,7 +232,9 @@ public final class FetchPlanner {
   }
 
   private OutgoingPack planWithSets(ObjectFilter filter, boolean isThin) throws IOException {
-    Reachability search = getReachability();
+    // A shallow fetch cannot use bitmaps, and asking for them would make a full repack due.
+    Reachability search =
+        unshallows.equals(shallows) ? getReachability() : Reachability.withoutBitmaps(reader);
     ObjectSet common = search.newSet();
     search.addReachable(haves, shallows, null, common);
     ObjectSet missing = search.newSet();

@@ -37,7 +37,7 @@ public final class PackReceiver {
   private final StagedPack pack;
   private final Inflater inflater;
   private final ObjectListener listener;
-  private final ObjectHasher hasher = new ObjectHasher();
+  private final ObjectHasher hasher;
   private final byte[] buffer = new byte[8 << 10];
 
   private PackReceiver(
@@ -51,6 +51,7 @@ public final class PackReceiver {
     this.pack = pack;
     this.inflater = inflater;
     this.listener = listener;
+    hasher = new ObjectHasher(pack.getCollisionCheck());
   }
 
   /**

@@ -9,6 +9,7 @@ import dev.legate.core.RefusedException;
 import dev.legate.core.proto.InlineObject;
 import dev.legate.core.proto.ObjectPayload;
 import dev.legate.core.proto.Refusal;
+import dev.legate.core.proto.StoredFile;
 import dev.legate.storage.admission.Reservation;
 import dev.legate.storage.admission.Task;
 import dev.legate.storage.io.CorruptDataException;
@@ -25,10 +26,9 @@ import dev.legate.storage.proto.PackInfo;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
-import java.security.DigestOutputStream;
-import java.security.MessageDigest;
 import java.util.LinkedHashSet;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.zip.CRC32;
 import java.util.zip.CheckedOutputStream;
@@ -37,6 +37,7 @@ import org.eclipse.jgit.lib.Constants;
 import org.eclipse.jgit.lib.ObjectId;
 import org.eclipse.jgit.lib.ObjectLoader;
 import org.eclipse.jgit.lib.ObjectReader;
+import org.eclipse.jgit.util.sha1.SHA1;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -63,6 +64,7 @@ public final class StagedPack implements Pack, AutoCloseable {
   private final Reservation bufferMemory;
   private final Object cacheKey = new Object();
   private final Spool data;
+  private final CollisionCheck collisionCheck = new CollisionCheck(SHA1.newInstance());
 
   /** A delta follows its base, unless the base is also in the store. */
   private final ObjectIdTable objects;
@@ -129,14 +131,26 @@ public final class StagedPack implements Pack, AutoCloseable {
     data.openRange(range.offset(), range.endOffset()).transferTo(output);
   }
 
-  /** Adds the objects to {@code payload}: inline if they are few and small, otherwise as a file. */
-  public void addTo(ObjectPayload.Builder payload) throws IOException {
+  /**
+   * Adds the objects to {@code payload}: inline if they are few and small, otherwise as a file.
+   *
+   * @param fileListener gets that file while its objects are still checked for collisions
+   */
+  public void addTo(ObjectPayload.Builder payload, Consumer<StoredFile> fileListener)
+      throws IOException {
     if (data.size() > MAX_INLINE_PACK_BYTES
         || objects.records.size() > MAX_INLINE_OBJECT_COUNT
         || inflatedBytes > MAX_INLINE_INFLATED_BYTES) {
-      payload.addFiles(PackFiles.toStoredFile(publish()));
-      return;
+      StoredFile file = PackFiles.toStoredFile(publishFile());
+      fileListener.accept(file);
+      payload.addFiles(file);
+    } else {
+      addInlineObjects(payload);
     }
+    collisionCheck.awaitCompletion();
+  }
+
+  private void addInlineObjects(ObjectPayload.Builder payload) throws IOException {
     for (StagedObject object : getObjects()) {
       StoredEntry entry = StoredEntry.read(this, object.range().offset());
       byte[] deflated =
@@ -155,6 +169,11 @@ public final class StagedPack implements Pack, AutoCloseable {
 
   /** Appends the delta bases that a thin pack lacks, and stores the result as a durable file. */
   public PackInfo publish() throws IOException {
+    collisionCheck.awaitCompletion();
+    return publishFile();
+  }
+
+  private PackInfo publishFile() throws IOException {
     try (ObjectReader store = source.newReader()) {
       for (ObjectId baseId : storedBases) {
         if (objects.findIndex(baseId) < 0) {
@@ -166,15 +185,12 @@ public final class StagedPack implements Pack, AutoCloseable {
       }
     }
     data.overwrite(0, PackFormat.encodePackHeader(objects.records.size()));
-    MessageDigest trailer = Constants.newMessageDigest();
-    data.openRange(0, data.size())
-        .transferTo(new DigestOutputStream(OutputStream.nullOutputStream(), trailer));
-    data.write(trailer.digest());
-    return PackFiles.publish(source, PackInfo.Kind.RECEIVED, data, objects.records);
+    return PackFiles.publishWithTrailer(source, PackInfo.Kind.RECEIVED, data, objects.records);
   }
 
   @Override
   public void close() {
+    collisionCheck.close();
     baseMemory.close();
     bufferMemory.close();
     objects.close();
@@ -184,6 +200,10 @@ public final class StagedPack implements Pack, AutoCloseable {
   /** Reserves for the bytes received so far. */
   void reserveBuffers() {
     bufferMemory.growTo(INLINE_COPY_COUNT * Math.min(data.size(), MAX_INLINE_PACK_BYTES));
+  }
+
+  CollisionCheck getCollisionCheck() {
+    return collisionCheck;
   }
 
   Task getTask() {

@@ -13,6 +13,8 @@ import dev.legate.core.RefusedException;
 import dev.legate.core.proto.Refusal;
 import dev.legate.core.proto.Refusal.Code;
 import dev.legate.storage.admission.Admission;
+import dev.legate.storage.scheduler.BackgroundWork;
+import dev.legate.storage.scheduler.MonotonicClock;
 import java.io.Closeable;
 import java.io.FileOutputStream;
 import java.io.IOException;
@@ -42,7 +44,10 @@ public final class Disk {
   private static final long MAX_BYTES_DENIED_TO_READS = 1L << 30;
 
   /** Large files are synced this often, which bounds the dirty pages that delay the Raft log. */
-  public static final long SYNC_INTERVAL_BYTES = 4 << 20;
+  private static final long SYNC_INTERVAL_BYTES = 4 << 20;
+
+  /** What a user's sync can wait behind: under a millisecond of a solid-state disk. */
+  private static final long BACKGROUND_SYNC_INTERVAL_BYTES = 256 << 10;
 
   private static final Duration FREE_SPACE_MAX_AGE = Duration.ofMillis(250);
 
@@ -52,6 +57,7 @@ public final class Disk {
   private final Path root;
   private final Cache<Path, Boolean> syncedPaths = Caffeine.newBuilder().maximumSize(4096).build();
   private final Admission admission;
+  private final BackgroundWork background;
   private final Path temporaryDirectory;
   private final long minimumFreeBytes;
   private final FileStore fileSystem;
@@ -59,8 +65,19 @@ public final class Disk {
       Suppliers.memoizeWithExpiration(this::getFreeBytes, FREE_SPACE_MAX_AGE);
   private final AtomicLong temporaryFileCount = new AtomicLong();
 
-  /** Deletes the temporary files of earlier runs, so the caller must own {@code root}. */
+  /** Creates a directory that no background work writes to. */
   public Disk(Path root, long minimumFreeBytes, Admission admission) throws IOException {
+    this(
+        root,
+        minimumFreeBytes,
+        admission,
+        new BackgroundWork(MonotonicClock.SYSTEM, /* timeShare= */ 1, () -> false));
+  }
+
+  /** Deletes the temporary files of earlier runs, so the caller must own {@code root}. */
+  public Disk(Path root, long minimumFreeBytes, Admission admission, BackgroundWork background)
+      throws IOException {
+    this.background = background;
     this.admission = admission;
     this.root = root;
     this.minimumFreeBytes = minimumFreeBytes;
@@ -80,6 +97,25 @@ public final class Disk {
 
   public RecordTable newRecordTable(int recordBytes) {
     return new RecordTable(this, admission.getCurrentTask().newReservation(), recordBytes);
+  }
+
+  public BackgroundWork getBackgroundWork() {
+    return background;
+  }
+
+  /**
+   * Returns how many bytes this thread may write to a file between two calls of {@link #syncFile}.
+   */
+  public long getSyncIntervalBytes() {
+    return BackgroundWork.isThreadMarked() && background.hasUsers()
+        ? BACKGROUND_SYNC_INTERVAL_BYTES
+        : SYNC_INTERVAL_BYTES;
+  }
+
+  public void syncFile(FileChannel file, boolean metaData) throws IOException {
+    try (var _ = background.startSync()) {
+      file.force(metaData);
+    }
   }
 
   public Path newTemporaryPath() {

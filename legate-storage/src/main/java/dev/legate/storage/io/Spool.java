@@ -1,9 +1,12 @@
 package dev.legate.storage.io;
 
+import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.io.ByteStreams;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
 import dev.legate.storage.admission.Admission;
 import java.io.IOException;
 import java.io.InputStream;
@@ -15,6 +18,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** An append-only buffer that moves to a temporary file when it outgrows its memory limit. */
@@ -29,8 +33,16 @@ public final class Spool extends OutputStream implements RandomAccessBytes {
   private long fileSize;
   private long syncedSize;
   private boolean servesRead;
+  private Consumer<RandomAccessBytes> growthListener = _ -> {};
   private @Nullable Path path;
   private @Nullable FileChannel channel;
+
+  private record FilePrefix(FileChannel file, long size) implements RandomAccessBytes {
+    @Override
+    public void readFully(long position, byte[] target, int offset, int length) throws IOException {
+      PagedFile.readChannel(file, position, ByteBuffer.wrap(target, offset, length));
+    }
+  }
 
   Spool(Disk disk, Admission admission, long expectedSize, int memoryLimit) {
     this.disk = disk;
@@ -76,6 +88,14 @@ public final class Spool extends OutputStream implements RandomAccessBytes {
     servesRead = true;
   }
 
+  /**
+   * Passes the bytes in the temporary file to {@code listener} whenever that grows. Any thread can
+   * read them until this spool closes.
+   */
+  public void setGrowthListener(Consumer<RandomAccessBytes> listener) {
+    growthListener = listener;
+  }
+
   public int countHeapBytes() {
     return buffer.length;
   }
@@ -106,9 +126,15 @@ public final class Spool extends OutputStream implements RandomAccessBytes {
         : readBytes(0, Math.toIntExact(size()));
   }
 
+  /** Returns the content without a copy. It must fit the memory limit, and not change later. */
+  public ByteString getBufferedContent() {
+    checkState(channel == null, "size=%s exceeds memoryLimit=%s", size(), memoryLimit);
+    return UnsafeByteOperations.unsafeWrap(buffer, 0, bufferedSize);
+  }
+
   /** Makes the content durable as {@code target}. The spool stays readable until it is closed. */
   public void publish(Path target) throws IOException {
-    spill().force(true);
+    disk.syncFile(spill(), /* metaData= */ true);
     disk.publish(requireNonNull(path), target);
     path = null;
   }
@@ -158,11 +184,14 @@ public final class Spool extends OutputStream implements RandomAccessBytes {
               StandardOpenOption.WRITE);
       channel = file;
     }
-    writeChannel(file, fileSize, ByteBuffer.wrap(buffer, 0, bufferedSize));
-    fileSize += bufferedSize;
-    bufferedSize = 0;
-    if (fileSize - syncedSize >= Disk.SYNC_INTERVAL_BYTES) {
-      file.force(false);
+    if (bufferedSize > 0) {
+      writeChannel(file, fileSize, ByteBuffer.wrap(buffer, 0, bufferedSize));
+      fileSize += bufferedSize;
+      bufferedSize = 0;
+      growthListener.accept(new FilePrefix(file, fileSize));
+    }
+    if (fileSize - syncedSize >= disk.getSyncIntervalBytes()) {
+      disk.syncFile(file, /* metaData= */ false);
       syncedSize = fileSize;
       requireSpace();
     }

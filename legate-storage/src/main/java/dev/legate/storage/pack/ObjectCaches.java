@@ -6,11 +6,13 @@ import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.collect.ConcurrentHashMultiset;
 import com.google.common.collect.Multiset;
+import dev.legate.storage.io.PartialHashes;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import org.eclipse.jgit.lib.ObjectId;
 import org.eclipse.jgit.lib.ObjectLoader;
 import org.jspecify.annotations.Nullable;
 
@@ -19,7 +21,11 @@ public final class ObjectCaches {
   private static final int ENTRY_OVERHEAD_BYTES = 160;
   private static final int MAX_CACHED_OBJECT_BYTES = 1 << 20;
 
+  /** Identifies the compressed form of an object that is stored as a delta. */
+  record WholeEntryKey(long projectId, ObjectId id) {}
+
   private final MappedIndexes mappedIndexes = new MappedIndexes();
+  private final PartialHashes partialHashes = new PartialHashes();
   private final Cache<Path, IndexedPack> packs;
   private final Cache<Object, ObjectLoader.SmallObject> contents;
 
@@ -47,6 +53,10 @@ public final class ObjectCaches {
 
   public MappedIndexes getMappedIndexes() {
     return mappedIndexes;
+  }
+
+  public PartialHashes getPartialHashes() {
+    return partialHashes;
   }
 
   public Set<Path> getDamagedFiles() {
@@ -88,6 +98,15 @@ public final class ObjectCaches {
     if (object.getSize() <= MAX_CACHED_OBJECT_BYTES) {
       contents.put(entry.cacheKey(), object);
     }
+  }
+
+  byte @Nullable [] findWholeEntry(WholeEntryKey key) {
+    ObjectLoader.SmallObject entry = contents.getIfPresent(key);
+    return entry == null ? null : entry.getCachedBytes();
+  }
+
+  void putWholeEntry(WholeEntryKey key, int type, byte[] entry) {
+    contents.put(key, new ObjectLoader.SmallObject(type, entry));
   }
 
   void invalidateContents() {

@@ -2,14 +2,16 @@ package dev.legate.storage.pack;
 
 import static org.eclipse.jgit.lib.Constants.OBJECT_ID_LENGTH;
 
-import com.google.common.hash.Hashing;
-import com.google.common.hash.HashingOutputStream;
+import com.google.common.collect.ObjectArrays;
 import dev.legate.core.proto.StoredFile;
 import dev.legate.storage.io.RecordTable;
 import dev.legate.storage.io.Spool;
+import dev.legate.storage.io.VerifyingInputStream;
 import dev.legate.storage.proto.PackInfo;
 import java.io.IOException;
-import java.io.OutputStream;
+import java.security.MessageDigest;
+import java.util.HexFormat;
+import org.eclipse.jgit.lib.Constants;
 
 /** Turns a complete Git pack in a spool into a durable stored pack; see {@link PackFooter}. */
 public final class PackFiles {
@@ -28,6 +30,9 @@ public final class PackFiles {
     void appendTo(Spool file) throws IOException;
   }
 
+  /** {@code fileDigest} has the bytes before the pack's trailer, which are read only once. */
+  private record EntryChecksums(int crc, MessageDigest fileDigest) {}
+
   private PackFiles() {}
 
   /** Indexes and publishes a pack, given the records of its {@code entries} in any order. */
@@ -42,6 +47,28 @@ public final class PackFiles {
         Section.EMPTY);
   }
 
+  /** Like {@link #publish}, but leaves the stored pack in its spool. */
+  static PackInfo complete(ObjectSource source, PackInfo.Kind kind, Spool pack, RecordTable entries)
+      throws IOException {
+    return complete(
+        kind,
+        pack,
+        entries.size(),
+        new PackIndexWriter(source, entries)::appendIndexes,
+        Section.EMPTY);
+  }
+
+  /** Like {@link #publish}, for a pack that lacks its trailer. */
+  public static PackInfo publishWithTrailer(
+      ObjectSource source, PackInfo.Kind kind, Spool pack, RecordTable entries) throws IOException {
+    MessageDigest trailer = Constants.newMessageDigest();
+    EntryChecksums checksums = hashEntries(pack, pack.size(), trailer);
+    pack.write(trailer.digest());
+    Section indexes = new PackIndexWriter(source, entries)::appendIndexes;
+    return storeFile(
+        source, pack, complete(kind, pack, checksums, entries.size(), indexes, Section.EMPTY));
+  }
+
   /** {@code indexes} are the index and the reverse index. */
   static PackInfo publish(
       ObjectSource source,
@@ -51,7 +78,43 @@ public final class PackFiles {
       Section indexes,
       Section bitmaps)
       throws IOException {
+    return storeFile(source, file, complete(kind, file, objectCount, indexes, bitmaps));
+  }
+
+  private static PackInfo storeFile(ObjectSource source, Spool file, PackInfo info)
+      throws IOException {
+    file.publish(source.getPackPath(info.getSha256()));
+    source.caches().invalidatePack(source.getPackPath(info.getSha256()));
+    return info;
+  }
+
+  private static EntryChecksums hashEntries(
+      Spool pack, long entriesEnd, MessageDigest... otherDigests) throws IOException {
+    MessageDigest fileDigest = VerifyingInputStream.newSha256();
+    MessageDigest[] digests = ObjectArrays.concat(fileDigest, otherDigests);
+    PackFooter.computeCrc(pack, 0, PackFormat.HEADER_BYTES, digests);
+    return new EntryChecksums(
+        PackFooter.computeCrc(pack, PackFormat.HEADER_BYTES, entriesEnd, digests), fileDigest);
+  }
+
+  private static PackInfo complete(
+      PackInfo.Kind kind, Spool file, int objectCount, Section indexes, Section bitmaps)
+      throws IOException {
+    EntryChecksums checksums = hashEntries(file, file.size() - PackFormat.TRAILER_BYTES);
+    return complete(kind, file, checksums, objectCount, indexes, bitmaps);
+  }
+
+  private static PackInfo complete(
+      PackInfo.Kind kind,
+      Spool file,
+      EntryChecksums checksums,
+      int objectCount,
+      Section indexes,
+      Section bitmaps)
+      throws IOException {
     long packSize = file.size();
+    MessageDigest digest = checksums.fileDigest();
+    digest.update(file.readBytes(packSize - PackFormat.TRAILER_BYTES, PackFormat.TRAILER_BYTES));
     indexes.appendTo(file);
     long bitmapStart = file.size();
     bitmaps.appendTo(file);
@@ -63,20 +126,13 @@ public final class PackFiles {
             Math.toIntExact(bitmapStart - packSize) - reverseIndexSize,
             reverseIndexSize,
             Math.toIntExact(file.size() - bitmapStart),
-            PackFooter.computeCrc(
-                file, PackFormat.HEADER_BYTES, packSize - PackFormat.TRAILER_BYTES),
-            PackFooter.computeCrc(file, packSize, bitmapStart),
-            PackFooter.computeCrc(file, bitmapStart, file.size()));
+            checksums.crc(),
+            PackFooter.computeCrc(file, packSize, bitmapStart, digest),
+            PackFooter.computeCrc(file, bitmapStart, file.size(), digest));
     file.write(footer.encode());
-
-    var hashing = new HashingOutputStream(Hashing.sha256(), OutputStream.nullOutputStream());
-    file.openRange(0, file.size()).transferTo(hashing);
-    String sha256 = hashing.hash().toString();
-    file.publish(source.getPackPath(sha256));
-    source.caches().invalidatePack(source.getPackPath(sha256));
     return PackInfo.newBuilder()
         .setKind(kind)
-        .setSha256(sha256)
+        .setSha256(HexFormat.of().formatHex(digest.digest(footer.encode())))
         .setSize(file.size())
         .setObjectCount(objectCount)
         .build();

@@ -1,10 +1,13 @@
 package dev.legate.storage.pack;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.legate.storage.io.CorruptDataException;
 import dev.legate.storage.io.RandomAccessBytes;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
+import java.security.DigestOutputStream;
+import java.security.MessageDigest;
 import java.util.zip.CRC32C;
 import java.util.zip.CheckedOutputStream;
 
@@ -50,10 +53,16 @@ record PackFooter(
     return footer;
   }
 
-  static int computeCrc(RandomAccessBytes file, long start, long end) throws IOException {
+  /** Returns the CRC-32C of a range, and adds the range to {@code digests} in the same pass. */
+  @CanIgnoreReturnValue
+  static int computeCrc(RandomAccessBytes file, long start, long end, MessageDigest... digests)
+      throws IOException {
     var crc = new CRC32C();
-    file.openRange(start, end)
-        .transferTo(new CheckedOutputStream(OutputStream.nullOutputStream(), crc));
+    OutputStream output = new CheckedOutputStream(OutputStream.nullOutputStream(), crc);
+    for (MessageDigest digest : digests) {
+      output = new DigestOutputStream(output, digest);
+    }
+    file.openRange(start, end).transferTo(output);
     return (int) crc.getValue();
   }
 

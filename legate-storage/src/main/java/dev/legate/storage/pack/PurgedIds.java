@@ -22,7 +22,7 @@ public record PurgedIds(Set<ObjectId> ids) {
     return hasher.hash().asLong();
   }
 
-  void requireUnpurged(AnyObjectId id) {
+  public void requireUnpurged(AnyObjectId id) {
     if (ids.contains(id)) {
       throw new RefusedException(
           Code.NOT_FOUND, "an administrator has purged the object " + id.name());

@@ -9,6 +9,7 @@ import dev.legate.storage.admission.WorkingSet;
 import dev.legate.storage.io.CorruptDataException;
 import dev.legate.storage.io.VerifyingInputStream;
 import java.io.BufferedInputStream;
+import java.io.ByteArrayOutputStream;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
@@ -251,8 +252,27 @@ public final class TieredObjectReader extends ObjectReader implements ObjectReus
     return detectCorruption(() -> locate(id, OBJ_ANY));
   }
 
+  /** Caches a small entry, because shallow clones of successive tips expand the same deltas. */
   void writeWholeEntry(AnyObjectId id, OutputStream output) throws IOException {
-    ObjectLoader loader = open(id);
+    purgedIds.requireUnpurged(id);
+    var key = new ObjectCaches.WholeEntryKey(source.tables().projectId(), id.copy());
+    byte[] entry = source.caches().findWholeEntry(key);
+    if (entry == null) {
+      ObjectLoader loader = open(id);
+      if (loader.getSize() >= MIN_STREAMED_BLOB_BYTES) {
+        encodeWholeEntry(loader, output);
+        return;
+      }
+      var buffer = new ByteArrayOutputStream();
+      encodeWholeEntry(loader, buffer);
+      entry = buffer.toByteArray();
+      source.caches().putWholeEntry(key, loader.getType(), entry);
+    }
+    output.write(entry);
+  }
+
+  private static void encodeWholeEntry(ObjectLoader loader, OutputStream output)
+      throws IOException {
     EntryHeader.writeWhole(loader.getType(), loader.getSize(), output);
     try (InputStream content = loader.openStream()) {
       PackFormat.deflate(content, output);

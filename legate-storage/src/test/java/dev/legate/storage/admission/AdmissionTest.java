@@ -15,7 +15,9 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -58,36 +60,16 @@ class AdmissionTest {
   }
 
   @Test
-  void queuesRequestsOnlyBehindTheDebtOfTheirOwnUser() throws InterruptedException {
-    var config =
-        new AdmissionConfig(
-            BUDGET_BYTES,
-            10,
-            /* foregroundRequestsPerUser= */ 1,
-            /* maxPacedProcessors= */ 0,
-            1,
-            Duration.ZERO,
-            UNLIMITED);
-    var allowance = new CpuAllowance(config, 1, () -> 0, System.nanoTime());
-    allowance.recordForeground("jonas", 0, System.nanoTime() + UNLIMITED.toNanos());
-    admission = new Admission(config, allowance, meters);
-    try (var _ = startRequest("ci", 0)) {
-      Thread flood =
-          Thread.ofPlatform()
-              .daemon()
-              .start(() -> {
-                while (!Thread.currentThread().isInterrupted()) {
-                  startRequest("ci", 0).close();
-                }
-              });
-      await().forever().until(() -> flood.getState() == Thread.State.TIMED_WAITING);
+  void closeActionCanRemoveItsTaskFromASet() {
+    createAdmission(1000, Duration.ZERO);
+    Set<Task> runningTasks = new HashSet<>();
 
-      assertThatThrownBy(() -> startRequest("ci", 0))
-          .hasMessageContaining("earlier requests of ci are still waiting");
-      startRequest("asha", 0).close();
-      flood.interrupt();
-      flood.join();
+    try (Task task = startRequest("asha", 0)) {
+      runningTasks.add(task);
+      task.runOnClose(() -> runningTasks.remove(task));
     }
+
+    assertThat(runningTasks).isEmpty();
   }
 
   @Test
@@ -327,7 +309,6 @@ class AdmissionTest {
         new Admission(
             new AdmissionConfig(
                 BUDGET_BYTES,
-                maxRequestCount,
                 maxRequestCount,
                 1,
                 1,

@@ -1,7 +1,5 @@
 package dev.legate.storage.admission;
 
-import static dev.legate.storage.admission.CpuAllowance.CONTENTION_NANOS;
-import static dev.legate.storage.admission.CpuAllowance.SAMPLE_INTERVAL_NANOS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
@@ -10,28 +8,28 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** Runs the controller of an 8-processor node on a simulated clock. */
+/** Runs the controller of an 8-processor node on simulated samples. */
 class CpuAllowanceTest {
-  private long nowNanos;
-  private long cpuNanos;
-  private long extraChargeNanos;
+  private static final long INTERVAL_NANOS = LoadProbe.SAMPLE_INTERVAL.toNanos();
+
   private final CpuAllowance allowance =
       new CpuAllowance(
           new AdmissionConfig(
               0,
               1,
-              1,
               /* maxPacedProcessors= */ 8,
               /* targetUtilization= */ 0.6,
               Duration.ZERO,
               Duration.ZERO),
-          8,
-          () -> cpuNanos,
-          0);
+          8);
+  private double extraProcessors;
+
+  /** Threads are delayed above this utilization. */
+  private double delayUtilization;
 
   @ParameterizedTest
-  @CsvSource({"2, 0.5", "2, 1", "0.5, 4"})
-  void convergesOnTheTargetWhateverWorkCostsForEachCharge(
+  @CsvSource({"2, 0.5", "2, 1", "0.5, 3"})
+  void staysNearTheTargetWhateverWorkCostsForEachCharge(
       double foregroundProcessors, double costFactor) {
     double pacedProcessors = simulateLoad(foregroundProcessors, costFactor);
 
@@ -39,42 +37,38 @@ class CpuAllowanceTest {
   }
 
   @Test
-  void countsAnOwnerThatNeverWaitsTowardTheTarget() {
-    extraChargeNanos = SAMPLE_INTERVAL_NANOS;
+  void countsAnotherScheduleTowardTheTarget() {
+    extraProcessors = 1;
 
     assertThat(simulateLoad(/* foregroundProcessors= */ 2, /* costFactor= */ 1))
         .isCloseTo(1.8, within(0.05));
   }
 
   @Test
-  void grantsAMinimumOnASaturatedNode() {
-    assertThat(simulateLoad(/* foregroundProcessors= */ 7, /* costFactor= */ 1)).isEqualTo(0.5);
+  void grantsAMinimumOnASaturatedNodeAndHalfOfItToPushes() {
+    assertThat(simulateLoad(/* foregroundProcessors= */ 7, /* costFactor= */ 1)).isEqualTo(1);
+    assertThat(allowance.getPushProcessors()).isEqualTo(4);
   }
 
   @Test
-  void grantsTheWholeNodeOnceOnlyOneOwnerIsActive() {
-    assertThat(simulateLoad(/* foregroundProcessors= */ 3, /* costFactor= */ 1)).isLessThan(2);
-    nowNanos += CONTENTION_NANOS;
-    allowance.recordForeground("ci", 0, nowNanos);
+  void grantsTheRestOfTheNodeWhileNoThreadIsDelayed() {
+    delayUtilization = 1;
 
-    assertThat(allowance.computeProcessors("ci", nowNanos)).isGreaterThan(7);
-    assertThat(allowance.isContended("ci", nowNanos)).isFalse();
-    assertThat(allowance.isContended("asha", nowNanos)).isTrue();
+    assertThat(simulateLoad(/* foregroundProcessors= */ 3, /* costFactor= */ 1))
+        .isCloseTo(4.6, within(0.05));
   }
 
-  /** Returns the allowance after paced work has used all of it for 100 samples. */
+  /** Returns the mean allowance of the last 100 of 200 samples, in which paced work uses it all. */
   private double simulateLoad(double foregroundProcessors, double costFactor) {
-    double pacedProcessors = 0;
-    for (int i = 0; i < 100; i++) {
-      allowance.recordForeground("asha", 0, nowNanos);
-      pacedProcessors = allowance.computeProcessors("ci", nowNanos);
-      allowance.recordCharge((long) (pacedProcessors * SAMPLE_INTERVAL_NANOS));
-      allowance.recordCharge(extraChargeNanos);
-      cpuNanos += extraChargeNanos;
-      cpuNanos +=
-          (long) ((foregroundProcessors + costFactor * pacedProcessors) * SAMPLE_INTERVAL_NANOS);
-      nowNanos += SAMPLE_INTERVAL_NANOS;
+    double sum = 0;
+    for (int i = 0; i < 200; i++) {
+      double paced = allowance.getProcessors();
+      sum += i < 100 ? 0 : paced;
+      allowance.recordCharge((long) ((paced + extraProcessors) * INTERVAL_NANOS));
+      double utilization = (foregroundProcessors + costFactor * paced + extraProcessors) / 8;
+      Duration delay = utilization > delayUtilization ? Duration.ofMillis(50) : Duration.ZERO;
+      allowance.update(new LoadSample(LoadProbe.SAMPLE_INTERVAL, utilization, delay));
     }
-    return pacedProcessors;
+    return sum / 100;
   }
 }

@@ -9,17 +9,24 @@ import dev.legate.testing.benchmark.federation.BranchRateBenchmark;
 import dev.legate.testing.benchmark.federation.DiskBenchmark;
 import dev.legate.testing.benchmark.federation.DrainBenchmark;
 import dev.legate.testing.benchmark.federation.HandoffBenchmark;
+import dev.legate.testing.benchmark.federation.InstallationLoad;
 import dev.legate.testing.benchmark.federation.LinkBenchmark;
+import dev.legate.testing.benchmark.federation.ManySitesBenchmark;
 import dev.legate.testing.benchmark.federation.NewBranchBenchmark;
 import dev.legate.testing.benchmark.federation.NumberBenchmark;
 import dev.legate.testing.benchmark.federation.ReplicationBenchmark;
 import dev.legate.testing.benchmark.federation.SharedBranchBenchmark;
+import dev.legate.testing.benchmark.federation.SiteRoleBenchmark;
+import dev.legate.testing.benchmark.overload.OverloadBenchmark;
+import dev.legate.testing.benchmark.overload.RestartBenchmark;
 import dev.legate.testing.benchmark.push.ComparisonBenchmark;
 import dev.legate.testing.benchmark.push.LargePushBenchmark;
 import dev.legate.testing.benchmark.push.LatencyBenchmark;
 import dev.legate.testing.benchmark.push.MonorepoBenchmark;
 import dev.legate.testing.benchmark.push.PeakBenchmark;
 import dev.legate.testing.benchmark.push.PushKindsBenchmark;
+import dev.legate.testing.benchmark.push.PushSizeBenchmark;
+import dev.legate.testing.benchmark.push.ReadLoadBenchmark;
 import dev.legate.testing.benchmark.push.ThroughputBenchmark;
 import dev.legate.testing.benchmark.push.WarmUpBenchmark;
 import dev.legate.testing.benchmark.storage.FetchBenchmark;
@@ -44,6 +51,7 @@ import picocli.CommandLine.ScopeType;
     subcommands = {
       LatencyBenchmark.class,
       PushKindsBenchmark.class,
+      PushSizeBenchmark.class,
       PageBenchmark.class,
       FeatureBenchmark.class,
       ThroughputBenchmark.class,
@@ -55,6 +63,9 @@ import picocli.CommandLine.ScopeType;
       ReviewBenchmark.class,
       WarmUpBenchmark.class,
       PeakBenchmark.class,
+      OverloadBenchmark.class,
+      RestartBenchmark.class,
+      ReadLoadBenchmark.class,
       MonorepoBenchmark.class,
       LargePushBenchmark.class,
       NumberBenchmark.class,
@@ -73,7 +84,10 @@ import picocli.CommandLine.ScopeType;
       FailoverBenchmark.class,
       FaultLoadBenchmark.class,
       FaultReport.class,
+      InstallationLoad.class,
       ScaleOutBenchmark.class,
+      SiteRoleBenchmark.class,
+      ManySitesBenchmark.class,
     })
 public final class BenchmarkCommand {
   private BenchmarkCommand() {}

@@ -2,6 +2,7 @@ package dev.legate.testing.benchmark;
 
 import com.google.common.base.Stopwatch;
 import com.google.common.util.concurrent.Uninterruptibles;
+import dev.legate.cli.local.Polling;
 import dev.legate.cluster.ClusterConfig;
 import dev.legate.cluster.SiteCluster;
 import dev.legate.testing.benchmark.federation.TrackedBranch;
@@ -13,6 +14,7 @@ import dev.legate.testing.cluster.TestUser;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.UUID;
 import java.util.concurrent.Callable;
 import java.util.stream.Stream;
 import picocli.CommandLine.Command;
@@ -30,6 +32,9 @@ final class FailoverBenchmark implements Callable<Integer> {
 
   private static final int LARGE_PUSH_MEGABYTES = 16;
 
+  private static final Duration SECOND_FAILURE_DELAY = Duration.ofSeconds(3);
+  private static final Duration SECOND_FAILURE_TIMEOUT = Duration.ofSeconds(15);
+
   enum Fault {
     KILL,
     PAUSE,
@@ -45,6 +50,11 @@ final class FailoverBenchmark implements Callable<Integer> {
 
   @Option(names = "--rounds", description = "Rounds for each kind of fault.")
   private int roundCount = 6;
+
+  @Option(
+      names = "--second-failures",
+      description = "Rounds in which a second node restarts while the first is down.")
+  private int secondFailureCount;
 
   @Option(names = "--election-timeout", description = "The nodes' cluster.electionTimeout.")
   private Duration electionTimeout = ClusterConfig.defaults().electionTimeout();
@@ -73,8 +83,50 @@ final class FailoverBenchmark implements Callable<Integer> {
           runRound(cluster, cluster.replica().node(round % 3), fault, user, projects);
         }
       }
+      for (int round = 0; round < secondFailureCount; round++) {
+        runSecondFailure(cluster, round, user, projects);
+      }
     }
     return 0;
+  }
+
+  /** Prints how soon after the second node's restart the third accepts a push to each project. */
+  private static void runSecondFailure(
+      TestCluster cluster, int round, TestUser user, List<TestProject> projects)
+      throws IOException {
+    TestNode first = cluster.replica().node(round % 3);
+    TestNode second = cluster.replica().node((round + 1) % 3);
+    TestNode third = cluster.replica().node((round + 2) % 3);
+    cluster.process(first).kill();
+    Uninterruptibles.sleepUninterruptibly(SECOND_FAILURE_DELAY);
+    cluster.process(second).kill();
+    Stopwatch restart = Stopwatch.createStarted();
+    cluster.startNode(second);
+    boolean isWritable =
+        projects.stream()
+            .allMatch(project ->
+                Polling.waitUntil(
+                    SECOND_FAILURE_TIMEOUT, () -> tryCreateBranch(third, user, project)));
+    System.out.printf(
+        "Second failure: %s after %s%n", isWritable ? "writable" : "still not writable", restart);
+    cluster.startNode(first);
+    cluster.replica().nodes().forEach(cluster::awaitReady);
+    try (ContinuousPushes pushes =
+        new ContinuousPushes(cluster.replica().nodes(), user, projects)) {
+      continueUntilLeading(pushes, cluster, first);
+      pushes.stopAndVerify(cluster.replica().nodes());
+    }
+  }
+
+  private static boolean tryCreateBranch(TestNode node, TestUser user, TestProject project) {
+    try {
+      return new TrackedBranch(user, project, "bangalore/" + UUID.randomUUID())
+          .tryPush(node, TrackedBranch.SMALL_PUSH_BYTES)
+          .isAcknowledged();
+    } catch (RuntimeException e) {
+      // A node without a majority refuses the advertisement.
+      return false;
+    }
   }
 
   private static void runRound(

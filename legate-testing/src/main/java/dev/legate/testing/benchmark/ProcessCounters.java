@@ -19,7 +19,8 @@ public record ProcessCounters(Map<Counter, Double> values) {
     COMPILER_MILLIS,
     CONTEXT_SWITCHES,
     READ_AND_WRITE_CALLS,
-    ALLOCATED_BYTES
+    ALLOCATED_BYTES,
+    LOG_ENTRIES
   }
 
   private static final Pattern SCHEDULER_STATISTICS = Pattern.compile("(\\d+) \\d+ (\\d+)");
@@ -28,11 +29,11 @@ public record ProcessCounters(Map<Counter, Double> values) {
   /** Updates {@code valuesByThread}, which keeps the counters of the threads that have exited. */
   public static ProcessCounters read(
       List<ProcessHandle> processes,
-      double allocatedBytes,
+      Map<Counter, Double> metricValues,
       Map<Path, Map<Counter, Double>> valuesByThread)
       throws IOException {
     Map<Counter, Double> values = new EnumMap<>(Counter.class);
-    values.put(Counter.ALLOCATED_BYTES, allocatedBytes);
+    values.putAll(metricValues);
     values.put(Counter.CPU_MILLIS, (double) ProcessUsage.read(processes).cpuTime().toMillis());
     for (ProcessHandle process : processes) {
       Path directory = Path.of("/proc", Long.toString(process.pid()));
@@ -69,13 +70,14 @@ public record ProcessCounters(Map<Counter, Double> values) {
 
   @Override
   public String toString() {
-    return "cpu=%.2f ms compiler=%.2f ms switches=%.0f reads+writes=%.0f allocated=%.0f KB"
+    return "cpu=%.2f ms compiler=%.2f ms switches=%.0f reads+writes=%.0f allocated=%.0f KB entries=%.2f"
         .formatted(
             getSteadyCpuMillis(),
             get(Counter.COMPILER_MILLIS),
             get(Counter.CONTEXT_SWITCHES),
             get(Counter.READ_AND_WRITE_CALLS),
-            get(Counter.ALLOCATED_BYTES) / 1000);
+            get(Counter.ALLOCATED_BYTES) / 1000,
+            get(Counter.LOG_ENTRIES));
   }
 
   private static void readThreadCounters(

@@ -70,10 +70,14 @@ public record OpenSsh(Path directory) {
 
   /** Runs {@code ssh} or {@code scp} against the port of {@code node}. */
   public ProcessResult run(String program, TestNode node, String... arguments) {
+    return ProcessResult.run(createProcess(program, node, arguments), TIMEOUT);
+  }
+
+  ProcessBuilder createProcess(String program, TestNode node, String... arguments) {
     var builder =
         new ProcessBuilder(
             program, "-F", directory.resolve("config").toString(), "-oPort=" + node.sshPort());
     builder.command().addAll(List.of(arguments));
-    return ProcessResult.run(builder, TIMEOUT);
+    return builder;
   }
 }

@@ -166,7 +166,19 @@ public final class SmartHttpClient {
   /** Fetches what {@code wants} reach and {@code haves} do not, in one round trip. */
   public FetchedPack fetch(Collection<ObjectId> wants, Collection<ObjectId> haves)
       throws IOException {
+    return fetch(wants, haves, List.of());
+  }
+
+  /** Fetches {@code tip} without its parents. */
+  public FetchedPack fetchShallow(ObjectId tip) throws IOException {
+    return fetch(List.of(tip), List.of(), List.of("deepen 1"));
+  }
+
+  private FetchedPack fetch(
+      Collection<ObjectId> wants, Collection<ObjectId> haves, List<String> options)
+      throws IOException {
     List<String> arguments = new ArrayList<>(List.of("ofs-delta", "no-progress"));
+    arguments.addAll(options);
     wants.forEach(id -> arguments.add("want " + id.name()));
     haves.forEach(id -> arguments.add("have " + id.name()));
     arguments.add("done");

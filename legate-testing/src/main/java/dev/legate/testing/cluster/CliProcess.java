@@ -7,7 +7,7 @@ import java.util.List;
 import java.util.Optional;
 
 /** Starts the {@code legate} command with the JVM options of the launch scripts. */
-final class CliProcess {
+public final class CliProcess {
   private static final NodeRuntime RUNTIME = NodeRuntime.ofCurrentJvm();
 
   /** The class archive needs packaged modules. Each test JVM has its own, and so one writer. */
@@ -23,7 +23,7 @@ final class CliProcess {
 
   private CliProcess() {}
 
-  static ProcessBuilder prepareProcess(List<String> arguments) {
+  public static ProcessBuilder prepareProcess(List<String> arguments) {
     ProcessBuilder builder =
         new ProcessBuilder(
             Path.of(System.getProperty("java.home"), "bin", "java").toString(),

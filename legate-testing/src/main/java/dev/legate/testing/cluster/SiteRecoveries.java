@@ -38,10 +38,16 @@ final class SiteRecoveries {
   void promoteSite(TestSite site, List<TestSite> lostSites) {
     awaitStatus(site, status -> !status.path("disks").asText().equals("checking"));
     List<String> arguments =
-        new ArrayList<>(List.of("site", "promote", "--confirm=" + site.name()));
+        new ArrayList<>(
+            List.of("site", "promote", "--keep-credentials", "--confirm=" + site.name()));
     lostSites.forEach(lost -> arguments.add("--lost=" + lost.name()));
     runUntilAvailable(site, arguments.toArray(String[]::new));
     primary = site;
+  }
+
+  void switchOver(TestSite target) {
+    runUntilAvailable(target, "site", "switchover", target.name());
+    primary = target;
   }
 
   private void awaitStatus(TestSite site, Predicate<JsonNode> isExpected) {
@@ -49,7 +55,10 @@ final class SiteRecoveries {
         site.api(cluster.admin()), STATUS_PATH, ClusterClient.TIMEOUT, isExpected);
   }
 
-  /** A site that has just started, or whose link has just returned, answers with 503 or 504. */
+  /**
+   * A site that has just started, or whose link has just returned, answers with 503 or 504. A node
+   * that another fault kills gives no answer.
+   */
   private void runUntilAvailable(TestSite site, String... arguments) {
     Deadline deadline = Deadline.after(ClusterClient.TIMEOUT);
     ProcessResult result;
@@ -57,7 +66,7 @@ final class SiteRecoveries {
       result =
           ProcessResult.run(site.prepareCli(cluster.admin(), arguments), ClusterClient.TIMEOUT);
     } while (!result.isSuccessful()
-        && result.stderr().matches("(?s).*error: [^\\n]*\\(HTTP 50[34] from .*")
+        && result.stderr().matches("(?s).*error: [^\\n]*(\\(HTTP 50[34] from |; outcome unknown).*")
         && !deadline.isExpired());
     result.requireSuccess();
   }

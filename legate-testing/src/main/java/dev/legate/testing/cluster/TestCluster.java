@@ -52,6 +52,10 @@ public final class TestCluster extends ClusterClient implements AutoCloseable {
           "-XX:MaxTenuringThreshold=15",
           "-Xmn96m");
 
+  /** A long one exposes the tests that read at another site without waiting for the delivery. */
+  private static final Duration DEFAULT_ROUND_TRIP_TIME =
+      Duration.ofMillis(Long.getLong("legate.roundTripMillis", 10));
+
   private static @Nullable TestCluster sharedCluster;
   private static boolean isAotCachePrepared;
 
@@ -158,7 +162,15 @@ public final class TestCluster extends ClusterClient implements AutoCloseable {
     site.nodes().forEach(this::awaitReady);
   }
 
-  /** Returns the site of the last {@link #promoteSite}, or the founding primary. */
+  /** Runs {@code legate site switchover} at {@code target}. */
+  public void switchOver(TestSite target) {
+    recoveries.switchOver(target);
+  }
+
+  /**
+   * Returns the site of the last {@link #promoteSite} or {@link #switchOver}, or the founding
+   * primary.
+   */
   public TestSite findPrimary() {
     return recoveries.getPrimary();
   }
@@ -203,6 +215,15 @@ public final class TestCluster extends ClusterClient implements AutoCloseable {
         admin(),
         "/api/legate/v1/status",
         status -> !status.findValuesAsText("connected").contains("true"));
+  }
+
+  /**
+   * Cuts every link of {@code site}, so that no tunnel reaches it. {@link #healLink()} undoes it.
+   */
+  public void isolateSite(TestSite site) {
+    Set<Route> routes =
+        Route.between(List.of(site.name()), sites().stream().map(TestSite::name).toList());
+    local.updateNetwork(conditions -> conditions.block(routes));
   }
 
   public void cutLinkOneWay(TestSite source, TestSite destination) {
@@ -329,13 +350,14 @@ public final class TestCluster extends ClusterClient implements AutoCloseable {
     private List<String> sites = List.of("frankfurt", "bangalore");
     private List<String> spareSites = List.of();
     private int nodeCount = 3;
+    private int shardCount;
     private int spareNodeCount;
     private boolean isPartitionable;
     private List<String> jvmTuning = LOW_OVERHEAD_JVM_OPTIONS;
     private Path parentDirectory = Path.of("target", "clusters");
     private NetworkConditions conditions =
         new NetworkConditions(
-            Duration.ofMillis(10), NetworkConditions.UNLIMITED_BANDWIDTH, Set.of());
+            DEFAULT_ROUND_TRIP_TIME, NetworkConditions.UNLIMITED_BANDWIDTH, Set.of());
 
     private Consumer<LocalCluster> preparation = _ -> {};
 
@@ -355,6 +377,12 @@ public final class TestCluster extends ClusterClient implements AutoCloseable {
     /** Adds sites that are configured, but neither started nor joined. */
     public Builder spareSites(String... names) {
       spareSites = List.of(names);
+      return this;
+    }
+
+    /** Replaces the default of one project shard for each node. */
+    public Builder shardsPerSite(int count) {
+      shardCount = count;
       return this;
     }
 
@@ -418,19 +446,20 @@ public final class TestCluster extends ClusterClient implements AutoCloseable {
           new ClusterSpec(
               sites,
               nodeCount,
+              shardCount,
               spareNodeCount,
               spareSites,
               isPartitionable,
               configOverrides,
               Stream.concat(jvmTuning.stream(), jvmOptions.stream()).toList());
-      TestCluster cluster =
-          new TestCluster(LocalCluster.create(createDirectory(), spec, OptionalInt.empty()));
+      LocalCluster local = LocalCluster.create(createDirectory(), spec, OptionalInt.empty());
+      local.updateNetwork(_ -> conditions);
+      preparation.accept(local);
+      TestCluster cluster = new TestCluster(local);
       try {
         if (!jvmTuning.isEmpty() && System.getProperty("os.name").equals("Linux")) {
           cluster.enableDiskFaults();
         }
-        cluster.local.updateNetwork(_ -> conditions);
-        preparation.accept(cluster.local);
         cluster.local.start(Lifetime.ATTACHED);
         return cluster;
       } catch (RuntimeException e) {

@@ -3,6 +3,7 @@ package dev.legate.testing.compatibility;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.legate.cli.local.LocalCluster;
 import dev.legate.cli.local.LocalFiles;
 import dev.legate.cli.local.Polling;
@@ -62,7 +63,14 @@ public record StoredDataSet(
     }
   }
 
+  static StoredDataSet readManifest(Path archiveFile) throws IOException {
+    try (FileSystem archive = FileSystems.newFileSystem(archiveFile)) {
+      return MAPPER.readValue(Files.readAllBytes(archive.getPath(MANIFEST)), StoredDataSet.class);
+    }
+  }
+
   /** Replaces the data of a cluster that has not been started. */
+  @CanIgnoreReturnValue
   static StoredDataSet install(Path archiveFile, LocalCluster cluster) throws IOException {
     try (FileSystem archive = FileSystems.newFileSystem(archiveFile)) {
       for (TestNode node : new ClusterClient(cluster.getDescriptor()).nodes()) {
@@ -70,8 +78,7 @@ public record StoredDataSet(
         LocalFiles.deleteRecursively(dataDirectory);
         LocalFiles.copyRecursively(archive.getPath(node.name()), dataDirectory);
       }
-      StoredDataSet dataSet =
-          MAPPER.readValue(Files.readAllBytes(archive.getPath(MANIFEST)), StoredDataSet.class);
+      StoredDataSet dataSet = readManifest(archiveFile);
       Path descriptor = cluster.getDirectory().descriptorFile();
       Files.writeString(
           descriptor,

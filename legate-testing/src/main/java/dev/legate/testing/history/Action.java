@@ -79,6 +79,11 @@ sealed interface Action {
   /** The purge of a commit that no ref reaches. Only a run with short retention sends it. */
   record PurgeObject(String id) implements Action {}
 
+  record CreateToken() implements Action {}
+
+  /** The deletion of an access token, which must then be invalid at every node. */
+  record RevokeToken(String token) implements Action {}
+
   record DeleteProject() implements Action {}
 
   /** The creation of {@code ref}, just before or after the deletion of its project. */

@@ -28,13 +28,14 @@ final class AvailabilityCheck extends Check {
   void run() {
     history.operations().stream()
         .filter(operation -> !operation.wasAcknowledged() && isLocalWrite(operation))
+        .filter(operation -> !history.mayBeRelayed(operation))
         .forEach(this::checkFailure);
   }
 
   private void checkFailure(Operation<?> write) {
     // A rejoining site has no copy to write to.
     if (NEEDS_LINK.matcher(write.error()).find()
-        && !(history.hasRejoin() && write.error().contains("is rejoining"))) {
+        && !(write.error().contains("is rejoining") && overlapsRejoin(write))) {
       report(Promise.AUTONOMY, "A local write failed for lack of the link", write);
     } else if (write.outcome() != Outcome.REFUSED || NEEDS_NODE.matcher(write.error()).find()) {
       history.faults().stream()
@@ -47,6 +48,10 @@ final class AvailabilityCheck extends Check {
                   write,
                   fault));
     }
+  }
+
+  private boolean overlapsRejoin(Operation<?> write) {
+    return history.listRejoins(write.site()).stream().anyMatch(fault -> fault.overlaps(write));
   }
 
   private boolean isLocalWrite(Operation<?> operation) {

@@ -71,7 +71,9 @@ public final class CheckHistory implements Callable<Integer> {
   @Option(names = "--sites", split = ",", description = "Site names, the primary first.")
   private String[] sites = {"frankfurt", "bangalore"};
 
-  @Option(names = "--nodes", description = "Nodes per site, at least 3.")
+  @Option(
+      names = "--nodes",
+      description = "Nodes per site. Below 3, the faults that need a majority are omitted.")
   private int nodeCount = 3;
 
   @Option(
@@ -92,6 +94,14 @@ public final class CheckHistory implements Callable<Integer> {
     if (nodeCount > 3) {
       // The injector waits until every shard has excluded the first node, but only some hold it.
       faultKinds.remove(Fault.Kind.RESTART_SECOND_NODE);
+    }
+    if (nodeCount < 3) {
+      faultKinds.removeIf(Fault.Kind::needsThreeNodes);
+    }
+    if (sites.length < 3) {
+      faultKinds.remove(Fault.Kind.BREAK_ONE_LINK);
+      // The first replica keeps every project, so that it can be promoted.
+      faultKinds.remove(Fault.Kind.CHANGE_SUBSCRIPTION);
     }
     ClusterClient cluster =
         descriptorFile == null
@@ -128,6 +138,8 @@ public final class CheckHistory implements Callable<Integer> {
     return builder
         .sites(sites)
         .nodesPerSite(nodeCount)
+        // A project can move only if its site has another shard.
+        .shardsPerSite(Math.max(nodeCount, 2))
         .spareNodesPerSite(SPARE_NODE_COUNT)
         .parentDirectory(outputDirectory)
         .start();

@@ -5,12 +5,16 @@ import com.google.common.collect.Multimaps;
 import dev.legate.testing.history.Action.Merge;
 import dev.legate.testing.history.Action.MoveLease;
 import dev.legate.testing.history.Action.Push;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
 /** During a cut a site never acts on a guess about the other site. */
 final class DisconnectionCheck extends Check {
+  /** Until then, a tunnel may still be opening. */
+  private static final Duration TUNNEL_TIMEOUT = Duration.ofSeconds(10);
+
   private final ListMultimap<ProjectKey<Integer>, Operation<Merge>> mergeAttempts;
 
   DisconnectionCheck(History history) {
@@ -24,15 +28,43 @@ final class DisconnectionCheck extends Check {
   void run() {
     for (Fault fault : history.faults()) {
       if (fault.kind() == Fault.Kind.CUT_LINK) {
-        List<Operation<?>> covered = history.operations().stream().filter(fault::covers).toList();
+        List<Operation<?>> covered =
+            history.operations().stream()
+                .filter(fault::covers)
+                .filter(this::needsOtherSite)
+                .toList();
         History cut =
             new History(
                 history.primarySite(), covered, List.of(fault), List.of(), List.of(), List.of());
         checkSingleWriter(cut);
         checkMerges(cut);
         checkLeaseMoves(cut);
+      } else if (fault.kind() == Fault.Kind.BREAK_ONE_LINK) {
+        checkTunnel(fault);
       }
     }
+  }
+
+  /**
+   * The recovery from a site's fault has no recorded end, so such a fault excuses the whole run.
+   */
+  private void checkTunnel(Fault fault) {
+    if (history.faults().stream().map(Fault::kind).anyMatch(FaultInjector.SITE_FAULTS::contains)) {
+      return;
+    }
+    history.operations().stream()
+        .filter(operation ->
+            fault.covers(operation)
+                && operation.startNanos() > fault.startNanos() + TUNNEL_TIMEOUT.toNanos()
+                && operation.error().contains("disconnected"))
+        .forEach(operation ->
+            report(Promise.AVAILABILITY, "One broken link counted as a cut", operation, fault));
+  }
+
+  /** A primary that has sealed its peer needs no link to it, and leases move with the role. */
+  private boolean needsOtherSite(Operation<?> operation) {
+    return history.faults().stream()
+        .noneMatch(fault -> fault.kind().involvesAllSites() && fault.overlaps(operation));
   }
 
   private void checkSingleWriter(History cut) {

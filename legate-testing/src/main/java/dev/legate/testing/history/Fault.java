@@ -1,13 +1,28 @@
 package dev.legate.testing.history;
 
+import com.google.common.base.Splitter;
 import java.util.List;
 
 /**
  * A fault that was in force for the whole time from {@code startNanos} to {@code endNanos}.
  *
  * @param servingNodes the nodes on which no local write may fail meanwhile
+ * @param forks the parts of that time in which a site's writes could become orphans
  */
-record Fault(Kind kind, String target, long startNanos, long endNanos, List<String> servingNodes) {
+record Fault(
+    Kind kind,
+    String target,
+    long startNanos,
+    long endNanos,
+    List<String> servingNodes,
+    List<Fork> forks) {
+  /** From the last moment at which all sites had the records of {@code site} until its rejoin. */
+  record Fork(String site, long startNanos, long endNanos) {
+    boolean overlaps(Operation<?> operation) {
+      return startNanos < operation.endNanos() && operation.startNanos() < endNanos;
+    }
+  }
+
   enum Kind {
     KILL_NODE,
     /** A planned stop, with SIGTERM. */
@@ -45,6 +60,15 @@ record Fault(Kind kind, String target, long startNanos, long endNanos, List<Stri
      */
     FAIL_OVER,
     /**
+     * Like {@link #FAIL_OVER}, but with orphans: one primary is killed under load, and the other is
+     * cut off and keeps writing.
+     */
+    LOSE_PRIMARY,
+    /** A replica is cut off and retired, keeps writing, and rejoins. */
+    LOSE_REPLICA,
+    /** The primary role moves to a replica and back, which no local write may notice. */
+    SWITCH_OVER,
+    /**
      * All disks of a site are lost. The fault lasts until the restored site has rejoined or is
      * promoted.
      */
@@ -54,12 +78,62 @@ record Fault(Kind kind, String target, long startNanos, long endNanos, List<Stri
     /** The link has less bandwidth than the clients need, so requests overtake a backlog. */
     THROTTLE_LINK,
     FLAP_LINK,
+    /** One replica loses only its link to the primary, and so needs a tunnel. Needs three sites. */
+    BREAK_ONE_LINK,
     /** A project moves to another shard of its site. */
-    MOVE_PROJECT
+    MOVE_PROJECT,
+    /**
+     * A replica stops storing or writing some projects, until it has been admitted to them again.
+     */
+    CHANGE_SUBSCRIPTION;
+
+    /** A site of fewer nodes would lose its data, or lacks the nodes that the fault involves. */
+    boolean needsThreeNodes() {
+      return switch (this) {
+        case DELAY_NODE,
+            ISOLATE_NODE,
+            SEPARATE_NODES,
+            WIPE_NODE,
+            ROLL_BACK_NODE,
+            HANG_DISK,
+            FAIL_DISK,
+            FILL_DISK,
+            RESTART_SECOND_NODE,
+            STALE_MAJORITY,
+            ADD_AND_REMOVE_NODE,
+            REPLACE_NODE ->
+            true;
+        default -> false;
+      };
+    }
+
+    boolean movesPrimary() {
+      return this == FAIL_OVER || this == LOSE_PRIMARY || this == SWITCH_OVER;
+    }
+
+    /** Such a fault needs an operator at several sites, and so runs alone. */
+    boolean involvesAllSites() {
+      return movesPrimary() || this == LOSE_REPLICA;
+    }
   }
 
   Fault(Kind kind, String target, long startNanos, long endNanos) {
-    this(kind, target, startNanos, endNanos, List.of());
+    this(kind, target, startNanos, endNanos, List.of(), List.of());
+  }
+
+  /** Returns the {@code target} of a change of subscription. */
+  static String formatSubscription(String site, List<String> patterns) {
+    return site + " " + String.join(" ", patterns);
+  }
+
+  /** Returns whether {@code site} may have passed requests for {@code project} to the primary. */
+  boolean changesSubscription(String site, String project) {
+    if (kind != Kind.CHANGE_SUBSCRIPTION || !target.startsWith(site + " ")) {
+      return false;
+    }
+    List<String> patterns = Splitter.on(' ').splitToList(target);
+    return patterns.contains(project)
+        || patterns.stream().anyMatch(owner -> project.startsWith(owner + "/"));
   }
 
   boolean overlaps(Operation<?> operation) {

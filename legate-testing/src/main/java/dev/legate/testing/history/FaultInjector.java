@@ -23,7 +23,7 @@ import java.util.random.RandomGenerator;
  */
 final class FaultInjector {
   static final Set<Kind> SITE_FAULTS = EnumSet.range(Kind.KILL_NODE, Kind.RESTORE_SITE);
-  static final Set<Kind> LINK_FAULTS = EnumSet.range(Kind.CUT_LINK, Kind.FLAP_LINK);
+  static final Set<Kind> LINK_FAULTS = EnumSet.range(Kind.CUT_LINK, Kind.BREAK_ONE_LINK);
 
   private static final Set<Kind> NODE_FAULTS =
       EnumSet.range(Kind.KILL_NODE, Kind.RESTART_SECOND_NODE);
@@ -65,14 +65,46 @@ final class FaultInjector {
     Lock lock = schedule.getLock(kind);
     lock.lock();
     try {
-      injectFault(kind);
+      if (schedule.hasEnded()) {
+        return;
+      }
+      if (kind.involvesAllSites()) {
+        runProcedure(kind);
+      } else {
+        injectFault(kind);
+      }
     } finally {
       lock.unlock();
     }
   }
 
+  private void runProcedure(Kind kind) {
+    long startNanos = recorder.getElapsedNanos();
+    SiteProcedures procedures = new SiteProcedures(cluster, workspace, recorder, random);
+    List<Fault.Fork> forks = new ArrayList<>();
+    switch (kind) {
+      case FAIL_OVER -> procedures.failOverAndBack();
+      case LOSE_PRIMARY -> forks.addAll(procedures.loseBothPrimaries());
+      case LOSE_REPLICA -> forks.add(procedures.loseReplica());
+      case SWITCH_OVER -> procedures.switchOverAndBack();
+      default -> throw new IllegalArgumentException("Not a procedure: " + kind);
+    }
+    List<String> servingNodes =
+        kind == Kind.SWITCH_OVER
+            ? workspace.membership().listAllMembers().stream().map(TestNode::name).toList()
+            : List.of();
+    recorder.addFault(
+        new Fault(kind, "sites", startNanos, recorder.getElapsedNanos(), servingNodes, forks));
+    awaitSiteRecovery();
+  }
+
+  private void awaitSiteRecovery() {
+    operator.awaitRecovery();
+    sleepBetween(1_000, 5_000);
+    operator.awaitRecovery();
+  }
+
   private void injectFault(Kind kind) {
-    long requestedNanos = recorder.getElapsedNanos();
     List<TestNode> nodes = shuffle(operator.getMembers().nodes());
     TestNode node = nodes.getFirst();
     Runnable undo =
@@ -97,21 +129,29 @@ final class FaultInjector {
           case STALE_MAJORITY -> startStaleMajority(node, nodes.get(1));
           case ADD_AND_REMOVE_NODE -> addAndRemoveNode(node);
           case REPLACE_NODE -> replaceNode(node);
-          case FAIL_OVER -> failOverAndBack();
           case RESTORE_SITE -> restoreSite();
           case CUT_LINK -> cutLink();
           case CUT_LINK_ONE_WAY -> cutLinkOneWay();
           case THROTTLE_LINK -> throttleLink();
           case FLAP_LINK -> flapLink();
-          case MOVE_PROJECT -> throw new IllegalArgumentException("ProjectMover injects " + kind);
+          case BREAK_ONE_LINK -> breakOneLink();
+          case FAIL_OVER,
+              LOSE_PRIMARY,
+              LOSE_REPLICA,
+              SWITCH_OVER,
+              MOVE_PROJECT,
+              CHANGE_SUBSCRIPTION ->
+              throw new IllegalArgumentException("Not a fault with an undo step: " + kind);
         };
-    long startNanos = kind == Kind.FAIL_OVER ? requestedNanos : recorder.getElapsedNanos();
+    long startNanos = recorder.getElapsedNanos();
     boolean isSiteFault = SITE_FAULTS.contains(kind);
     switch (kind) {
       // A site needs about five seconds to route around a slow node.
       case FREEZE_NODE, DELAY_NODE, SLOW_DISK -> sleepBetween(5_000, 12_000);
       // A node takes several seconds to notice a hung disk or a silent connection.
       case SEPARATE_NODES, CUT_NODE_LINK, HANG_DISK -> sleepBetween(500, 10_000);
+      // The shorter ones end while the tunnel opens.
+      case BREAK_ONE_LINK -> sleepBetween(2_000, 40_000);
       default -> sleepBetween(500, isSiteFault ? 4_000 : 10_000);
     }
     String target = isSiteFault ? node.name() : "link";
@@ -124,12 +164,10 @@ final class FaultInjector {
             ? nodes.stream().skip(kind == Kind.SEPARATE_NODES ? 0 : 1).map(TestNode::name).toList()
             : List.of();
     recorder.addFault(
-        new Fault(kind, target, startNanos, recorder.getElapsedNanos(), servingNodes));
+        new Fault(kind, target, startNanos, recorder.getElapsedNanos(), servingNodes, List.of()));
     undo.run();
     if (isSiteFault) {
-      operator.awaitRecovery();
-      sleepBetween(1_000, 5_000);
-      operator.awaitRecovery();
+      awaitSiteRecovery();
     } else {
       sleepBetween(4_000, 12_000);
     }
@@ -296,15 +334,6 @@ final class FaultInjector {
     };
   }
 
-  /** Ends with the founding primary, which the checks of the final state assume. */
-  private Runnable failOverAndBack() {
-    PrimaryFailover failover = new PrimaryFailover(cluster, workspace);
-    failover.failOverTo(cluster.replica());
-    sleepBetween(4_000, 12_000);
-    failover.failOverTo(cluster.primary());
-    return () -> {};
-  }
-
   private Runnable cutLink() {
     cluster.cutLink();
     return cluster::healLink;
@@ -313,6 +342,12 @@ final class FaultInjector {
   private Runnable cutLinkOneWay() {
     List<TestSite> sites = shuffle(cluster.sites());
     cluster.cutLinkOneWay(sites.get(0), sites.get(1));
+    return cluster::healLink;
+  }
+
+  private Runnable breakOneLink() {
+    List<TestSite> replicas = cluster.sites().subList(1, cluster.sites().size());
+    cluster.local().cutLink(List.of(cluster.primary().name(), shuffle(replicas).getFirst().name()));
     return cluster::healLink;
   }
 

@@ -8,6 +8,7 @@ import java.util.Set;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
+import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
 
 /** Yields kinds of fault in shuffled rounds, so that even a short run includes each of them. */
@@ -16,9 +17,11 @@ final class FaultSchedule {
   private final Set<Fault.Kind> kinds;
   private final RandomGenerator random;
   private final ReadWriteLock sitesLock = new ReentrantReadWriteLock(/* fair= */ true);
+  private final BooleanSupplier ended;
   private boolean isRestoring;
 
-  FaultSchedule(Set<Fault.Kind> kinds, RandomGenerator random) {
+  FaultSchedule(Set<Fault.Kind> kinds, RandomGenerator random, BooleanSupplier ended) {
+    this.ended = ended;
     this.kinds = kinds;
     this.random = random;
   }
@@ -40,9 +43,14 @@ final class FaultSchedule {
     return Optional.of(kind);
   }
 
-  /** Returns the lock to hold during a fault. A failover operates both sites, and so runs alone. */
+  /** Returns whether the run has ended, which it can while a fault waits for its lock. */
+  boolean hasEnded() {
+    return ended.getAsBoolean();
+  }
+
+  /** Returns the lock to hold during a fault. */
   Lock getLock(Fault.Kind kind) {
-    return kind == Fault.Kind.FAIL_OVER ? sitesLock.writeLock() : sitesLock.readLock();
+    return kind.involvesAllSites() ? sitesLock.writeLock() : sitesLock.readLock();
   }
 
   synchronized void endRestore() {

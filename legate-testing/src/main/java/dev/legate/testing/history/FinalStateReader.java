@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.SetMultimap;
+import com.google.common.collect.Sets;
 import com.google.common.collect.Streams;
 import com.google.common.collect.TreeMultimap;
 import dev.legate.cli.client.RestClient;
@@ -68,10 +69,13 @@ final class FinalStateReader {
         new TestProject(workspace.author().login(), repository.path("name").asText());
     RestClient api = node.api(workspace.author());
     Map<String, List<RefChange>> histories = new HashMap<>();
-    for (String ref : pushedRefsByProject.get(project.fullName())) {
+    Map<String, String> refs = fetchRefs(node, project);
+    for (String ref :
+        Sets.union(
+            pushedRefsByProject.get(ProjectClient.getRequestedName(project.fullName())),
+            Sets.filter(refs.keySet(), ProjectState::isRescueRef))) {
       histories.put(ref, ApiReads.readRefHistory(api, project, ref).changes());
     }
-    Map<String, String> refs = fetchRefs(node, project);
     List<ProjectState.Review> reviews =
         workspace.isInitialProject(project)
             ? readReviews(api, project, refs, cloneAndListMergedCommits(node, project))

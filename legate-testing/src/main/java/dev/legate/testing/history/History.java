@@ -49,10 +49,34 @@ record History(
         .orElseGet(() -> new ProjectState("", project, 0, Map.of(), Map.of(), List.of()));
   }
 
-  /** Returns whether any site took a new incarnation during the run. */
-  boolean hasRejoin() {
-    return faults().stream()
-        .map(Fault::kind)
-        .anyMatch(kind -> kind == Fault.Kind.RESTORE_SITE || kind == Fault.Kind.FAIL_OVER);
+  /** Returns the faults during which {@code site} may have rejoined. */
+  List<Fault> listRejoins(String site) {
+    return faults.stream()
+        .filter(fault ->
+            switch (fault.kind()) {
+              case RESTORE_SITE -> fault.target().equals(site);
+              case FAIL_OVER -> true;
+              default -> fault.forks().stream().anyMatch(fork -> fork.site().equals(site));
+            })
+        .toList();
+  }
+
+  /** Returns whether {@code operation} may have written or read an orphan. */
+  boolean isInFork(Operation<?> operation) {
+    return faults.stream()
+        .anyMatch(fault ->
+            fault.forks().stream()
+                .anyMatch(fork ->
+                    fork.overlaps(operation)
+                        && (fork.site().equals(operation.site())
+                            || (fault.kind().movesPrimary() && mayBeRelayed(operation)))));
+  }
+
+  /** Returns whether the site of {@code operation} may have had no lease and no copy for it. */
+  boolean mayBeRelayed(Operation<?> operation) {
+    return faults.stream()
+        .anyMatch(fault ->
+            fault.overlaps(operation)
+                && fault.changesSubscription(operation.site(), operation.project()));
   }
 }

@@ -9,15 +9,17 @@ final class HistoryChecker {
 
   static List<Violation> findViolations(History history) {
     List<Violation> violations = new ArrayList<>();
+    History surviving = SurvivingHistory.derive(history);
     for (Check check :
         List.of(
             new ConvergenceCheck(history),
-            new RefWriteCheck(history),
-            new RefReadCheck(history),
-            new NewBranchCheck(history),
-            new ReviewCheck(history),
-            new ProjectCheck(history),
-            new WebhookCheck(history),
+            new RescueCheck(history),
+            new RefWriteCheck(surviving),
+            new RefReadCheck(surviving),
+            new NewBranchCheck(surviving),
+            new ReviewCheck(surviving),
+            new ProjectCheck(surviving),
+            new WebhookCheck(surviving),
             new ServerErrorCheck(history),
             new AvailabilityCheck(history),
             new DisconnectionCheck(history))) {

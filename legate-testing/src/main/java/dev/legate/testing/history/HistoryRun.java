@@ -1,13 +1,14 @@
 package dev.legate.testing.history;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.stream.Collectors.toSet;
 
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Splitter;
 import com.google.common.collect.Sets;
 import com.google.common.util.concurrent.Uninterruptibles;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.legate.cli.CommandException;
-import dev.legate.cli.client.RestClient;
 import dev.legate.cli.local.Polling;
 import dev.legate.testing.client.ProcessResult;
 import dev.legate.testing.cluster.ClusterClient;
@@ -61,6 +62,7 @@ final class HistoryRun {
   private final Path cloneDirectory;
   private final SplittableRandom random;
   private final List<TestUser> deletingUsers;
+  private final Progress progress = new Progress(System.err);
   private volatile boolean isHealed;
 
   private HistoryRun(
@@ -101,7 +103,11 @@ final class HistoryRun {
       throws IOException {
     Workspace workspace =
         Workspace.create(
-            cluster, settings.projectCount(), settings.hasShortRetention(), outputDirectory);
+            cluster,
+            settings.projectCount(),
+            settings.hasShortRetention(),
+            settings.faultKinds().contains(Fault.Kind.CHANGE_SUBSCRIPTION),
+            outputDirectory);
     try (Recorder recorder = new Recorder(outputDirectory.resolve("history.jsonl"));
         WebhookListener webhooks = new WebhookListener(recorder)) {
       // An event is delivered only while its record is retained, and a fault can last longer.
@@ -119,6 +125,7 @@ final class HistoryRun {
 
   private void recordHistory() {
     try (RepeatingTasks clients = new RepeatingTasks(recorder)) {
+      progress.printMessage("Starting the clients and the faults");
       startClients(clients);
       try (RepeatingTasks injectors = new RepeatingTasks(recorder)) {
         Set<Fault.Kind> expectedKinds = Set.of();
@@ -131,17 +138,27 @@ final class HistoryRun {
             injectors.startTask(new ProjectMover(createContext(index))::moveProject);
           }
         }
+        if (workspace.changesSubscriptions()) {
+          for (int index = 2; index < workspace.cluster().sites().size(); index++) {
+            injectors.startTask(new SubscriptionChanger(createContext(index))::changeSubscription);
+          }
+        }
         while (!clients.isStopped() && !injectors.isStopped() && !isComplete(expectedKinds)) {
           Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(100));
         }
+        progress.printMessage("Waiting for the last faults to end");
       }
       isHealed = true;
       long healedNanos = recorder.getElapsedNanos();
+      progress.printMessage("Waiting for every kind of request to succeed at every site");
       if (!Polling.waitUntil(
           ClusterClient.TIMEOUT,
-          () -> clients.isStopped() || hasServedEveryActionSince(healedNanos))) {
+          () -> clients.isStopped() || listUnservedActions(healedNanos).isEmpty())) {
         recorder.addViolation(
-            Violation.of(Promise.RECOVERY, "Some requests kept failing after the last fault"));
+            Violation.of(
+                Promise.RECOVERY,
+                "Some requests kept failing after the last fault",
+                listUnservedActions(healedNanos)));
       }
     }
   }
@@ -182,7 +199,7 @@ final class HistoryRun {
     if (selectedKinds.isEmpty()) {
       return;
     }
-    FaultSchedule schedule = new FaultSchedule(selectedKinds, random.split());
+    FaultSchedule schedule = new FaultSchedule(selectedKinds, random.split(), tasks::isStopped);
     for (TestSite site : sites) {
       tasks.startTask(
           new FaultInjector(cluster, workspace, site, schedule, recorder, random.split())
@@ -211,24 +228,31 @@ final class HistoryRun {
         && recorder.getFaults().stream().map(Fault::kind).toList().containsAll(expectedKinds);
   }
 
-  private boolean hasServedEveryActionSince(long startNanos) {
-    long servedCount =
+  /** Returns each site and kind of action without a success after {@code startNanos}. */
+  private List<String> listUnservedActions(long startNanos) {
+    Set<String> served =
         recorder.getOperations().reversed().stream()
             .takeWhile(operation -> operation.endNanos() > startNanos)
             .filter(Operation::wasAcknowledged)
-            .map(operation -> List.of(operation.site(), operation.action().getClass()))
-            .distinct()
-            .count();
-    long actionCount =
-        Stream.of(Action.class.getPermittedSubclasses())
-            .filter(type -> settings.hasShortRetention() || type != Action.PurgeObject.class)
-            .count();
-    return servedCount == actionCount * workspace.cluster().sites().size();
+            .map(operation -> formatAction(operation.site(), operation.action().getClass()))
+            .collect(toSet());
+    return Stream.of(Action.class.getPermittedSubclasses())
+        .filter(type -> settings.hasShortRetention() || type != Action.PurgeObject.class)
+        .flatMap(type ->
+            workspace.cluster().sites().stream().map(site -> formatAction(site.name(), type)))
+        .filter(action -> !served.contains(action))
+        .toList();
+  }
+
+  private static String formatAction(String site, Class<?> type) {
+    return type.getSimpleName() + " at " + site;
   }
 
   private Report checkHistory() {
     ClusterClient cluster = workspace.cluster();
     List<ProjectState> finalStates = List.of();
+    progress.printViolations("Violations while the clients ran", recorder.getViolations());
+    progress.printMessage("Waiting for the backlog to drain");
     try {
       workspace.membership().listAllMembers().forEach(cluster::awaitReady);
       cluster.awaitConvergence();
@@ -246,6 +270,7 @@ final class HistoryRun {
       }
     }
     verifyStreams();
+    progress.printMessage("Reading the final state");
     try {
       finalStates = new FinalStateReader(workspace, recorder, cloneDirectory).readStates();
     } catch (CommandException | AssertionError e) {
@@ -255,8 +280,15 @@ final class HistoryRun {
     List<Violation> violations = new ArrayList<>(recorder.getViolations());
     if (!finalStates.isEmpty()) {
       violations.addAll(HistoryChecker.findViolations(history));
-      violations.addAll(awaitCheck(() -> new LeaseCheck(history, readLeaseTables(history))));
-      violations.addAll(awaitCheck(() -> new DeletionCheck(history, readDeletionStates())));
+      progress.printMessage("Checked the history");
+      progress.printViolations("Violations so far", violations);
+      History surviving = SurvivingHistory.derive(history);
+      violations.addAll(
+          awaitCheck("leases", () -> new LeaseCheck(surviving, readLeaseTables(surviving))));
+      violations.addAll(
+          awaitCheck("deletions", () -> new DeletionCheck(surviving, readDeletionStates())));
+      violations.addAll(
+          TokenClient.findUndoneRevocations(history, workspace.membership().listAllMembers()));
     }
     if (cluster instanceof TestCluster ownCluster) {
       violations.addAll(NodeLogs.findDefects(ownCluster));
@@ -264,11 +296,9 @@ final class HistoryRun {
     return new Report(history, violations);
   }
 
-  /** Repeats a check of background work until it passes, or returns its violations at a timeout. */
-  private static List<Violation> awaitCheck(Supplier<Check> check) {
-    return Polling.waitUntil(ClusterClient.TIMEOUT, () -> check.get().findViolations().isEmpty())
-        ? List.of()
-        : check.get().findViolations();
+  @CanIgnoreReturnValue
+  private List<Violation> awaitCheck(String name, Supplier<Check> check) {
+    return progress.awaitCheck(name, ClusterClient.TIMEOUT, () -> check.get().findViolations());
   }
 
   private List<DeletionCheck.SiteState> readDeletionStates() {
@@ -306,12 +336,7 @@ final class HistoryRun {
   }
 
   private void awaitAutoMerges() {
-    RestClient api = workspace.cluster().primary().api(workspace.author());
-    String path = workspace.autoMergeProject().apiPath("/pulls?state=open");
-    if (!Polling.waitUntil(
-        ClusterClient.TIMEOUT,
-        () ->
-            api.getAllPages(path).valueStream().noneMatch(pull -> pull.hasNonNull("auto_merge")))) {
+    if (!workspace.awaitAutoMerges()) {
       recorder.addViolation(Violation.of(Promise.RECOVERY, "A ready review was not merged"));
     }
   }
@@ -329,9 +354,7 @@ final class HistoryRun {
                 webhooks.getHooks(),
                 recorder.getDeliveries(),
                 finalStates);
-    Polling.waitUntil(
-        ClusterClient.TIMEOUT,
-        () -> new WebhookCheck(readHistory.get()).findViolations().isEmpty());
+    awaitCheck("webhooks", () -> new WebhookCheck(SurvivingHistory.derive(readHistory.get())));
     return readHistory.get();
   }
 }

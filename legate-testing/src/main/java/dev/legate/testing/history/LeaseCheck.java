@@ -101,8 +101,7 @@ final class LeaseCheck extends Check {
   /** A lease that the primary holds, also a promoted one, follows that role to another site. */
   private boolean precedesEndOfFailover(Operation<MoveLease> move) {
     return history.faults().stream()
-        .anyMatch(
-            fault -> fault.kind() == Fault.Kind.FAIL_OVER && move.startNanos() < fault.endNanos());
+        .anyMatch(fault -> fault.kind().movesPrimary() && move.startNanos() < fault.endNanos());
   }
 
   private void checkRule(LeaseTable table, Operation<SetProtection> lastChange) {

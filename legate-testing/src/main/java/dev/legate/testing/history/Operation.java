@@ -34,6 +34,11 @@ record Operation<A extends Action>(
     return wasAcknowledged() && site.equals(read.site) && endedBefore(read);
   }
 
+  Operation<A> withOutcome(Outcome other) {
+    return new Operation<>(
+        site, endpoint, client, project, startNanos, endNanos, action, other, error);
+  }
+
   <K> ProjectKey<K> qualify(K key) {
     return new ProjectKey<>(project, key);
   }

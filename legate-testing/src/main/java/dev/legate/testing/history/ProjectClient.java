@@ -33,6 +33,11 @@ final class ProjectClient {
     return fullName.contains("/" + NAME_PREFIX);
   }
 
+  /** Removes the suffix that a rescue adds if both histories have created the project. */
+  static String getRequestedName(String fullName) {
+    return fullName.replaceFirst("-rescued-1$", "");
+  }
+
   void createAndPush() {
     TestProject project = new TestProject(user.login(), NAME_PREFIX + context.drawUniqueName());
     if (!context.sendWithRepeats(() -> createProject(context.openSession(project), user))) {

@@ -1,8 +1,11 @@
 package dev.legate.testing.history;
 
+import com.google.common.collect.Maps;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
 
 /**
  * A project as one node serves it after the faults have ended and the sites have converged.
@@ -39,6 +42,28 @@ record ProjectState(
     Comment(long id, String body) {
       this(id, body, "");
     }
+  }
+
+  static boolean isRescueRef(String ref) {
+    return ref.startsWith("refs/rescue/");
+  }
+
+  /** Returns every commit to which a rescue ref has pointed. */
+  Set<String> listRescuedIds() {
+    return Maps.filterKeys(histories, ProjectState::isRescueRef).values().stream()
+        .flatMap(List::stream)
+        .map(RefChange::newId)
+        .collect(Collectors.toSet());
+  }
+
+  ProjectState omitRescueRefs() {
+    return new ProjectState(
+        node,
+        project,
+        id,
+        Map.copyOf(Maps.filterKeys(refs, ref -> !isRescueRef(ref))),
+        Map.copyOf(Maps.filterKeys(histories, ref -> !isRescueRef(ref))),
+        reviews);
   }
 
   List<RefChange> getHistory(String ref) {

@@ -66,7 +66,10 @@ final class RefReadCheck extends Check {
       }
       String id = read.action().id();
       // Only absence recurs in a history. Its earliest admissible version constrains the least.
-      int offset = idsByVersion.subList(newest.version(), idsByVersion.size()).indexOf(id);
+      int offset =
+          idsByVersion
+              .subList(Math.min(newest.version(), idsByVersion.size()), idsByVersion.size())
+              .indexOf(id);
       int version = newest.version() + offset;
       if (!idsByVersion.contains(id)) {
         report(Promise.P4, "A read returned a value outside the ref's history", read);
@@ -101,7 +104,7 @@ final class RefReadCheck extends Check {
 
   private boolean overlapsFailover(Operation<?> read) {
     return history.faults().stream()
-        .anyMatch(fault -> fault.kind() == Fault.Kind.FAIL_OVER && fault.overlaps(read));
+        .anyMatch(fault -> fault.kind().movesPrimary() && fault.overlaps(read));
   }
 
   private boolean wasSentAfter(RefChange change, Operation<?> read) {

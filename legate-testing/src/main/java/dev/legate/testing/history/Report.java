@@ -34,20 +34,35 @@ record Report(History history, List<Violation> violations) {
     out.printf(
         "Status 500, which only a disk fault should cause: %d%n",
         history.operations().stream().filter(ServerErrorCheck::hasStatus500).count());
+    out.printf("Commits under rescue refs: %d%n", countRescuedCommits());
     out.printf("Webhook deliveries: %d%n", history.deliveries().size());
     out.printf(
         "Faults: %s%n",
         history.faults().stream().collect(groupingBy(Fault::kind, TreeMap::new, counting())));
+    out.print(formatViolations(violations));
+    out.printf(
+        "%n%d operations, %d faults, %d violations%n",
+        history.operations().size(), history.faults().size(), violations.size());
+    return text.toString();
+  }
+
+  /** Returns the count and the first examples of each kind of violation. */
+  static String formatViolations(List<Violation> violations) {
+    StringWriter text = new StringWriter();
+    PrintWriter out = new PrintWriter(text);
     violations.stream()
         .collect(groupingBy(Violation::summary, TreeMap::new, toList()))
         .forEach((summary, group) -> {
           out.printf("%n%d x %s%n", group.size(), summary);
           group.stream().limit(MAX_EXAMPLES).forEach(out::println);
         });
-    out.printf(
-        "%n%d operations, %d faults, %d violations%n",
-        history.operations().size(), history.faults().size(), violations.size());
     return text.toString();
+  }
+
+  int countRescuedCommits() {
+    return history.listReferenceStates().stream()
+        .mapToInt(state -> state.listRescuedIds().size())
+        .sum();
   }
 
   private static void addRow(TextTable table, String name, List<Operation<?>> operations) {

@@ -88,7 +88,8 @@ final class SiteOperator {
 
   void deleteRestoredHook(String path) {
     RestResponse response = getMembers().node(0).api(cluster.admin()).send("DELETE", path, null);
-    if (response.status() != 204) {
+    // In a cut, the answer is 202, because no second site has the deletion.
+    if (response.status() != 204 && response.status() != 202) {
       recorder.addViolation(
           Violation.of(Promise.WEBHOOKS, "A restore lost a webhook", site.name(), path, response));
     }
@@ -106,17 +107,26 @@ final class SiteOperator {
     awaitCondition("recover", () -> listProblems().isEmpty());
   }
 
-  /**
-   * Rejoins or promotes the site. A late recovery is a violation, but the run goes on, so that its
-   * history is still checked.
-   */
+  /** Rejoins or promotes the site. */
   void awaitRestore() {
+    runRecovery(
+        "A restored site recovered late",
+        () -> {
+          cluster.recoverSite(getMembers());
+          awaitRecovery();
+        });
+  }
+
+  void rejoinSite() {
+    runRecovery("A site rejoined late", () -> cluster.rejoinSite(getMembers()));
+  }
+
+  /** A late recovery is a violation, but the run goes on, so that its history is still checked. */
+  private void runRecovery(String violation, Runnable recovery) {
     try {
-      cluster.recoverSite(getMembers());
-      awaitRecovery();
+      recovery.run();
     } catch (AssertionError e) {
-      recorder.addViolation(
-          Violation.of(Promise.RECOVERY, "A restored site recovered late", e.toString()));
+      recorder.addViolation(Violation.of(Promise.RECOVERY, violation, e.toString()));
       if (!Polling.waitUntil(LATE_RECOVERY_TIMEOUT, () -> listProblems().isEmpty())) {
         throw e;
       }

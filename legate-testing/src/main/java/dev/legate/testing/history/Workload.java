@@ -43,6 +43,7 @@ final class Workload {
     addStep(4, new AutoMergeClient(context, reviews)::requestAndCancel);
     addStep(1, new ProjectClient(context, branches)::createAndPush);
     addStep(1, new DeletionClient(context, deletingUser)::deleteAndPush);
+    addStep(3, new TokenClient(context)::createAndRevoke);
     if (context.workspace().hasShortRetention()) {
       RetentionClient retention = new RetentionClient(context);
       addStep(12, retention::shareCommit);

@@ -3,6 +3,8 @@ package dev.legate.testing.history;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.util.concurrent.RateLimiter;
+import dev.legate.cli.client.RestClient;
+import dev.legate.cli.local.Polling;
 import dev.legate.testing.client.OpenSsh;
 import dev.legate.testing.client.PackBuilder;
 import dev.legate.testing.client.RefCommand;
@@ -36,6 +38,7 @@ record Workspace(
     ClusterClient cluster,
     TestUser author,
     TestUser reviewer,
+    TestUser tokenOwner,
     List<TestUser> branchCreators,
     List<TestProject> projects,
     TestProject autoMergeProject,
@@ -45,14 +48,19 @@ record Workspace(
     Membership membership,
     ReadWriteLock requestLock,
     RateLimiter largePushLimiter,
-    boolean hasShortRetention) {
+    boolean hasShortRetention,
+    boolean changesSubscriptions) {
   static final String PROTECTED_REF = "refs/heads/main";
   static final String REQUIRED_STATUS = "ci";
 
   private static final Duration LARGE_PUSH_INTERVAL = Duration.ofMinutes(2);
 
   static Workspace create(
-      ClusterClient cluster, int projectCount, boolean hasShortRetention, Path directory)
+      ClusterClient cluster,
+      int projectCount,
+      boolean hasShortRetention,
+      boolean changesSubscriptions,
+      Path directory)
       throws IOException {
     TestUser author = cluster.createUser("author");
     TestUser reviewer = cluster.createUser("reviewer");
@@ -96,6 +104,7 @@ record Workspace(
         cluster,
         author,
         reviewer,
+        cluster.createUser("owner"),
         branchCreators,
         projects.subList(0, projectCount),
         projects.getLast(),
@@ -105,7 +114,17 @@ record Workspace(
         new Membership(cluster),
         new ReentrantReadWriteLock(),
         RateLimiter.create(1.0 / LARGE_PUSH_INTERVAL.toSeconds()),
-        hasShortRetention);
+        hasShortRetention,
+        changesSubscriptions);
+  }
+
+  /** Returns false if a request to merge when ready is still open at the timeout. */
+  boolean awaitAutoMerges() {
+    RestClient api = cluster.primary().api(author);
+    String path = autoMergeProject.apiPath("/pulls?state=open");
+    return Polling.waitUntil(
+        ClusterClient.TIMEOUT,
+        () -> api.getAllPages(path).valueStream().noneMatch(pull -> pull.hasNonNull("auto_merge")));
   }
 
   boolean isInitialProject(TestProject project) {

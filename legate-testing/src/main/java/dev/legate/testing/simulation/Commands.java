@@ -18,6 +18,7 @@ import dev.legate.core.proto.ScopeList;
 import dev.legate.core.proto.UploadedCommit;
 import dev.legate.core.proto.VoteTally;
 import dev.legate.core.review.Reviews;
+import dev.legate.core.review.vote.DismissedVeto;
 import java.util.Arrays;
 import java.util.HexFormat;
 
@@ -89,7 +90,7 @@ final class Commands {
   static CommitMerge.Builder createMerge(ProjectView view, Review review, String newTargetId) {
     return CommitMerge.newBuilder()
         .setExpectedVersion(review.getVersion())
-        .addAllVoteIds(Reviews.listVoteIds(review))
+        .addAllVoteIds(DismissedVeto.listTalliedVoteIds(view, review))
         .setOldTargetId(view.refs().getObjectId(Reviews.getTargetRef(review)))
         .setNewTargetId(newTargetId)
         .setTally(

@@ -2,6 +2,8 @@ package dev.legate.testing.simulation;
 
 import static dev.legate.core.ProjectView.CATALOG_ID;
 
+import dev.legate.core.proto.SubscriptionMode;
+import java.util.List;
 import java.util.Random;
 import java.util.Set;
 import java.util.SplittableRandom;
@@ -16,7 +18,17 @@ final class Failovers {
   private static final int MAX_EVENT_COUNT = 8;
   private static final int MEAN_STEPS_PER_EVENT = 90;
   private static final int MEAN_STEPS_PER_RUNBOOK = 60;
+  private static final int MEAN_STEPS_PER_SWITCHOVER = 10;
   private static final int MEAN_STEPS_PER_REVOCATION = 100;
+  private static final int MEAN_STEPS_PER_SUBSCRIPTION = 30;
+  private static final int MEAN_STEPS_PER_DELAYED_REPORT = 12;
+  private static final List<SubscriptionMode> MODES =
+      List.of(
+          SubscriptionMode.READ_WRITE,
+          SubscriptionMode.READ_WRITE,
+          SubscriptionMode.READ_ONLY,
+          SubscriptionMode.UNSUBSCRIBED,
+          SubscriptionMode.UNSUBSCRIBED);
 
   private final Installation installation;
   private final SimulatedNetwork network;
@@ -24,6 +36,7 @@ final class Failovers {
   private final SimulatedOperator operator;
   private final Consumer<SimulatedSite> crash;
   private int eventCount;
+  private int switchoverCount;
 
   /** {@code crash} discards what a site keeps only in memory. */
   Failovers(
@@ -59,6 +72,31 @@ final class Failovers {
         installation.deliverNextRecord(site, peer, CATALOG_ID);
       }
     }
+  }
+
+  /** Often asks a random site to take the primary role, which most states of a run refuse. */
+  void trySwitchover() {
+    if (random.nextInt(MEAN_STEPS_PER_SWITCHOVER) == 0) {
+      // Every site must answer, and cuts are frequent, so they begin just after the command.
+      switchoverCount +=
+          SimulatedOperator.withHealthyLinks(installation).switchOver(chooseSite()) ? 1 : 0;
+    }
+  }
+
+  /** Sometimes changes the rule of a random site, and often sends a report that can be delayed. */
+  void advanceSubscriptions() {
+    SimulatedSite primary = installation.getSite(chooseSite().topology().getPrimary());
+    if (random.nextInt(MEAN_STEPS_PER_SUBSCRIPTION) == 0 && primary.isPrimary()) {
+      SimulatedSubscription.editRule(
+          installation, primary, chooseSite().name(), MODES.get(random.nextInt(MODES.size())));
+    }
+    if (random.nextInt(MEAN_STEPS_PER_DELAYED_REPORT) == 0) {
+      new SimulatedSubscription(installation, chooseSite(), network::sendDatagram).advance();
+    }
+  }
+
+  int switchoverCount() {
+    return switchoverCount;
   }
 
   void restoreSite(SimulatedSite site) {

@@ -6,6 +6,7 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.legate.core.Outcome;
 import dev.legate.core.ReadSets;
 import dev.legate.core.catalog.CatalogView;
+import dev.legate.core.catalog.ProjectSpecs;
 import dev.legate.core.lease.Placement;
 import dev.legate.core.lease.Scopes;
 import dev.legate.core.proto.AccessToken;
@@ -15,13 +16,16 @@ import dev.legate.core.proto.Command;
 import dev.legate.core.proto.CommandResult;
 import dev.legate.core.proto.JoinSites;
 import dev.legate.core.proto.ProjectSnapshotChunk;
+import dev.legate.core.proto.ProjectSpec;
 import dev.legate.core.proto.RecordPart;
 import dev.legate.core.proto.Refusal;
 import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.proto.Term;
+import dev.legate.core.proto.TrimLog;
 import dev.legate.core.proto.VersionVector;
-import dev.legate.core.site.Incarnations;
+import dev.legate.core.site.Terms;
 import dev.legate.core.stream.Dependencies;
+import dev.legate.core.stream.LogRetention;
 import dev.legate.core.stream.LogView;
 import dev.legate.core.stream.LoggedRecord;
 import dev.legate.core.stream.ProjectSnapshots;
@@ -54,6 +58,7 @@ final class Installation {
       new SimulatedDelegation(SimulatedDelegation.DEFAULT_SCOPE);
   private long recordCount;
   private boolean failedOver;
+  private boolean subscriptionsChanged;
 
   private Installation(List<SimulatedSite> sites, Ledger ledger, LeaseLedger leaseLedger) {
     this.sites = new ArrayList<>(sites);
@@ -151,18 +156,36 @@ final class Installation {
 
   /** Returns the primary with the latest term, or else the founding site. */
   SimulatedSite primary() {
-    return failedOver ? findPrimary().orElse(sites.getFirst()) : sites.getFirst();
+    return hasChangedRoles() ? findPrimary().orElse(sites.getFirst()) : sites.getFirst();
   }
 
   Optional<SimulatedSite> findPrimary() {
     return sites.stream()
         .filter(SimulatedSite::isPrimary)
-        .max(Comparator.comparing(site -> site.topology().term(), Incarnations.TERM_ORDER));
+        .max(Comparator.comparing(site -> site.topology().term(), Terms.ORDER));
   }
 
   /** Returns whether any site has lost its disks, or has taken a new incarnation. */
   boolean hasFailedOver() {
     return failedOver;
+  }
+
+  /** Returns whether the founding site may no longer be the primary. */
+  boolean hasChangedRoles() {
+    return failedOver || sites.getFirst().topology().term().getHandoverCount() > 0;
+  }
+
+  boolean hasChangedSubscriptions() {
+    return subscriptionsChanged;
+  }
+
+  void recordSubscription() {
+    subscriptionsChanged = true;
+  }
+
+  /** Returns whether a site may have steps of an operator's command to take. */
+  boolean hasOperations() {
+    return hasChangedRoles() || subscriptionsChanged;
   }
 
   void recordFailover() {
@@ -193,9 +216,9 @@ final class Installation {
 
   /** Includes the sites that the primary has sealed, which refuse its requests or detach. */
   List<SimulatedSite> listPeers(SimulatedSite site) {
-    return site.topology().isPrimary()
+    return site.topology().relaysRecords()
         ? sites.stream().filter(other -> !other.equals(site)).toList()
-        : List.of(getSite(site.topology().getPrimary()));
+        : site.topology().listPeers().stream().map(this::getSite).toList();
   }
 
   /**
@@ -233,7 +256,12 @@ final class Installation {
     JoinSites.Builder join =
         primary.topology().toJoinSites().toBuilder()
             .setPromoting(primary.identity().hasPromotion());
-    execute(primary, Command.newBuilder().setJoinSites(join));
+    ProjectSpec.Builder spec =
+        ProjectSpecs.createSpec(
+            ProjectSpec.newBuilder().setSites(join).build(),
+            SimulatedSubscription.PROJECT,
+            new CatalogView(primary.catalog()));
+    execute(primary, Command.newBuilder().setJoinSites(spec.getSites()));
   }
 
   @CanIgnoreReturnValue
@@ -267,11 +295,11 @@ final class Installation {
     for (LoggedRecord logged : outcome.records()) {
       boolean received = command.hasApplyRecord() && logged.equals(outcome.records().getFirst());
       if (!received) {
-        ledger.addRecord(logged.record());
+        ledger.addRecord(site.view(command.getProjectId()), logged.record());
         leaseLedger.addRecord(site.view(), command, logged.record());
       }
       if (command.hasRescueOrphans()) {
-        KeptWrites.checkRescue(site.view(projectId), logged.record());
+        KeptWrites.checkRescue(site.view(projectId), command.getRescueOrphans(), logged.record());
       }
     }
     return outcome;
@@ -347,6 +375,13 @@ final class Installation {
         && !VersionVectors.covers(sender.getApplied(), receiver.getApplied());
   }
 
+  /** Returns whether {@code site} refuses {@code sender}, which has yet to get its handover. */
+  static boolean hasHandedOver(SimulatedSite site, SimulatedSite sender) {
+    return !site.view().isPrimary()
+        && !sender.view().isPrimary()
+        && Terms.isLaterHandover(site.view().getTerm(), sender.view().getTerm());
+  }
+
   /** A stream runs from an outbox, and only between copies that have no orphans. */
   boolean hasStream(SimulatedSite sender, SimulatedSite receiver, long projectId) {
     LogView log = sender.view(projectId).log();
@@ -395,7 +430,7 @@ final class Installation {
               .result();
       if (result.hasRefusal()) {
         Violation.check(
-            failedOver && chunk.getIndex() == 0,
+            hasOperations() && chunk.getIndex() == 0,
             "%s refused a snapshot: %s",
             receiver.name(),
             result.getRefusal().getMessage());
@@ -417,6 +452,15 @@ final class Installation {
 
   void acknowledge(SimulatedSite site, SimulatedSite peer, Acknowledge position) {
     execute(site, Command.newBuilder().setAcknowledge(position.toBuilder().setPeer(peer.name())));
+  }
+
+  /** Trims the log of {@code site}, with what its primary says that every site has. */
+  void trimLog(SimulatedSite site, TrimLog.Builder trim) {
+    SimulatedSite primary = getSite(site.topology().getPrimary());
+    if (primary.acceptsRequests(site)) {
+      trim.setDelivered(LogRetention.getDelivered(primary.view()));
+    }
+    execute(site, Command.newBuilder().setTrimLog(trim));
   }
 
   /** Stores at {@code site} all that {@code peer} has received. */
@@ -462,7 +506,7 @@ final class Installation {
       Violation.check(round < MAX_DRAIN_ROUND_COUNT, "the sites never become idle: %s", sites);
       progressed = false;
       for (SimulatedSite site : sites) {
-        progressed |= failedOver && SimulatedOperator.withHealthyLinks(this).advanceSite(site);
+        progressed |= hasOperations() && SimulatedOperator.withHealthyLinks(this).advanceSite(site);
         for (SimulatedSite peer : listPeers(site)) {
           long changeCount = countChanges();
           while (deliverNextRecord(site, peer, CATALOG_ID) || deliverNextRecord(site, peer)) {}

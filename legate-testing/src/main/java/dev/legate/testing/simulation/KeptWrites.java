@@ -5,6 +5,8 @@ import static dev.legate.core.ProjectView.CATALOG_ID;
 import dev.legate.core.ProjectView;
 import dev.legate.core.catalog.CatalogView;
 import dev.legate.core.proto.Change;
+import dev.legate.core.proto.Orphan;
+import dev.legate.core.proto.OrphanBatch;
 import dev.legate.core.proto.ProjectRecord;
 import dev.legate.core.proto.RefChange;
 import dev.legate.core.proto.Review;
@@ -43,11 +45,21 @@ final class KeptWrites {
                 >= creationCount);
   }
 
-  /** Checks that a record of a rescue changes nothing that needs a review or an approval. */
-  static void checkRescue(ProjectView primary, ProjectRecord record) {
+  /**
+   * Checks that a record of a rescue changes nothing that needs a review or an approval, except in
+   * a ref that only a rescue of an unrelated history has written.
+   */
+  static void checkRescue(ProjectView primary, OrphanBatch batch, ProjectRecord record) {
+    boolean unrelated = batch.getOrphansList().stream().allMatch(Orphan::getWholeHistory);
     for (Change change : record.getChangesList()) {
       Violation.check(
-          !change.hasRef() || !primary.isProtected(change.getRef().getName()),
+          !change.hasRef()
+              || !primary.isProtected(change.getRef().getName())
+              || (unrelated
+                  && primary
+                      .refs()
+                      .streamHistoryBackward(change.getRef().getName())
+                      .allMatch(update -> update.getOriginalTimeMillis() != 0)),
           "P5: a rescue moved the protected %s",
           change.getRef().getName());
       Review review = change.getReview().getUpdate().getReview();

@@ -7,11 +7,13 @@ import dev.legate.core.proto.CommandOrBuilder;
 import dev.legate.core.proto.Lease;
 import dev.legate.core.proto.LeasePin;
 import dev.legate.core.proto.ProjectRecord;
+import dev.legate.core.proto.RefState;
 import dev.legate.core.proto.RefUpdate;
 import dev.legate.core.proto.Refusal;
 import dev.legate.core.proto.Review;
 import dev.legate.core.proto.SiteState;
 import dev.legate.core.ref.Protection;
+import dev.legate.core.ref.RefNames;
 import dev.legate.core.review.ReviewView;
 import dev.legate.core.review.Reviews;
 import java.util.HashMap;
@@ -22,11 +24,14 @@ import java.util.stream.Stream;
 
 /**
  * Derives where each lease belongs from the accepted commands, independently of the state machine.
- * Only a grant, a push, a pin or a retirement moves a lease permanently. A recall, a release or a
- * merge must leave no trace, whether or not the request that caused it was accepted.
+ * Only a grant, a push, a pin, a retirement or an admission moves a lease permanently. A recall, a
+ * release or a merge must leave no trace, whether or not the request that caused it was accepted.
  */
 final class LeaseLedger {
   private record RowVersion(String scope, long epoch, String site) {}
+
+  /** Stands for whichever site is the primary. */
+  private static final String ROLE = "";
 
   private final Map<RowVersion, String> expectedOwners = new HashMap<>();
 
@@ -63,6 +68,7 @@ final class LeaseLedger {
                 || command.hasPush()
                 || command.hasClaimBranch()
                 || isCededPermanently(command, row)
+                || returnsSiteBranch(view, record, row)
                 || row.getSite().equals(record.getOrigin())
                 || (view.isPrimary() && !command.hasLendLease() && isPinnedToOwner(view, row));
         if (command.hasGrantLease()
@@ -74,11 +80,18 @@ final class LeaseLedger {
             || (view.isPrimary() && isPinnedToOwner(view, row))) {
           permanentScopes.add(row.getScope());
         }
-        expectedOwners.put(
-            new RowVersion(row.getScope(), row.getEpoch(), row.getSite()),
+        String expected =
             permanent || row.getClaimed()
                 ? getHomeSite(row)
-                : getExpectedOwner(view, row.getScope(), row.getEpoch() - 1, record.getOrigin()));
+                : getExpectedOwner(view, row.getScope(), row.getEpoch() - 1, record.getOrigin());
+        boolean namesRole = row.getHolder() == Lease.Holder.ROLE;
+        expectedOwners.put(
+            new RowVersion(row.getScope(), row.getEpoch(), namesRole ? ROLE : row.getSite()),
+            namesRole && row.getHomeSite().isEmpty() && expected.equals(row.getSite())
+                ? ROLE
+                : expected);
+      } else if (change.getSite().hasHandedOver() && record.getProjectId() == view.projectId()) {
+        checkBranchesStay(view);
       }
     }
   }
@@ -118,6 +131,28 @@ final class LeaseLedger {
         .forEach(review -> checkFollowsBranch(view, review));
   }
 
+  /**
+   * A handover takes along only the branches that are protected, borrowed or pinned, or that a site
+   * has left behind.
+   */
+  private static void checkBranchesStay(ProjectView view) {
+    view.refs().stream(RefNames.BRANCH_PREFIX)
+        .map(RefState::getName)
+        .filter(view.leases()::followsRole)
+        .forEach(name ->
+            Violation.check(
+                Protection.findPatternBlockingGrant(view, name).isPresent()
+                    || view.leases().findLoan(name).isPresent()
+                    || view.leases().findAwaitedSite(name).isPresent()
+                    || view.leases()
+                        .findPin(name)
+                        .filter(pin -> !pin.getSite().equals(view.site()))
+                        .isPresent(),
+                "the branch %s has left %s with the primary role",
+                name,
+                view.site()));
+  }
+
   private void checkRowIsNeeded(ProjectView view, String scope) {
     Violation.check(
         permanentScopes.contains(scope)
@@ -149,11 +184,22 @@ final class LeaseLedger {
         view.state().getSitesList().stream()
             .filter(member -> member.getRetired() && site.equals(view.state().getPrimary()))
             .map(SiteState::getName);
-    return Stream.concat(Stream.of(site), retiredSites)
+    return Stream.concat(Stream.of(site, ROLE), retiredSites)
         .flatMap(
             holder -> Stream.ofNullable(expectedOwners.get(new RowVersion(scope, epoch, holder))))
         .findFirst()
+        .filter(expected -> !expected.equals(ROLE))
         .orElse(site);
+  }
+
+  /** A site that joins again gets the branches under its name, also those that are on loan. */
+  private static boolean returnsSiteBranch(ProjectView view, ProjectRecord record, Lease row) {
+    String site = getHomeSite(row);
+    return row.getScope().startsWith(Scopes.ofSite(site) + "/")
+        && (view.findSite(site).filter(SiteState::getRetired).isPresent()
+            || record.getChangesList().stream()
+                .map(Change::getSite)
+                .anyMatch(change -> change.hasAdmitted() && change.getSite().equals(site)));
   }
 
   private static boolean isPinnedToOwner(ProjectView view, Lease row) {

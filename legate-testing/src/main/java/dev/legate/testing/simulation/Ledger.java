@@ -1,6 +1,7 @@
 package dev.legate.testing.simulation;
 
 import com.google.common.collect.Iterables;
+import dev.legate.core.ProjectView;
 import dev.legate.core.proto.Change;
 import dev.legate.core.proto.ProjectRecord;
 import dev.legate.core.proto.ReviewResult;
@@ -14,6 +15,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /** Everything that any site ever committed or refused, which no site's own state can forget. */
 final class Ledger {
@@ -33,13 +35,22 @@ final class Ledger {
     return copy;
   }
 
-  /** Notes a record at its origin. */
-  void addRecord(ProjectRecord record) {
+  /** Notes a record at its {@code origin}, where only a repeat of an orphan's request may run. */
+  void addRecord(ProjectView origin, ProjectRecord record) {
+    // A rescue's record has the request ID and the result of its orphan, which is noted already.
+    if (record.getChanges(0).hasRescueMarker()) {
+      record = record.toBuilder().clearRequestId().clearResult().build();
+    }
     String requestId = record.getRequestId();
     if (!requestId.isEmpty()) {
       ProjectRecord earlier = recordsByRequestId.put(requestId, record);
       Violation.check(
-          earlier == null, "P1: a request took effect twice: %s and %s", earlier, record);
+          earlier == null
+              || (origin.isSealed(earlier.getOrigin(), earlier.getSequence())
+                  && !VersionVectors.covers(origin.log().getApplied(), earlier)),
+          "P1: a request took effect twice: %s and %s",
+          earlier,
+          record);
       if (earlier != null) {
         repeatedRecords.add(earlier);
       }
@@ -99,13 +110,22 @@ final class Ledger {
       }
       Optional<Change> lost = KeptWrites.findLostChange(primary, record);
       Violation.check(
-          lost.isEmpty(),
+          lost.isEmpty() || isReplaced(primary, record),
           "P1: the primary lacks a change of request %s, in record %d of %s: %s",
           requestId,
           record.getSequence(),
           record.getOrigin(),
           lost);
     }
+  }
+
+  /** Returns whether {@code primary} has another attempt in place of the orphan {@code record}. */
+  private boolean isReplaced(SimulatedSite primary, ProjectRecord record) {
+    return !VersionVectors.covers(primary.view(record.getProjectId()).log().getApplied(), record)
+        && record.getChangesList().stream().noneMatch(Change::hasRef)
+        && Stream.concat(repeatedRecords.stream(), getRecords().stream())
+            .filter(other -> other.getRequestId().equals(record.getRequestId()))
+            .anyMatch(other -> KeptWrites.findLostChange(primary, other).isEmpty());
   }
 
   /** Returns the numbers ever issued, sorted. */

@@ -2,17 +2,22 @@ package dev.legate.testing.simulation;
 
 import static dev.legate.core.ProjectView.CATALOG_ID;
 
+import com.google.common.collect.Maps;
 import dev.legate.core.ProjectView;
 import dev.legate.core.ShardView;
 import dev.legate.core.number.ReviewNumbers;
 import dev.legate.core.proto.RefState;
+import dev.legate.core.proto.SubscriptionMode;
 import dev.legate.core.ref.RefNames;
 import dev.legate.core.ref.RefView;
+import dev.legate.core.site.Terms;
+import dev.legate.core.stream.Streams;
 import dev.legate.core.stream.VersionVectors;
 import dev.legate.federation.site.Identities;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 
 /** The promises of the protocol, as checks on the state of all sites at once. */
 final class Promises {
@@ -37,7 +42,8 @@ final class Promises {
   private static boolean sharesHistory(SimulatedSite site, ProjectView primary) {
     ProjectView view = site.view();
     return site.isServing()
-        && view.getEffectiveTerm().equals(primary.getTerm())
+        && !view.isLeaving()
+        && Terms.sharesPromotion(view.getEffectiveTerm(), primary.getTerm())
         && primary
             .findSite(site.name())
             .filter(member -> !member.getRetired())
@@ -53,6 +59,10 @@ final class Promises {
         .forEach((stream, head) ->
             Violation.check(
                 stream.equals(site.view().getOwnStream())
+                    // Only a promotion, which collects these records, can seal the catalog's
+                    // primary.
+                    || (site.topology().switchoverUnfinished()
+                        && Streams.getSite(stream).equals(site.topology().getPrimary()))
                     || head.getSequence() <= primary.log().getAppliedSequence(stream),
                 "the survivor %s has records of %s that its primary lacks",
                 site.name(),
@@ -72,7 +82,8 @@ final class Promises {
               .filter(site ->
                   !installation.delegation().blocksCommand(site, Commands.createRecall(name)))
               .map(SimulatedSite::view)
-              .filter(view -> view.leases().getOwner(name).equals(view.site()))
+              .filter(
+                  view -> view.leases().getOwner(name).equals(view.site()) && !view.isSuspended())
               .toList();
       Violation.check(owners.size() <= 1, "P2: %s has %d owners", name, owners.size());
       RefState latest = checkHistoriesArePrefixes(sites, name);
@@ -116,16 +127,19 @@ final class Promises {
           "a rejoin or promotion never ended: %s",
           installation.sites());
       for (long projectId : List.of(CATALOG_ID, SimulatedSite.PROJECT_ID)) {
+        var difference =
+            Maps.difference(
+                site.readSharedRows(projectId), installation.primary().readSharedRows(projectId));
         Violation.check(
-            site.hashSharedTables(projectId)
-                .equals(installation.primary().hashSharedTables(projectId)),
-            "%s did not converge with the primary in project %d",
+            difference.areEqual(),
+            "%s did not converge with the primary in project %d: %s",
             site.name(),
-            projectId);
+            projectId,
+            difference);
       }
       Violation.check(
           site.view().isPrimary()
-              || !installation.hasFailedOver()
+              || !installation.hasChangedRoles()
               || site.view().findSite(site.name()).filter(ReviewNumbers::hasNumbers).isPresent(),
           "%s rejoined without review numbers",
           site.name());
@@ -145,6 +159,10 @@ final class Promises {
                   outbox.getPendingRecords(),
                   peer));
     }
+    Violation.check(
+        primary.isPrimary() && !installation.primary().topology().switchoverUnfinished(),
+        "a switchover never ended: %s",
+        installation.sites());
     // The leases of an archived project are placed when it is reopened.
     if (!primary.isClosed()) {
       LeaseLedger.checkReviewsFollowBranches(primary);
@@ -160,6 +178,15 @@ final class Promises {
 
   /** Heals every fault and disaster, and checks the state before and after the rejoins. */
   static void checkRecovery(Installation installation, List<String> refNames) {
+    if (installation.hasChangedSubscriptions()) {
+      SimulatedOperator.withHealthyLinks(installation).recoverAllSites();
+      installation.sites().forEach(site -> checkSubscription(installation.primary(), site));
+      for (SimulatedSite site : installation.sites()) {
+        SimulatedSubscription.editRule(
+            installation, installation.primary(), site.name(), SubscriptionMode.READ_WRITE);
+      }
+      installation.drainStreams();
+    }
     if (!installation.hasFailedOver()) {
       installation.reconcileProject(installation.primary());
       installation.runUntilIdle();
@@ -180,6 +207,24 @@ final class Promises {
           installation.sites());
       checkConvergence(installation);
     }
+  }
+
+  /** Checks that {@code site} stores and writes what its rule says, once all sites are idle. */
+  private static void checkSubscription(SimulatedSite primary, SimulatedSite site) {
+    SubscriptionMode mode = SimulatedSubscription.getMode(primary, site.name());
+    boolean stores = mode != SubscriptionMode.UNSUBSCRIBED;
+    Violation.check(
+        primary.view().listStoringSites().contains(site.name()) == stores
+            && primary.view().isCurrent(site.name()) == (mode == SubscriptionMode.READ_WRITE)
+            && site.servesRequests() == stores
+            && (site.equals(primary)
+                || primary.view().log().state().containsOutboxes(site.name()) == stores)
+            && site.readSharedRows(SimulatedSite.PROJECT_ID)
+                .equals(stores ? primary.readSharedRows(SimulatedSite.PROJECT_ID) : Map.of()),
+        "%s is not %s; its primary is %s",
+        site,
+        mode,
+        primary);
   }
 
   private static void checkNoStreamIsStalled(Installation installation) {

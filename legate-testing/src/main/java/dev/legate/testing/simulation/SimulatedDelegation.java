@@ -50,7 +50,9 @@ final class SimulatedDelegation {
 
   @CanIgnoreReturnValue
   boolean beginTransfer(Installation installation, String nextSite) {
-    if (installation.hasFailedOver() || latest.hasTransfer() || latest.getSite().equals(nextSite)) {
+    if (installation.hasChangedRoles()
+        || latest.hasTransfer()
+        || latest.getSite().equals(nextSite)) {
       return false;
     }
     fencedRecords = VersionVector.getDefaultInstance();

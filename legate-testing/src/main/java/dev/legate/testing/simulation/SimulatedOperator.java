@@ -4,7 +4,7 @@ import static dev.legate.core.ProjectView.CATALOG_ID;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.legate.core.proto.Command;
-import dev.legate.core.site.Incarnations;
+import dev.legate.core.site.Terms;
 import dev.legate.federation.proto.SiteReport;
 import dev.legate.federation.site.SealReports;
 import java.util.Comparator;
@@ -33,6 +33,11 @@ record SimulatedOperator(Installation installation, Predicate<SimulatedNetwork.R
     return new SimulatedRejoin(installation, site, isDelivered).start(primary);
   }
 
+  @CanIgnoreReturnValue
+  boolean switchOver(SimulatedSite target) {
+    return new SimulatedSwitchover(installation, target, isDelivered).start();
+  }
+
   /** Seals {@code site} in the catalog. The project follows with the reconciler's next step. */
   void retireSite(SimulatedSite primary, SimulatedSite site) {
     if (primary.isPrimary() && !primary.equals(site)) {
@@ -46,7 +51,15 @@ record SimulatedOperator(Installation installation, Predicate<SimulatedNetwork.R
     long changeCount = installation.countChanges();
     if (!site.isDetached()
         && installation.sites().stream().anyMatch(peer -> hasSealed(peer, site))) {
-      site.detach();
+      site.detachAsSealed();
+    }
+    for (SimulatedSite peer : installation.sites()) {
+      if (peer.topology().isPrimary()
+          && peer.isWritable()
+          && Terms.isLaterHandover(peer.topology().term(), site.topology().term())
+          && isDelivered.test(new SimulatedNetwork.Route(peer, site))) {
+        site.followHandover(peer.topology().term());
+      }
     }
     if (!site.isDetached()) {
       advanceOperation(site);
@@ -62,6 +75,15 @@ record SimulatedOperator(Installation installation, Predicate<SimulatedNetwork.R
       new SimulatedRejoin(installation, site, isDelivered).advance();
     } else if (site.identity().hasPromotion()) {
       new SimulatedPromotion(installation, site, isDelivered).advance();
+    } else {
+      new SimulatedSwitchover(installation, site, isDelivered).advance();
+      new SimulatedSubscription(installation, site, this::deliverNow).advance();
+    }
+  }
+
+  private void deliverNow(SimulatedNetwork.Route route, Runnable message) {
+    if (isDelivered.test(route)) {
+      message.run();
     }
   }
 
@@ -83,7 +105,9 @@ record SimulatedOperator(Installation installation, Predicate<SimulatedNetwork.R
   boolean followRunbook() {
     Optional<SimulatedSite> primary = installation.findPrimary();
     if (primary.isEmpty()) {
-      promoteBestSite();
+      if (installation.sites().stream().noneMatch(this::isReceivingRole)) {
+        promoteBestSite();
+      }
       return true;
     }
     List<SimulatedSite> outsiders =
@@ -93,13 +117,27 @@ record SimulatedOperator(Installation installation, Predicate<SimulatedNetwork.R
                     || Installation.isSnapshotBlocked(site, primary.get()))
             .toList();
     for (SimulatedSite site : outsiders) {
-      if (primary.get().identity().hasPromotion()) {
+      if (primary.get().identity().hasPromotion()
+          || primary.get().awaitsHandoverFrom(site.name())) {
         promoteSite(primary.get(), Set.of(site.name()));
       } else if (!rejoinSite(primary.get(), site)) {
         retireSite(primary.get(), site);
       }
     }
     return !outsiders.isEmpty();
+  }
+
+  /** Returns whether the catalog's handover is on its way to {@code target}. */
+  private boolean isReceivingRole(SimulatedSite target) {
+    return installation.sites().stream()
+        .anyMatch(site ->
+            site.isWritable()
+                && site.topology().switchoverUnfinished()
+                && site.topology().getPrimary().equals(target.name())
+                && installation.hasStream(site, target, CATALOG_ID)
+                && !target.catalog().isFenced()
+                // The target can have passed the role on, unknown to this site.
+                && !Terms.isLaterHandover(target.catalog().getTerm(), site.topology().term()));
   }
 
   /** Prefers a site that serves, and then the one with the latest term. */
@@ -109,7 +147,7 @@ record SimulatedOperator(Installation installation, Predicate<SimulatedNetwork.R
             .filter(site -> site.catalog().exists())
             .max(
                 Comparator.comparing(SimulatedSite::isServing)
-                    .thenComparing(site -> site.topology().term(), Incarnations.TERM_ORDER))
+                    .thenComparing(site -> site.topology().term(), Terms.ORDER))
             .orElse(null);
     if (candidate == null) {
       installation.restoreBackup(installation.sites().getFirst());
@@ -126,7 +164,7 @@ record SimulatedOperator(Installation installation, Predicate<SimulatedNetwork.R
   private static boolean follows(SimulatedSite site, SimulatedSite primary) {
     return site.equals(primary)
         || (site.isWritable()
-            && site.topology().term().equals(primary.topology().term())
+            && Terms.sharesPromotion(site.topology().term(), primary.topology().term())
             && primary.catalog().isCurrent(site.name())
             && !SealReports.hasSealed(primary.getReport(site), site.getReport(primary)));
   }

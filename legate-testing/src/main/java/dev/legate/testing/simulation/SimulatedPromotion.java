@@ -8,7 +8,6 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.legate.core.proto.Command;
 import dev.legate.core.proto.CommandResult;
 import dev.legate.core.proto.Fence;
-import dev.legate.core.proto.LogState;
 import dev.legate.core.proto.Promote;
 import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.proto.SiteState;
@@ -16,11 +15,13 @@ import dev.legate.core.proto.Term;
 import dev.legate.core.proto.VersionVector;
 import dev.legate.core.site.Incarnations;
 import dev.legate.core.site.Promotions;
+import dev.legate.core.site.Terms;
 import dev.legate.core.stream.LogView;
 import dev.legate.core.stream.VersionVectors;
 import dev.legate.federation.failover.Copies;
 import dev.legate.federation.failover.PromotionService;
 import dev.legate.federation.failover.PromotionSteps;
+import dev.legate.federation.proto.ProjectCopy;
 import dev.legate.federation.proto.Promotion;
 import dev.legate.federation.proto.SiteIdentity;
 import dev.legate.federation.proto.SiteReport;
@@ -45,7 +46,7 @@ record SimulatedPromotion(
     if (!site.catalog().exists()) {
       return false;
     }
-    if (site.isPrimary()) {
+    if (site.isPrimary() && lostSites.stream().noneMatch(site::awaitsHandoverFrom)) {
       return site.identity().hasPromotion() && continueWithout(lostSites);
     }
     int above = Math.max(self.getIncarnation(), getHighestIncarnation(self));
@@ -153,14 +154,17 @@ record SimulatedPromotion(
         return Optional.empty();
       }
       if (suppliesRecords(other)) {
-        LogState log = other.view(projectId).log().state();
-        ownFence.putPositions(other.name(), log.getApplied());
+        ProjectCopy copy =
+            Copies.describeCopy(other.view(projectId), other.getWritingIncarnation());
+        if (PromotionSteps.needsOutbox(copy)) {
+          ownFence.putPositions(other.name(), copy.getApplied());
+        }
         target =
             VersionVectors.merge(
                 target,
                 PromotionSteps.selectTarget(
                     Copies.describeCopy(site.view(projectId), site.getWritingIncarnation()),
-                    Copies.describeCopy(other.view(projectId), other.getWritingIncarnation()),
+                    copy,
                     other.getReport(site)));
       }
     }
@@ -223,7 +227,7 @@ record SimulatedPromotion(
 
   private static int getHighestIncarnation(SiteReport report) {
     return Ints.max(
-        report.getTerm().getIncarnation(),
+        Terms.getPromotion(report.getTerm()).getIncarnation(),
         report.getReceiver().getIncarnation(),
         report.getReceiver().getJoiningIncarnation());
   }

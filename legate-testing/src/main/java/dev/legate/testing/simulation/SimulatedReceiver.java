@@ -1,6 +1,7 @@
 package dev.legate.testing.simulation;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.Empty;
 import dev.legate.core.OutcomeUnknownException;
 import dev.legate.core.ProjectView;
 import dev.legate.core.proto.Command;
@@ -99,7 +100,7 @@ final class SimulatedReceiver implements ReceiverEnvironment {
 
   private void runEffect(ReceiverEffect effect) {
     switch (effect) {
-      case ReceiverEffect.StoreContent store -> store.result().complete(store.payloads());
+      case ReceiverEffect.StoreContent store -> store.result().complete(Empty.getDefaultInstance());
       case ReceiverEffect.Commit commit ->
           commit
               .result()

@@ -22,10 +22,12 @@ import dev.legate.core.site.SavedCopies;
 import dev.legate.federation.failover.Copies;
 import dev.legate.federation.failover.RejoinService;
 import dev.legate.federation.failover.RejoinSteps;
+import dev.legate.federation.failover.SubscriptionSteps;
 import dev.legate.federation.proto.ProjectCopy;
 import dev.legate.federation.proto.RejoinStep;
 import dev.legate.federation.proto.SiteIdentity;
 import dev.legate.federation.proto.SiteReport;
+import dev.legate.federation.site.Identities;
 import dev.legate.federation.site.SealReports;
 import java.util.ArrayList;
 import java.util.List;
@@ -43,7 +45,10 @@ record SimulatedRejoin(
   @CanIgnoreReturnValue
   boolean start(SimulatedSite primary) {
     var route = new SimulatedNetwork.Route(primary, site);
-    if (!primary.isPrimary() || primary.equals(site) || !isDelivered.test(route)) {
+    if (!primary.isPrimary()
+        || primary.equals(site)
+        || primary.awaitsHandoverFrom(site.name())
+        || !isDelivered.test(route)) {
       return false;
     }
     if (primary.topology().findMember(site.name()).isEmpty()) {
@@ -55,12 +60,13 @@ record SimulatedRejoin(
     SiteReport self = site.getReport(primary);
     boolean sealed = SealReports.isEnded(member, self);
     boolean rejoining = self.getState() == SiteReport.State.REJOINING;
-    if (!rejoining || !self.getTerm().equals(term) || sealed) {
+    if (!rejoining || !site.identity().getRejoin().equals(term) || sealed) {
       if (self.getAdmitted()
           && !rejoining
           && RejoinService.followsOtherPrimary(self, term, sealed)) {
         return false;
       }
+      boolean intact = site.hasIntactDisks() && !Identities.hasOperation(site.identity());
       int incarnation =
           site.takeIncarnation(
               Ints.max(
@@ -69,6 +75,8 @@ record SimulatedRejoin(
           SiteIdentity.newBuilder()
               .setIncarnation(incarnation)
               .setFirstIncarnation(incarnation)
+              .setBeganIntact(
+                  intact && RejoinSteps.isNextIncarnation(self.getIncarnation(), incarnation))
               .setRejoin(term));
       installation.recordFailover();
     }
@@ -85,16 +93,27 @@ record SimulatedRejoin(
     settleSavedCopy(installation, site, CATALOG_ID, incarnation);
     long projectId = site.catalog().isAdmitted(incarnation) ? PROJECT_ID : CATALOG_ID;
     settleSavedCopy(installation, site, projectId, incarnation);
-    ProjectCopy copy = Copies.describeCopy(site.view(projectId), incarnation);
+    ProjectCopy copy =
+        RejoinSteps.filterCopy(
+            site.identity(), Copies.describeCopy(site.view(projectId), incarnation));
     SimulatedSite primary = installation.getSite(site.identity().getRejoin().getSite());
     if (copy.getAdmitted()) {
       site.setIdentity(site.identity().toBuilder().clearOperation());
     } else if (callPrimary(primary)) {
-      RejoinStep step = takePrimarySteps(primary, copy);
+      var subscription = new SimulatedSubscription(installation, site, (_, _) -> {});
+      RejoinStep step =
+          projectId == PROJECT_ID && SimulatedSubscription.hasRules(primary, site.name())
+              ? subscription.takePrimaryStep(primary, incarnation, copy)
+              : takePrimarySteps(primary, copy);
       if (!isDelivered.test(new SimulatedNetwork.Route(primary, site))) {
         return;
       }
-      if (step == RejoinStep.ADOPT) {
+      if (step == RejoinStep.SKIP) {
+        site.setIdentity(site.identity().toBuilder().clearOperation());
+      } else if (step == RejoinStep.ERASE_COPY) {
+        subscription.takeSiteStep(
+            step, copy, SubscriptionSteps.createErasure(primary.view(), site.name()));
+      } else if (step == RejoinStep.ADOPT) {
         installation.execute(
             site, projectId, Command.newBuilder().setAdoptHistory(copy.getApplied()));
       } else if (step == RejoinStep.RESCUE && rescueOrphans(primary, projectId)) {
@@ -120,7 +139,9 @@ record SimulatedRejoin(
       seal(primary, projectId);
     }
     RejoinStep step = RejoinSteps.selectStep(primary.view(projectId), requester, copy);
-    if (step == RejoinStep.ADMIT) {
+    if (step == RejoinStep.RESUME_NUMBERS) {
+      installation.execute(primary, Command.newBuilder().setResumeNumbers(copy.getNumberCursor()));
+    } else if (step == RejoinStep.ADMIT) {
       AdmitSite.Builder admit =
           AdmitSite.newBuilder()
               .setSite(site.name())

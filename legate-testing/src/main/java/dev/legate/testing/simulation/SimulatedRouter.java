@@ -53,7 +53,7 @@ final class SimulatedRouter implements Routing.Environment {
 
   private record Waiter(SimulatedSite site, VersionVector records, Runnable continuation) {
     boolean isReady() {
-      return site.isServing() && VersionVectors.covers(site.getApplied(), records);
+      return site.servesRequests() && VersionVectors.covers(site.getApplied(), records);
     }
   }
 
@@ -73,11 +73,6 @@ final class SimulatedRouter implements Routing.Environment {
   @Override
   public String getSite() {
     return site.name();
-  }
-
-  @Override
-  public String getPrimary() {
-    return site.topology().getPrimary();
   }
 
   @Override
@@ -191,7 +186,7 @@ final class SimulatedRouter implements Routing.Environment {
       execute(Commands.createRecall(scope));
     } else {
       callSite(
-          getPrimary(),
+          site.view().state().getPrimary(),
           Commands.createLoan(scope, site.name()).build(),
           Routing::executeCommand,
           _ -> {});
@@ -209,7 +204,7 @@ final class SimulatedRouter implements Routing.Environment {
     context.network.sendCallMessage(
         route,
         () -> {
-          if (callee.isServing() && isAccepted.getAsBoolean()) {
+          if (callee.servesRequests() && isAccepted.getAsBoolean()) {
             SimulatedRouter router = new SimulatedRouter(context, callee);
             router.runFrom(
                 handler.apply(new Routing(router, command)),

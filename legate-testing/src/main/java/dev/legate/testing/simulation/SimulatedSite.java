@@ -2,9 +2,8 @@ package dev.legate.testing.simulation;
 
 import static dev.legate.core.ProjectView.CATALOG_ID;
 
-import com.google.common.hash.HashCode;
 import com.google.common.hash.Hasher;
-import com.google.common.hash.Hashing;
+import com.google.protobuf.ByteString;
 import dev.legate.cluster.witness.DiskStatus;
 import dev.legate.core.FormatVersion;
 import dev.legate.core.Outcome;
@@ -26,7 +25,9 @@ import dev.legate.federation.proto.SiteReport;
 import dev.legate.federation.site.Identities;
 import dev.legate.federation.site.LocalSite;
 import dev.legate.federation.site.Topology;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Random;
 
@@ -58,6 +59,9 @@ final class SimulatedSite {
   /** The highest that the witness has allocated. */
   private int witnessIncarnation = Incarnations.FIRST - 1;
 
+  /** The disks are detached only because of a seal. */
+  private boolean sealedIntact;
+
   private int restoreCount;
   private int changeCount;
   private int traceHash;
@@ -72,7 +76,10 @@ final class SimulatedSite {
     backup = new Disks(shards, new MemoryStore(), catalogStore, identity);
     topology =
         new Topology(
-            name, Term.newBuilder().setSite(Installation.SITE_NAMES.getFirst()).build(), List.of());
+            name,
+            Term.newBuilder().setSite(Installation.SITE_NAMES.getFirst()).build(),
+            List.of(),
+            /* switchoverUnfinished= */ false);
   }
 
   private static Shards createShards(String name) {
@@ -88,6 +95,7 @@ final class SimulatedSite {
     copy.installDisks(shareDisks());
     copy.backup = backup;
     copy.detached = detached;
+    copy.sealedIntact = sealedIntact;
     copy.witnessIncarnation = witnessIncarnation;
     copy.restoreCount = restoreCount;
     return copy;
@@ -149,7 +157,27 @@ final class SimulatedSite {
 
   void detach() {
     detached = true;
+    sealedIntact = false;
     changeCount++;
+  }
+
+  void detachAsSealed() {
+    detach();
+    sealedIntact = true;
+  }
+
+  boolean hasIntactDisks() {
+    return !detached || sealedIntact;
+  }
+
+  void followHandover(Term term) {
+    topology = topology.followHandover(term);
+    changeCount++;
+  }
+
+  /** Returns whether {@code formerPrimary} may still have the role in the project. */
+  boolean awaitsHandoverFrom(String formerPrimary) {
+    return topology.switchoverUnfinished() && topology.term().getFormerSite().equals(formerPrimary);
   }
 
   boolean isDetached() {
@@ -167,6 +195,11 @@ final class SimulatedSite {
 
   boolean isServing() {
     return isWritable() && view().isAdmitted(getWritingIncarnation());
+  }
+
+  /** Like {@link #isServing}, but also true for a read-only copy. */
+  boolean servesRequests() {
+    return isWritable() && view().isServed(getWritingIncarnation());
   }
 
   /** Returns whether the site acts as the primary of the catalog. */
@@ -235,6 +268,9 @@ final class SimulatedSite {
     if (!command.hasSender() && !command.hasSettleSavedCopy()) {
       command.setIncarnation(getWritingIncarnation());
     }
+    if (topology.term().getHandoverCount() > 0) {
+      command.setSiteTerm(topology.term());
+    }
     return (projectId == CATALOG_ID ? catalogStateMachine : shards.stateMachine())
         .apply(
             buffer,
@@ -258,7 +294,8 @@ final class SimulatedSite {
   }
 
   void createBackup() {
-    if (isServing() && !Identities.hasOperation(identity)) {
+    boolean isPartial = isWritable() && SimulatedSubscription.hasRules(this, name);
+    if ((isServing() || isPartial) && !Identities.hasOperation(identity)) {
       backup = shareDisks();
     }
   }
@@ -315,9 +352,9 @@ final class SimulatedSite {
         .replaceAll("(hash|ref_checksum): .*", "");
   }
 
-  /** Hashes the tables that all sites must agree on. */
-  HashCode hashSharedTables(long projectId) {
-    Hasher hasher = Hashing.murmur3_128().newHasher();
+  /** Returns the rows that all sites must agree on. */
+  Map<ByteString, ByteString> readSharedRows(long projectId) {
+    Map<ByteString, ByteString> rows = new HashMap<>();
     view(projectId)
         .tables()
         .reader()
@@ -326,10 +363,10 @@ final class SimulatedSite {
             Table.encodeBound(projectId, Table.FIRST_LOCAL_ID),
             ScanOrder.ASCENDING,
             (key, value) -> {
-              hasher.putBytes(key).putInt(value.length).putBytes(value);
+              rows.put(ByteString.copyFrom(key), ByteString.copyFrom(value));
               return true;
             });
-    return hasher.hash();
+    return rows;
   }
 
   /** Adds all that decides this site's future: its state is a function of its log's order. */

@@ -115,7 +115,7 @@ final class SimulatedStream implements Replicator.Environment {
   }
 
   @Override
-  public void countBytes(long costBytes, boolean backlog) {}
+  public void countBytes(long costBytes) {}
 
   private List<Request> pollRequests(long step) {
     replicator.setTime(step * MILLIS_PER_STEP);

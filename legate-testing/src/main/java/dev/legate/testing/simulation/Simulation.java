@@ -7,16 +7,19 @@ import com.google.protobuf.ByteString;
 import dev.legate.core.proto.ApplyEarly;
 import dev.legate.core.proto.Command;
 import dev.legate.core.proto.HandoffPolicy;
+import dev.legate.core.proto.SiteState;
 import dev.legate.core.proto.TrimLog;
 import dev.legate.core.ref.RefNames;
 import dev.legate.core.request.RepeatableIds;
 import dev.legate.federation.stream.Receiver;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.Stream;
 
@@ -40,6 +43,13 @@ public final class Simulation {
     PROVISIONAL_BRANCHES
   }
 
+  /** The series of an operator's commands that a run includes. */
+  private enum Operation {
+    FAILOVERS,
+    SWITCHOVERS,
+    SUBSCRIPTIONS
+  }
+
   private static final int STEP_COUNT = 1000;
   private static final int MAX_DRAIN_STEP_COUNT = 1000;
   private static final int MEAN_STEPS_PER_MOVE = 300;
@@ -57,6 +67,8 @@ public final class Simulation {
   /** Separate, so that moves do not change the rest of a seed's schedule. */
   private final Random moveRandom;
 
+  private final boolean switchesOver;
+  private final boolean changesSubscriptions;
   private final boolean changesSettings;
   private final boolean createsProvisionalBranches;
   private final List<String> refNames;
@@ -78,7 +90,10 @@ public final class Simulation {
   private long timeMillis;
   private int restoreCount;
 
-  private Simulation(long seed, Mode mode, boolean failsOver) {
+  private Simulation(long seed, Mode mode, Set<Operation> operations) {
+    boolean failsOver = operations.contains(Operation.FAILOVERS);
+    switchesOver = operations.contains(Operation.SWITCHOVERS);
+    changesSubscriptions = operations.contains(Operation.SUBSCRIPTIONS);
     changesSettings = mode == Mode.SETTINGS_CHANGES;
     createsProvisionalBranches = mode == Mode.PROVISIONAL_BRANCHES;
     refNames = changesSettings ? Workload.REF_NAMES_WITH_QUEUE : Workload.REF_NAMES;
@@ -91,14 +106,18 @@ public final class Simulation {
     disaster =
         failsOver
             ? Disaster.FAILOVERS
-            : workload.choose(
-                List.of(Disaster.NONE, Disaster.RESTORE, Disaster.RETIREMENT, Disaster.LATE_JOIN));
+            : !operations.isEmpty()
+                ? Disaster.NONE
+                : workload.choose(
+                    List.of(
+                        Disaster.NONE, Disaster.RESTORE, Disaster.RETIREMENT, Disaster.LATE_JOIN));
     handoffMode =
         workload.choose(
             List.of(
                 HandoffPolicy.Mode.NEVER, HandoffPolicy.Mode.ADAPTIVE, HandoffPolicy.Mode.ALWAYS));
     earlyProbability = workload.choose(List.of(0.0, 0.5, 0.9));
-    int siteCount = disaster == Disaster.LATE_JOIN ? 2 : 2 + random.nextInt(failsOver ? 4 : 2);
+    int siteCount =
+        disaster == Disaster.LATE_JOIN ? 2 : 2 + random.nextInt(operations.isEmpty() ? 2 : 4);
     // Only a project without branches accepts a default branch that has no lease row.
     installation =
         changesSettings && random.nextBoolean()
@@ -131,7 +150,48 @@ public final class Simulation {
   /** Adds a series of promotions, rejoins and restores. The seed selects one of the other modes. */
   public static int runWithFailovers(long seed) {
     Mode mode = Mode.values()[Math.floorMod(seed, Mode.values().length)];
-    return simulate(seed, mode, /* failsOver= */ true).installation.ledger().getRecords().size();
+    return simulate(seed, mode, Set.of(Operation.FAILOVERS))
+        .installation
+        .ledger()
+        .getRecords()
+        .size();
+  }
+
+  /**
+   * Adds a series of switchovers, and returns their count. The seed selects one of the other modes,
+   * and every second one also has the disasters of {@link #runWithFailovers}.
+   */
+  public static int runWithSwitchovers(long seed) {
+    Mode mode = Mode.values()[Math.floorMod(seed, Mode.values().length)];
+    Set<Operation> operations =
+        seed % 2 == 1
+            ? Set.of(Operation.SWITCHOVERS, Operation.FAILOVERS)
+            : Set.of(Operation.SWITCHOVERS);
+    return simulate(seed, mode, operations).failovers.switchoverCount();
+  }
+
+  /**
+   * Adds changes of subscriptions, and returns how often a site joined again. The seed selects one
+   * of the other modes, and whether the run has failovers and switchovers.
+   */
+  public static int runWithSubscriptions(long seed) {
+    Mode mode = Mode.values()[Math.floorMod(seed, Mode.values().length)];
+    Set<Operation> operations = EnumSet.of(Operation.SUBSCRIPTIONS);
+    if ((seed & 1) != 0) {
+      operations.add(Operation.FAILOVERS);
+    }
+    if ((seed & 2) != 0) {
+      operations.add(Operation.SWITCHOVERS);
+    }
+    return simulate(seed, mode, operations)
+        .installation
+        .primary()
+        .view()
+        .state()
+        .getSitesList()
+        .stream()
+        .mapToInt(SiteState::getJoinCount)
+        .sum();
   }
 
   /**
@@ -152,17 +212,23 @@ public final class Simulation {
   }
 
   private static Simulation simulate(long seed, Mode mode) {
-    return simulate(seed, mode, /* failsOver= */ false);
+    return simulate(seed, mode, Set.of());
   }
 
-  private static Simulation simulate(long seed, Mode mode, boolean failsOver) {
-    Simulation simulation = new Simulation(seed, mode, failsOver);
+  private static Simulation simulate(long seed, Mode mode, Set<Operation> operations) {
+    Simulation simulation = new Simulation(seed, mode, operations);
     try {
       simulation.runSteps();
     } catch (Violation | RuntimeException e) {
       throw new Violation(
-          "seed=%d, mode=%s, step=%d, disaster=%s: %s"
-              .formatted(seed, mode, simulation.timeMillis, simulation.disaster, e.getMessage()),
+          "seed=%d, mode=%s, step=%d, disaster=%s, operations=%s: %s"
+              .formatted(
+                  seed,
+                  mode,
+                  simulation.timeMillis,
+                  simulation.disaster,
+                  operations,
+                  e.getMessage()),
           e);
     }
     return simulation;
@@ -176,7 +242,13 @@ public final class Simulation {
       long recordCount = installation.recordCount();
       runStep();
       receivers.values().forEach(nodes -> nodes.forEach(node -> node.runStep(timeMillis, random)));
-      if (disaster == Disaster.FAILOVERS || installation.hasFailedOver()) {
+      if (switchesOver) {
+        failovers.trySwitchover();
+      }
+      if (changesSubscriptions) {
+        failovers.advanceSubscriptions();
+      }
+      if (disaster == Disaster.FAILOVERS || installation.hasOperations()) {
         failovers.runStep(disaster == Disaster.FAILOVERS, timeMillis);
       }
       advanceDelegation();
@@ -243,7 +315,7 @@ public final class Simulation {
   }
 
   private void startCommand(SimulatedSite site, boolean fromUser) {
-    if (!site.isServing()) {
+    if (!site.servesRequests()) {
       return;
     }
     if (!fromUser) {
@@ -289,7 +361,9 @@ public final class Simulation {
     if (!newId.isEmpty() && random.nextInt(4) == 0) {
       Commands.requestReview(push.getPushBuilder().getUpdatesBuilder(0), "");
     }
-    SimulatedClaims.checkCreationIsLocal(site, push);
+    if (site.isServing() && !site.view().isLeaving()) {
+      SimulatedClaims.checkCreationIsLocal(site, push);
+    }
     return push;
   }
 
@@ -323,13 +397,16 @@ public final class Simulation {
       active = false;
       for (SimulatedSite site : installation.sites()) {
         active |=
-            installation.hasFailedOver()
+            installation.hasOperations()
                 && SimulatedOperator.withHealthyLinks(installation).advanceSite(site);
         for (SimulatedSite peer : installation.listPeers(site)) {
           active |= installation.deliverNextRecord(site, peer, CATALOG_ID);
           active |=
               installation.hasStream(site, peer, SimulatedSite.PROJECT_ID)
+                  // A restored site stops its copy once a peer has proved that it lost records.
+                  && !(site.isDetached() && site.view().log().state().getRolledBack())
                   && !Installation.isSnapshotBlocked(site, peer)
+                  && !Installation.hasHandedOver(peer, site)
                   && getStream(new SimulatedNetwork.Route(site, peer)).runHealthyStep(step);
         }
       }
@@ -389,13 +466,11 @@ public final class Simulation {
       installation.addSite();
     } else {
       long cutoffMillis = timeMillis - RETENTION_MILLIS;
-      installation.execute(
+      installation.trimLog(
           site,
-          Command.newBuilder()
-              .setTrimLog(
-                  TrimLog.newBuilder()
-                      .setPayloadsBeforeMillis(cutoffMillis)
-                      .setRecordsBeforeMillis(cutoffMillis - random.nextInt(100))));
+          TrimLog.newBuilder()
+              .setPayloadsBeforeMillis(cutoffMillis)
+              .setRecordsBeforeMillis(cutoffMillis - random.nextInt(100)));
     }
   }
 

@@ -32,6 +32,8 @@ public final class SimulationCommand {
                 Simulation.run(seed)
                     + Simulation.runWithSettingsChanges(seed)
                     + Simulation.runWithFailovers(seed)
+                    + Simulation.runWithSwitchovers(seed)
+                    + Simulation.runWithSubscriptions(seed)
                     + Simulation.runWithProvisionalBranches(seed)
                     + RepeatSimulation.run(seed));
           } catch (Violation e) {

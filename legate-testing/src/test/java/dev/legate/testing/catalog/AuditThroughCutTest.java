@@ -172,6 +172,7 @@ class AuditThroughCutTest {
         replica.post(
             project.apiPath("/pulls/" + number + "/comments"),
             Map.of("body", "Why?", "commit_id", headId, "path", "file", "line", 1));
+    cluster.awaitConvergence();
     cluster.cutLinkAndAwaitDetection();
     admin.put("/api/v3/users/" + user.login() + "/suspended", null);
     replica.put(

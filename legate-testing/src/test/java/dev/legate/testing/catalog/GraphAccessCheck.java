@@ -11,8 +11,8 @@ import java.util.Set;
 
 /** Tries every field of the GraphQL schema as users who are signed in, on one node. */
 record GraphAccessCheck(GraphDocuments documents, TestNode node) {
-  /** The only root fields that any user may query. All others must lead to the project. */
-  private static final Set<String> DIRECTORY_QUERIES = Set.of("viewer", "user", "organization");
+  /** These root fields name a user, who owns no project. All others must lead to the project. */
+  private static final Set<String> DIRECTORY_QUERIES = Set.of("viewer", "user");
 
   private static final Set<String> READER_MUTATIONS = Set.of("addComment", "addPullRequestReview");
 
@@ -41,7 +41,10 @@ record GraphAccessCheck(GraphDocuments documents, TestNode node) {
     documents
         .listMutations()
         .forEach((field, mutation) ->
-            assertThat(listErrorTypes(outsider, mutation)).as(field).containsExactly("NOT_FOUND"));
+            assertThat(listErrorTypes(outsider, mutation))
+                .as(field)
+                // This one names the organization, which is no secret, instead of the project.
+                .containsExactly(field.equals("createRepository") ? "FORBIDDEN" : "NOT_FOUND"));
   }
 
   void checkTeamsAreHidden(TestUser nonMember) {

@@ -42,7 +42,13 @@ final class GraphDocuments {
     putLiteral(review.path("node_id"), "id", "pullRequestId", "labelableId", "subjectId");
     putLiteral(review.at("/base/repo/node_id"), "repositoryId");
     putLiteral(review.at("/base/repo/name"), "name");
-    putLiteral(review.at("/base/repo/owner/login"), "owner", "organization.login");
+    putLiteral(
+        review.at("/base/repo/owner/login"),
+        "owner",
+        "organization.login",
+        "repositoryOwner.login");
+    putLiteral(review.at("/base/repo/owner/node_id"), "ownerId");
+    putLiteral("PRIVATE", "visibility");
     putLiteral(review.at("/user/login"), "user.login");
     putLiteral(review.at("/base/ref"), "baseRefName", "headRefName", "headRef", "qualifiedName");
     putLiteral(review.at("/head/sha"), "oid");

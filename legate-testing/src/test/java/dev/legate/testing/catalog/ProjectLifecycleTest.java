@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.legate.cli.client.RestClient;
 import dev.legate.testing.client.PushReport;
 import dev.legate.testing.client.StockGit;
@@ -13,6 +14,7 @@ import dev.legate.testing.cluster.TestProject;
 import dev.legate.testing.cluster.TestUser;
 import java.nio.file.Path;
 import java.util.Map;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -126,11 +128,16 @@ class ProjectLifecycleTest {
     String path = project.apiPath("");
     String newPath = new TestProject(owner.login(), "renamed").apiPath("");
 
-    JsonNode first = replica.send("PATCH", path, rename, headers).requireSuccess().json();
-    assertThat(replica.send("PATCH", path, rename, headers).json()).isEqualTo(first);
+    // Each node of a local cluster has its own SSH port, and any node can answer.
+    Supplier<JsonNode> sendRename =
+        () ->
+            ((ObjectNode) replica.send("PATCH", path, rename, headers).requireSuccess().json())
+                .without("ssh_url");
+    JsonNode first = sendRename.get();
+    assertThat(sendRename.get()).isEqualTo(first);
     replica.delete(project.legateApiPath("/former-names/" + project.fullName()));
     replica.post("/api/v3/user/repos", Map.of("name", project.name()));
-    assertThat(replica.send("PATCH", path, rename, headers).json()).isEqualTo(first);
+    assertThat(sendRename.get()).isEqualTo(first);
 
     await()
         .atMost(TestCluster.TIMEOUT)

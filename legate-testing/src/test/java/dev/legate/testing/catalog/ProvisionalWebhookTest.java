@@ -2,8 +2,12 @@ package dev.legate.testing.catalog;
 
 import static dev.legate.testing.federation.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import com.google.common.collect.ObjectArrays;
+import dev.legate.testing.client.PackBuilder;
+import dev.legate.testing.client.RefCommand;
+import dev.legate.testing.client.SmartHttpClient;
 import dev.legate.testing.client.StockGit;
 import dev.legate.testing.cluster.TestCluster;
 import dev.legate.testing.cluster.TestProject;
@@ -11,6 +15,8 @@ import dev.legate.testing.cluster.TestSite;
 import dev.legate.testing.cluster.TestUser;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -76,6 +82,34 @@ class ProvisionalWebhookTest {
     waitUntil("the deletion", () -> replicaReceiver.listPushedIds(STORED_REF).size() == 2);
     assertThat(replicaReceiver.listPushedIds(STORED_REF))
         .containsExactly(commitId, ObjectId.zeroId().name());
+  }
+
+  @Test
+  void fetchesOmitManyClaimsInFlightButNoBranchThatTheyNameOrThatWasAnnounced() throws IOException {
+    cluster.setRoundTripTime(Duration.ofMillis(400));
+    SmartHttpClient agent = cluster.replica().smartHttp(author, project);
+    SmartHttpClient ci = cluster.replica().smartHttp(builder, project);
+    ObjectId tip = ObjectId.fromString(git.resolveRevision("HEAD"));
+    List<String> refs = new ArrayList<>();
+    await("a fetch that omits a branch")
+        .atMost(TestCluster.TIMEOUT)
+        .until(() -> {
+          for (int index = 0; index < 4; index++) {
+            refs.add(REF + refs.size());
+            agent
+                .push(RefCommand.create(refs.getLast(), tip), new PackBuilder().build())
+                .requireAcknowledged();
+          }
+          String ref = refs.getLast();
+          String storedRef = ref.replace(REF, STORED_REF);
+          Map<String, ObjectId> listing = ci.listRefs("refs/heads/");
+          assertThat(agent.listRefs("refs/heads/")).containsKey(ref);
+          assertThat(ci.listRefs(ref, storedRef).keySet()).containsAnyOf(ref, storedRef);
+          return !listing.containsKey(ref) && !listing.containsKey(storedRef);
+        });
+
+    waitUntil(
+        "all builds", () -> refs.stream().allMatch(ref -> builds.contains("bangalore " + ref)));
   }
 
   private String pushCommit(String content, String... options) {

@@ -15,6 +15,7 @@ import dev.legate.testing.cluster.TestSite;
 import dev.legate.testing.cluster.TestUser;
 import java.io.File;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -113,7 +114,7 @@ class RestoreSettingsTest {
   }
 
   @Test
-  void organizationHookRebuildsTheBacklogOfAProjectCreatedInACut(@TempDir Path directory)
+  void organizationHookRebuildsTheEventsOfACutForNewAndTransferredProjects(@TempDir Path directory)
       throws IOException {
     try (TestCluster cluster =
             TestCluster.builder()
@@ -140,25 +141,62 @@ class RestoreSettingsTest {
           .post("/api/v3/orgs/acme/hooks", Map.of("config", Map.of("url", receiver.getUrl())));
       cluster.healLink();
       cluster.awaitConvergence();
-      String outboxPath = project.legateApiPath("/outbox");
-      await("trimming of the log")
-          .atMost(TestCluster.TIMEOUT)
-          .until(() -> primaryApi.get(outboxPath).path("retainedRecords").asLong(-1) == 0);
-
-      cluster.restoreSite(site, backup);
-      receiver.clearDeliveries();
-      // Only the sender must have trimmed its log. The hook's cursor can take seconds to start.
-      File configFile = cluster.local().getDirectory().configFile(site.node(0).name()).toFile();
-      YAMLMapper yaml = new YAMLMapper();
-      ObjectNode config = yaml.readValue(configFile, ObjectNode.class);
-      config.withObject("/cluster").remove(List.of("payloadRetention", "recordRetention"));
-      yaml.writeValue(configFile, config);
-      cluster.recoverSite(site);
+      restoreReplicaBySnapshot(cluster, project, backup, receiver);
 
       String laterId = pushCommit(git, "after the restore");
       var _ = receiver.awaitBodyContaining(laterId);
       assertThat(receiver.listPushedIds(REF)).containsExactly(backlogId, laterId);
+
+      verifyRebuildAfterTransfer(cluster, receiver, directory.resolve("transfer"));
     }
+  }
+
+  /** The push in the cut is older than the transfer by the clock, but concurrent with it. */
+  private static void verifyRebuildAfterTransfer(
+      TestCluster cluster, WebhookReceiver receiver, Path directory) throws IOException {
+    TestUser admin = cluster.admin();
+    TestProject project = cluster.createProject(admin);
+    TestProject transferred = new TestProject("acme", project.name());
+    cluster.awaitConvergence();
+    Path backup = Files.createDirectories(directory).resolve("backup");
+    cluster.replica().runCli(admin, "backup", "create", backup.toString()).requireSuccess();
+    StockGit git =
+        StockGit.init(directory.resolve("work"), cluster.primary().remoteUrl(admin, project));
+    pushCommit(git, "for the former owner");
+    cluster.awaitConvergence();
+    cluster.cutLinkAndAwaitDetection();
+    git.run("push", cluster.replica().remoteUrl(admin, project), "HEAD:refs/heads/bangalore/cut");
+    cluster.primary().api(admin).post(project.apiPath("/transfer"), Map.of("new_owner", "acme"));
+    cluster.healLink();
+    cluster.awaitConvergence();
+
+    restoreReplicaBySnapshot(cluster, transferred, backup, receiver);
+
+    String laterId = pushCommit(git, "for the new owner");
+    var _ = receiver.awaitBodyContaining(laterId);
+    assertThat(receiver.listPushedIds(REF)).containsExactly(laterId);
+    assertThat(receiver.listPushedIds("refs/heads/bangalore/cut")).hasSize(1);
+  }
+
+  private static void restoreReplicaBySnapshot(
+      TestCluster cluster, TestProject project, Path backup, WebhookReceiver receiver)
+      throws IOException {
+    TestSite site = cluster.replica();
+    RestClient primaryApi = cluster.primary().api(cluster.admin());
+    String outboxPath = project.legateApiPath("/outbox");
+    await("trimming of the log")
+        .atMost(TestCluster.TIMEOUT)
+        .until(() -> primaryApi.get(outboxPath).path("retainedRecords").asLong(-1) == 0);
+
+    cluster.restoreSite(site, backup);
+    receiver.clearDeliveries();
+    // Only the sender must have trimmed its log. The hook's cursor can take seconds to start.
+    File configFile = cluster.local().getDirectory().configFile(site.node(0).name()).toFile();
+    YAMLMapper yaml = new YAMLMapper();
+    ObjectNode config = yaml.readValue(configFile, ObjectNode.class);
+    config.withObject("/cluster").remove(List.of("payloadRetention", "recordRetention"));
+    yaml.writeValue(configFile, config);
+    cluster.recoverSite(site);
   }
 
   private static void verifyRecovery(

@@ -45,7 +45,7 @@ class RestoredAccessTest {
     cluster.cutLink();
     cluster.restoreSite(site, backup);
     cluster.startNode(site.node(0));
-    await().atMost(TestCluster.TIMEOUT).until(() -> admin.isAvailable("/api/v3/user"));
+    await().atMost(TestCluster.TIMEOUT).until(() -> admin.isAvailable("/api/legate/v1/status"));
 
     assertThat(admin.send("GET", "/api/legate/v1/audit-log", null).status()).isEqualTo(503);
     assertThat(

@@ -9,9 +9,11 @@ import dev.legate.testing.client.WebSession;
 import dev.legate.testing.cluster.TestCluster;
 import dev.legate.testing.cluster.TestProject;
 import dev.legate.testing.cluster.TestUser;
+import java.io.IOException;
 import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.util.Map;
+import java.util.UUID;
 import org.junit.jupiter.api.Test;
 
 class RevocationDeliveryTest {
@@ -62,6 +64,30 @@ class RevocationDeliveryTest {
     assertUndelivered(api.send("PUT", memberPath, Map.of("permission", "pull")));
     JsonNode token = api.post("/api/v3/authorizations", Map.of());
     assertUndelivered(api.send("DELETE", "/api/v3/authorizations/" + token.path("id"), null));
+  }
+
+  @Test
+  void deletionAndDeactivationOfAHookAreRevocations() throws IOException {
+    try (WebhookReceiver receiver = new WebhookReceiver()) {
+      RestClient replicaApi = cluster.replica().api(owner);
+      Map<String, ?> inactive = Map.of("active", false);
+      String deleted = createHook(api, receiver);
+      String deactivated = createHook(api, receiver);
+      String deletedAtReplica = createHook(replicaApi, receiver);
+      assertThat(api.send("DELETE", createHook(api, receiver), null).status()).isEqualTo(204);
+      cluster.cutLinkAndAwaitDetection();
+
+      assertUndelivered(api.send("DELETE", deleted, null));
+      assertUndelivered(api.send("PATCH", deactivated, inactive));
+      assertThat(replicaApi.send("DELETE", deletedAtReplica, null).body())
+          .contains("has not reached frankfurt");
+    }
+  }
+
+  private String createHook(RestClient site, WebhookReceiver receiver) {
+    Map<String, String> config = Map.of("url", receiver.getUrl() + "?" + UUID.randomUUID());
+    JsonNode hook = site.post(project.apiPath("/hooks"), Map.of("config", config));
+    return project.apiPath("/hooks/" + hook.path("id"));
   }
 
   @Test

@@ -177,6 +177,7 @@ class RouteTableTest {
         .containsExactlyInAnyOrder(
             "Federation/Heartbeat",
             "Federation/Send",
+            "Federation/Tunnel",
             "legate.Http/ExchangeForReplica",
             "legate.Ssh/RelayForReplica");
   }

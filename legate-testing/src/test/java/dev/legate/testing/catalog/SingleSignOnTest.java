@@ -380,6 +380,63 @@ class SingleSignOnTest {
   }
 
   @Test
+  void ordersSignInsWhileTheProvidersClockIsAheadOfThePrimarys() throws Exception {
+    joinMirroredTeam("ahead");
+    admin.post(
+        "/api/v3/orgs/org-ahead/teams", Map.of("name", "next", "external_group", "ahead-next"));
+    signInWithGroups(cluster.replica(), "ahead", List.of("other"));
+    cluster.awaitConvergence();
+    cluster.cutLink();
+    try {
+      signInWithGroups(cluster.replica(), "ahead", List.of("ahead"));
+      signIn(
+          cluster.primary(),
+          Map.of("sub", "ahead", "groups", List.of("ahead-next"), "clock_offset_millis", 55_000));
+    } finally {
+      cluster.recoverFromFaults();
+    }
+    cluster.awaitConvergence();
+
+    await()
+        .during(Duration.ofSeconds(3))
+        .atMost(Duration.ofSeconds(30))
+        .untilAsserted(() -> assertThat(listTeamMembers("ahead")).isEmpty());
+    // The provider's clock is right again, so this sign-in has an earlier time than the last one.
+    signInWithGroups(cluster.replica(), "ahead", List.of("ahead"));
+    assertThat(listTeamMembers("ahead")).containsExactly("ahead");
+  }
+
+  @Test
+  void linksAProvisionedUserWhoseSessionEndsWithItsDeactivation() throws Exception {
+    String path =
+        "/api/v3/scim/v2/Users/"
+            + admin
+                .post("/api/v3/scim/v2/Users", Map.of("userName", "dana+it@example.com"))
+                .path("id")
+                .asText();
+    CookieManager cookies = new CookieManager();
+    HttpResponse<String> page =
+        signIn(
+            cluster.primary(),
+            Map.of("sub", "dana", "preferred_username", "Dana+it@example.com"),
+            cookies);
+    assertThat(page.body()).contains("data-user=\"dana-it\"");
+
+    for (boolean active : List.of(false, true)) {
+      admin.put(path, Map.of("userName", "dana+it@example.com", "active", active));
+    }
+
+    try (HttpClient browser =
+        HttpClient.newBuilder()
+            .version(HttpClient.Version.HTTP_1_1)
+            .cookieHandler(cookies)
+            .build()) {
+      assertThat(browser.send(page.request(), HttpResponse.BodyHandlers.discarding()).statusCode())
+          .isEqualTo(303);
+    }
+  }
+
+  @Test
   void appliesASignInAtARecoveringPrimaryAfterItsRecovery() throws Exception {
     TestSite primary = cluster.primary();
     Path backup = directory.resolve("backup");
@@ -392,7 +449,7 @@ class SingleSignOnTest {
     try {
       cluster.restoreSite(primary, backup);
       cluster.startNode(primary.node(0));
-      await().atMost(TestCluster.TIMEOUT).until(() -> admin.isAvailable("/api/v3/user"));
+      await().atMost(TestCluster.TIMEOUT).until(() -> admin.isAvailable("/api/legate/v1/status"));
       var _ =
           signIn(
               primary,
@@ -510,14 +567,20 @@ class SingleSignOnTest {
     return signIn(cluster.replica(), claims);
   }
 
-  /** Follows all redirects in a new browser, and returns the last response. */
   private static HttpResponse<String> signIn(TestSite site, Map<String, Object> claims)
+      throws IOException, InterruptedException {
+    return signIn(site, claims, new CookieManager());
+  }
+
+  /** Follows all redirects in a new browser, and returns the last response. */
+  private static HttpResponse<String> signIn(
+      TestSite site, Map<String, Object> claims, CookieManager cookies)
       throws IOException, InterruptedException {
     Json.MAPPER.writeValue(getAccountFile().toFile(), claims);
     try (HttpClient browser =
         HttpClient.newBuilder()
             .version(HttpClient.Version.HTTP_1_1)
-            .cookieHandler(new CookieManager())
+            .cookieHandler(cookies)
             .build()) {
       URI url = site.url().resolve("/login/oidc?return_to=/projects");
       // The flow has more redirects than HttpClient follows by itself.

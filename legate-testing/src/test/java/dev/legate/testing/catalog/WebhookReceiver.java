@@ -64,7 +64,7 @@ public final class WebhookReceiver implements AutoCloseable {
     this.listener = listener;
   }
 
-  void setResponseStatus(int status) {
+  public void setResponseStatus(int status) {
     setResponder(_ -> status);
   }
 

@@ -39,7 +39,7 @@ class StoredDataSetTest {
       cluster.awaitConvergence();
 
       for (TestSite site : cluster.sites()) {
-        assertHasDataAndTakesWrites(site, dataSet);
+        assertHasDataAndTakesWrites(site, dataSet, directory);
         waitUntil(
             "the facts of the stored review are published",
             () ->
@@ -114,6 +114,7 @@ class StoredDataSetTest {
             StoredDataSet.SITES,
             3,
             0,
+            0,
             List.of(),
             false,
             Map.of(),
@@ -121,7 +122,7 @@ class StoredDataSetTest {
     return LocalCluster.create(directory.resolve("cluster"), spec, OptionalInt.empty());
   }
 
-  private void assertHasDataAndTakesWrites(TestSite site, StoredDataSet dataSet) {
+  static void assertHasDataAndTakesWrites(TestSite site, StoredDataSet dataSet, Path directory) {
     StockGit git =
         StockGit.clone(
             directory.resolve(site.name()), site.remoteUrl(dataSet.user(), dataSet.project()));

@@ -6,16 +6,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.legate.testing.benchmark.federation.TrackedBranch;
 import dev.legate.testing.client.ProcessResult;
 import dev.legate.testing.cluster.TestCluster;
+import dev.legate.testing.cluster.TestNode;
 import dev.legate.testing.cluster.TestProject;
 import dev.legate.testing.cluster.TestSite;
 import dev.legate.testing.cluster.TestUser;
+import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class BacklogTest {
   private static final int PACK_BYTES = 32 << 20;
   private static final String SENT_BYTES = "legate_stream_sent_bytes_total";
 
-  /** The receiver moves these blobs from their records into packs that several records share. */
+  /** The sender moves these blobs from their records into packs that several records share. */
   @Test
   void backlogOfInlineBlobsIsCompleteOnEveryNode() {
     TestCluster cluster = TestCluster.shared();
@@ -31,6 +34,78 @@ class BacklogTest {
     cluster.awaitConvergence();
 
     cluster.primary().nodes().forEach(branch::verifyContent);
+  }
+
+  /** Each fault interrupts packs that exist only in the sender's heap. */
+  @Test
+  void backlogOfManyProjectsSurvivesACutAndACrashAtEachSite() {
+    TestCluster cluster = TestCluster.shared();
+    TestUser user = cluster.createUser("asha");
+    List<TrackedBranch> branches =
+        Stream.generate(() ->
+                new TrackedBranch(user, cluster.createProjectWithMain(user), "bangalore/data"))
+            .limit(4)
+            .toList();
+    cluster.cutLinkAndAwaitDetection();
+    for (int index = 0; index < 120; index++) {
+      // The first project gets half of the updates, and the second a quarter.
+      branches
+          .get(Math.min(3, Integer.numberOfTrailingZeros(index)))
+          .tryPush(cluster.replica(), index % 7 == 0 ? 700_000 : 60_000)
+          .requireAcknowledged();
+    }
+    cluster.setBandwidth(16_000_000);
+    cluster.healLink();
+
+    awaitUpdates(branches.getFirst(), cluster.primary(), 1);
+    cluster.cutLinkAndAwaitDetection();
+    cluster.healLink();
+    awaitUpdates(branches.getFirst(), cluster.primary(), 20);
+    List<TestNode> failingNodes = List.of(cluster.replica().node(0), cluster.primary().node(1));
+    failingNodes.forEach(node -> cluster.process(node).kill());
+    cluster.recoverFromFaults();
+
+    cluster.awaitConvergence();
+    branches.forEach(branch -> cluster.primary().nodes().forEach(branch::verifyContent));
+  }
+
+  private static void awaitUpdates(TrackedBranch branch, TestSite site, int updateCount) {
+    waitUntil(updateCount + " updates", () -> branch.readHistory(site).size() >= updateCount);
+  }
+
+  /** The primary's user keeps the gates in force, and a node fails while steps wait at them. */
+  @Test
+  void longBranchDrainsInOrderWhileThePrimaryHasUsersAndLosesANode() {
+    TestCluster cluster = TestCluster.shared();
+    TestUser user = cluster.createUser("asha");
+    TestProject project = cluster.createProjectWithMain(user);
+    TrackedBranch backlog = new TrackedBranch(user, project, "bangalore/long");
+    TrackedBranch live = new TrackedBranch(user, project, "frankfurt/live");
+    cluster.cutLinkAndAwaitDetection();
+    for (int index = 0; index < 300; index++) {
+      backlog
+          .tryPush(cluster.replica(), index % 50 == 0 ? 1_000_000 : 30_000)
+          .requireAcknowledged();
+    }
+    live.push(cluster.primary());
+
+    cluster.healLink();
+    TestNode failingNode = cluster.primary().node(0);
+    TestNode survivor = cluster.primary().node(1);
+    waitUntil(
+        "the first updates",
+        () -> {
+          live.push(survivor);
+          return !backlog.readHistory(survivor).isEmpty();
+        });
+    cluster.process(failingNode).kill();
+    cluster.startNode(failingNode);
+    cluster.awaitReady(failingNode);
+    live.push(survivor);
+    cluster.awaitConvergence();
+
+    cluster.primary().nodes().forEach(backlog::verifyContent);
+    live.verifyContent(cluster.replica());
   }
 
   @Test

@@ -3,10 +3,12 @@ package dev.legate.testing.federation;
 import static org.awaitility.Awaitility.await;
 
 import dev.legate.cli.CommandException;
+import dev.legate.cli.client.RestException;
 import dev.legate.testing.cluster.ClusterClient;
 import dev.legate.testing.cluster.Endpoint;
 import dev.legate.testing.cluster.TestUser;
 import java.util.concurrent.Callable;
+import org.awaitility.core.ThrowingRunnable;
 
 /** Waits that the federation tests share. */
 public final class Conditions {
@@ -19,6 +21,13 @@ public final class Conditions {
         .atMost(ClusterClient.TIMEOUT)
         .ignoreExceptionsInstanceOf(CommandException.class)
         .until(condition);
+  }
+
+  public static void waitUntilAsserted(ThrowingRunnable assertion) {
+    await()
+        .atMost(ClusterClient.TIMEOUT)
+        .ignoreException(RestException.class)
+        .untilAsserted(assertion);
   }
 
   static String readState(Endpoint endpoint, TestUser user) {

@@ -160,13 +160,16 @@ class ForwardingTest {
     bangalore
         .runCli(user, "lease", "pin", project.fullName(), "release/", "frankfurt")
         .requireSuccess();
+    String[] explainCommand = {"lease", "explain", project.fullName(), "release/next"};
+    assertThat(bangalore.runCli(user, explainCommand).output())
+        .contains("can create the branch provisionally");
 
     pinned.push(bangalore);
     cluster.awaitConvergence();
 
-    assertThat(
-            bangalore.runCli(user, "lease", "explain", project.fullName(), "release/next").output())
-        .contains("is owned by frankfurt", "pinned to frankfurt", "are forwarded");
+    assertThat(bangalore.runCli(user, explainCommand).output())
+        .contains("is owned by frankfurt", "pinned to frankfurt", "are forwarded")
+        .doesNotContain("provisionally");
     assertThat(
             bangalore
                 .runCli(user, "lease", "list", project.fullName(), "--site", "frankfurt")

@@ -2,15 +2,19 @@ package dev.legate.testing.federation;
 
 import static dev.legate.testing.federation.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.legate.cli.client.RestClient;
 import dev.legate.testing.benchmark.federation.TrackedBranch;
+import dev.legate.testing.catalog.WebhookReceiver;
 import dev.legate.testing.client.StockGit;
 import dev.legate.testing.cluster.TestCluster;
 import dev.legate.testing.cluster.TestProject;
 import dev.legate.testing.cluster.TestSite;
 import dev.legate.testing.cluster.TestUser;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -20,19 +24,25 @@ import org.junit.jupiter.api.io.TempDir;
 /** The primary is cut off and keeps writing, while the replica is promoted. It then rejoins. */
 class PartitionedPrimaryTest {
   private static final String USERS_PATH = "/api/v3/admin/users";
+  private static final String REPOS_PATH = "/api/v3/user/repos";
   private static final String EDITS_PATH = "/api/legate/v1/unapplied-edits";
+  private static final String NOTICES_PATH = "/api/legate/v1/rescue-notices";
 
   @TempDir Path directory;
 
   @Test
-  void keepsEveryPushReviewAndCommentAndMergesNothing() {
-    try (TestCluster cluster = TestCluster.builder().nodesPerSite(1).start()) {
+  void keepsEveryPushReviewAndCommentAndMergesNothing() throws IOException {
+    try (TestCluster cluster = TestCluster.builder().nodesPerSite(1).start();
+        WebhookReceiver receiver = new WebhookReceiver()) {
       TestSite frankfurt = cluster.primary();
       TestSite bangalore = cluster.replica();
       TestUser asha = cluster.createUser("asha");
       TestProject project = cluster.createProjectWithMain(asha);
       RestClient lostApi = frankfurt.api(asha);
       StockGit lost = StockGit.clone(directory.resolve("lost"), frankfurt.remoteUrl(asha, project));
+      lostApi.post(
+          project.apiPath("/hooks"),
+          Map.of("events", List.of("push"), "config", Map.of("url", receiver.getUrl())));
       String mainId = lost.resolveRevision("HEAD");
       String mergedPath = openReview(lostApi, project, lost, "frankfurt/merged");
       String contestedPath = openReview(lostApi, project, lost, "frankfurt/contested");
@@ -44,6 +54,7 @@ class PartitionedPrimaryTest {
       lost.run("push", "origin", "HEAD:frankfurt/contested");
       approveReview(frankfurt, cluster.admin(), contestedPath);
       String newPath = openReview(lostApi, project, lost, "frankfurt/new");
+      String newBaseId = lost.resolveRevision("HEAD");
       lost.run("lfs", "install", "--local");
       lost.run("lfs", "track", "data");
       lost.run("add", ".gitattributes");
@@ -63,6 +74,18 @@ class PartitionedPrimaryTest {
       String keptRevisionId = kept.commitFile("b.txt", "kept", "Revise at the new primary");
       kept.run("push");
       String laterPath = openReview(bangalore.api(asha), project, kept, "bangalore/later");
+      RestClient voterApi = bangalore.api(cluster.admin());
+      for (Map<String, ?> vote :
+          List.of(
+              Map.of("event", "APPROVE", "revision", 2),
+              Map.of("revision", 2),
+              Map.of("event", "APPROVE", "revision", 2, "commit_id", lostRevisionId))) {
+        assertThat(voterApi.send("POST", contestedPath + "/reviews", vote).status())
+            .as("status of the vote %s for the lost revision", vote)
+            .isEqualTo(422);
+      }
+      voterApi.post(laterPath + "/reviews", Map.of("event", "APPROVE", "revision", 1));
+      receiver.awaitBodyContaining(newHeadId);
 
       cluster.healLink();
       cluster.rejoinSite(frankfurt);
@@ -96,11 +119,18 @@ class PartitionedPrimaryTest {
           "the notices",
           () ->
               lostApi
-                  .get("/api/legate/v1/rescue-notices")
+                  .get(NOTICES_PATH)
                   .findValuesAsText("objectId")
                   .containsAll(List.of(lostMainId, lostRevisionId)));
-      lost.commitFile("c.txt", "text", "Continue after the rejoin");
+      String lastId = lost.commitFile("c.txt", "text", "Continue after the rejoin");
       lost.run("push", "origin", "HEAD:frankfurt/new");
+      receiver.awaitBodyContaining(lastId);
+      assertThat(receiver.listPushedIds("refs/heads/frankfurt/new"))
+          .as("push events with distinct delivery IDs")
+          .containsExactly(newBaseId, newHeadId, lastId);
+      voterApi.post(
+          contestedPath + "/reviews",
+          Map.of("event", "APPROVE", "revision", 2, "commit_id", keptRevisionId));
       approveReview(frankfurt, cluster.admin(), newPath);
       assertThat(lostApi.put(newPath + "/merge", Map.of()).path("merged").asBoolean()).isTrue();
       cluster.awaitConvergence();
@@ -133,6 +163,8 @@ class PartitionedPrimaryTest {
               List.of("issue_comment"));
       String hookPath =
           shared.apiPath("/hooks/") + lostApi.post(shared.apiPath("/hooks"), hook).path("id");
+      lostApi.post("/api/v3/admin/organizations", Map.of("login", "bank", "admin", admin.login()));
+      frankfurt.runCli(admin, "lease", "set-default", "bank", "team", "frankfurt").requireSuccess();
       cluster.awaitConvergence();
       cluster.cutLinkAndAwaitDetection();
       cluster.promoteSite(bangalore, frankfurt);
@@ -151,14 +183,34 @@ class PartitionedPrimaryTest {
       TrackedBranch work =
           new TrackedBranch(admin, new TestProject("admin", "new"), "frankfurt/work");
       work.push(frankfurt);
+      TrackedBranch main = new TrackedBranch(admin, new TestProject("admin", "new"), "main");
+      main.push(frankfurt);
+      main.push(frankfurt);
+      JsonNode lostRefs = lostApi.get("/api/v3/repos/admin/new/git/matching-refs/heads");
       TrackedBranch intrusion = new TrackedBranch(intruder, shared, "frankfurt/intrusion");
       intrusion.push(frankfurt);
       bangalore.api(admin).delete(shared.apiPath("/collaborators/" + intruder.login()));
       bangalore.api(admin).post("/api/v3/user/repos", Map.of("name", "new"));
+      bangalore.api(admin).post("/api/v3/orgs/bank/repos", Map.of("name", "interim"));
+      TestProject interim = new TestProject("bank", "interim");
+      TrackedBranch first = new TrackedBranch(admin, interim, "frankfurt/first");
+      first.push(bangalore);
 
       cluster.healLink();
       cluster.rejoinSite(frankfurt);
+      waitUntil(
+          "the lease default of the site that was sealed",
+          () ->
+              new TrackedBranch(admin, interim, "team/x").getOwner(frankfurt).equals("frankfurt"));
       cluster.awaitConvergence();
+
+      assertThat(lostApi.get(interim.apiPath("")).path("default_branch").asText())
+          .isEqualTo("main");
+      assertThat(first.getOwner(frankfurt)).isEqualTo("frankfurt");
+      assertThat(
+              new TrackedBranch(admin, new TestProject("admin", "new-rescued-1"), "frankfurt/work")
+                  .getOwner(frankfurt))
+          .isEqualTo("frankfurt");
 
       assertThat(frankfurt.api(suspended).send("GET", "/api/v3/user", null).status())
           .isIn(401, 403);
@@ -178,8 +230,10 @@ class PartitionedPrimaryTest {
             .containsExactly("main");
         String recreatedPath = "/api/v3/repos/admin/new-rescued-1";
         assertThat(api.get(recreatedPath).path("id").asLong()).isEqualTo(createdId);
-        assertThat(api.get(recreatedPath + "/branches").findValuesAsText("name"))
-            .containsExactly("frankfurt/work");
+        JsonNode refs = api.get(recreatedPath + "/git/matching-refs/heads");
+        assertThat(refs.findValuesAsText("ref"))
+            .containsExactly("refs/heads/frankfurt/work", "refs/heads/main");
+        assertThat(refs.findValuesAsText("sha")).isEqualTo(lostRefs.findValuesAsText("sha"));
         assertThat(api.get("/api/v3/repos/admin/new/branches")).isEmpty();
         for (TestProject project : List.of(archived, deleted)) {
           waitUntil(
@@ -192,11 +246,94 @@ class PartitionedPrimaryTest {
           () -> lostApi.get(EDITS_PATH).toString().contains("new-rescued-1"));
       assertThat(lostApi.get(EDITS_PATH).findValuesAsText("description"))
           .contains("account login=newcomer");
+      waitUntil("the notice", () -> lostApi.get(NOTICES_PATH).toString().contains("new-rescued-1"));
+      TrackedBranch stray = new TrackedBranch(admin, new TestProject("admin", "new"), "stray");
+      assertThat(stray.tryPush(frankfurt, 100).rejections().toString())
+          .as("push from a clone of the orphan to the project that has its name")
+          .contains("is now admin/new-rescued-1");
+      lostApi.delete(NOTICES_PATH);
+      stray.push(frankfurt);
       lostApi.delete(EDITS_PATH);
       assertThat(lostApi.get(EDITS_PATH)).isEmpty();
       cluster.awaitConvergence();
       bangalore.runCli(admin, "site", "verify").requireSuccess();
     }
+  }
+
+  @Test
+  void repeatsNoRequestAndKeepsTheClonesOfAnOrphanFromItsNamesake() {
+    try (TestCluster cluster = TestCluster.builder().nodesPerSite(1).start()) {
+      TestSite frankfurt = cluster.primary();
+      TestSite bangalore = cluster.replica();
+      TestUser admin = cluster.admin();
+      TestUser reader = cluster.createUser("reader");
+      TestUser leaver = cluster.createUser("leaver");
+      TestProject project = cluster.createProjectWithMain(admin);
+      TestProject namesake = new TestProject("admin", "namesake");
+      StockGit git = StockGit.clone(directory.resolve("git"), frankfurt.remoteUrl(admin, project));
+      git.commitFile("a.txt", "text", "Add a file");
+      git.run("push", "origin", "HEAD:refs/heads/frankfurt/topic");
+      cluster.awaitConvergence();
+      cluster.cutLinkAndAwaitDetection();
+      cluster.promoteSite(bangalore, frankfurt);
+      bangalore.api(admin).delete(USERS_PATH + "/" + leaver.login() + "/authorizations");
+
+      Map<String, ?> review = Map.of("title", "Once", "head", "frankfurt/topic", "base", "main");
+      for (TestSite site : List.of(frankfurt, bangalore)) {
+        RestClient api = site.api(admin);
+        postWithKey(api, project.apiPath("/pulls"), review, "review");
+        for (String name : List.of("empty", namesake.name())) {
+          postWithKey(api, REPOS_PATH, Map.of("name", name), name);
+        }
+        api.put(namesake.apiPath("/collaborators/" + reader.login()), Map.of("permission", "push"));
+        StockGit first =
+            StockGit.init(directory.resolve(site.name()), site.remoteUrl(admin, namesake));
+        first.commitFile("README", site.name(), "Start");
+        first.run("push", "origin", "HEAD:refs/heads/main");
+      }
+      Map<String, ?> orphan = Map.of("name", "orphan");
+      JsonNode orphanId = postWithKey(frankfurt.api(admin), REPOS_PATH, orphan, "orphan").get("id");
+      StockGit clone =
+          StockGit.clone(directory.resolve("clone"), frankfurt.remoteUrl(reader, namesake));
+
+      cluster.healLink();
+      cluster.awaitState(frankfurt, "detached");
+      assertThat(frankfurt.api(leaver).send("GET", "/api/v3/user", null).status()).isEqualTo(503);
+      JsonNode status = frankfurt.api(admin).get("/api/legate/v1/status");
+      assertThat(status.path("primary").asText()).isEqualTo("bangalore");
+      assertThat(status.findValuesAsText("role")).containsExactly("replica", "primary");
+      assertThat(frankfurt.runCli(admin, "site", "promote", "--confirm=frankfurt").stderr())
+          .contains("run `legate site rejoin frankfurt` there");
+      cluster.rejoinSite(frankfurt);
+      cluster.awaitConvergence();
+
+      for (TestSite site : cluster.sites()) {
+        RestClient api = site.api(admin);
+        assertThat(postWithKey(api, REPOS_PATH, orphan, "orphan").get("id")).isEqualTo(orphanId);
+        assertThat(api.get(project.apiPath("/pulls?state=all"))).hasSize(1);
+        await()
+            .atMost(TestCluster.TIMEOUT)
+            .untilAsserted(() ->
+                assertThat(
+                        api.get(REPOS_PATH).valueStream().map(found -> found.path("name").asText()))
+                    .containsExactlyInAnyOrder(
+                        project.name(), "empty", "namesake", "namesake-rescued-1", "orphan"));
+      }
+      clone.commitFile("secret", "text", "Continue the orphan");
+      assertThat(clone.tryRun("push", "origin", "HEAD:refs/heads/topic").stderr())
+          .contains("is now admin/namesake-rescued-1");
+      StockGit other = StockGit.inDirectory(directory.resolve(bangalore.name()));
+      other.commitFile("b.txt", "text", "Continue the surviving project");
+      other.run("push", frankfurt.remoteUrl(reader, namesake), "HEAD:refs/heads/related");
+      clone.run("push", "-o", "unrelated-history", "origin", "HEAD:refs/heads/topic");
+      cluster.awaitConvergence();
+      bangalore.runCli(admin, "site", "verify").requireSuccess();
+    }
+  }
+
+  @CanIgnoreReturnValue
+  private static JsonNode postWithKey(RestClient api, String path, Object body, String key) {
+    return api.send("POST", path, body, Map.of("Idempotency-Key", key)).requireSuccess().json();
   }
 
   /** Pushes a new branch with one commit on top of main, and returns the path of its review. */

@@ -4,6 +4,7 @@ import static dev.legate.testing.federation.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.legate.cli.client.RestClient;
 import dev.legate.testing.benchmark.federation.TrackedBranch;
 import dev.legate.testing.cluster.TestCluster;
 import dev.legate.testing.cluster.TestProject;
@@ -37,7 +38,12 @@ class PromotionTest {
   @BeforeAll
   static void startCluster() {
     cluster =
-        TestCluster.builder().sites("frankfurt", "bangalore", "austin").nodesPerSite(1).start();
+        TestCluster.builder()
+            .sites("frankfurt", "bangalore", "austin")
+            .nodesPerSite(1)
+            // One broken link must keep records from one replica.
+            .config("federation.tunnelBytesPerSecond", 0)
+            .start();
     frankfurt = cluster.site("frankfurt");
     bangalore = cluster.site("bangalore");
     austin = cluster.site("austin");
@@ -104,6 +110,16 @@ class PromotionTest {
   void partitionedPrimaryStopsWhenItLearnsOfItsSealAndRejoinsWithEveryWrite() {
     cluster.healLink();
     cluster.awaitState(frankfurt, "detached");
+    assertThat(
+            frankfurt
+                .api(cluster.admin())
+                .get("/api/legate/v1/status")
+                .findValues("bytesPerSecond"))
+        .isNotEmpty()
+        .allMatch(rate -> rate.asLong() == 0);
+    // The new primary could have issued this token.
+    RestClient stranger = new RestClient(frankfurt.url(), "lgt_unknown");
+    assertThat(stranger.send("GET", "/api/v3/user", null).status()).isEqualTo(503);
 
     cluster.rejoinSite(frankfurt);
     cluster.awaitState(frankfurt, "serving");

@@ -62,6 +62,10 @@ class RejoinRelayTest {
     topic = new TrackedBranch(user, project, "bangalore/topic");
     topic.push(site);
     cluster.awaitConvergence();
+    startRejoinOnSlowLink();
+  }
+
+  private static void startRejoinOnSlowLink() {
     cluster.local().wipeSite(site.name());
     // The large project needs over four minutes.
     cluster.setBandwidth(2_000_000);
@@ -126,8 +130,9 @@ class RejoinRelayTest {
                 .statusCode())
         .isLessThan(400);
     assertThat(api.get(commentsPath).findValuesAsText("body")).contains("From a form");
-    assertThat(api.send("GET", "/api/v3/search/issues?q=is:pr", null).body())
-        .contains("cannot search all projects");
+    JsonNode search = api.get("/api/v3/search/issues?q=is:pr");
+    assertThat(search.path("total_count").asInt()).isEqualTo(2);
+    assertThat(search.path("incomplete_results").asBoolean()).isFalse();
     String query =
         "{repository(owner: \"%s\", name: \"%s\") {pullRequest(number: %d) {number}}}"
             .formatted(project.owner(), project.name(), number);
@@ -174,6 +179,17 @@ class RejoinRelayTest {
       assertThatThrownBy(() -> site.smartHttp(user, project).listRefs())
           .hasMessageContaining("is rejoining");
       inSmallProject.push(site);
+      assertThat(
+              site.runCli(
+                      cluster.admin(),
+                      "site",
+                      "promote",
+                      "--lost",
+                      "frankfurt",
+                      "--confirm",
+                      "bangalore")
+                  .stderr())
+          .contains("bangalore lacks " + project.fullName() + ";");
     } finally {
       cluster.healLink();
     }
@@ -194,5 +210,26 @@ class RejoinRelayTest {
     topic.push(site);
     cluster.awaitConvergence();
     cluster.primary().runCli(cluster.admin(), "site", "verify").requireSuccess();
+  }
+
+  @Test
+  @Order(6)
+  void forwardWaitsForTheAdmitThatIsInTransit() {
+    // The primary admits the site at once, although this push then needs the link for seconds.
+    inSmallProject.tryPush(site, 800 << 10).requireAcknowledged();
+    cluster.awaitConvergence();
+    cluster
+        .primary()
+        .runCli(cluster.admin(), "site", "retire", "bangalore", "--confirm", "bangalore")
+        .requireSuccess();
+    waitUntil("the Seal", () -> !inSmallProject.getOwner(cluster.primary()).equals(site.name()));
+    startRejoinOnSlowLink();
+    waitUntil(
+        "the Admit at the primary",
+        () -> inSmallProject.getOwner(cluster.primary()).equals(site.name()));
+
+    inSmallProject.push(cluster.primary());
+
+    inSmallProject.verifyContent(site);
   }
 }

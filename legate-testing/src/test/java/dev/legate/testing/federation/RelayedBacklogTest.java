@@ -19,6 +19,26 @@ class RelayedBacklogTest {
           .config("federation.progressTimeout", "12s")
           .start();
 
+  /** The primary passes on packs that many records share, although it batches them differently. */
+  @Test
+  void backlogInSharedPacksReachesTheThirdSite() {
+    TestUser user = cluster.createUser("asha");
+    TrackedBranch branch =
+        new TrackedBranch(user, cluster.createProjectWithMain(user), "bangalore/data");
+    cluster.awaitConvergence();
+    cluster.cutLinkAndAwaitDetection();
+    for (int index = 0; index < 80; index++) {
+      branch
+          .tryPush(cluster.sites().get(1), index % 10 == 0 ? 700_000 : 100_000)
+          .requireAcknowledged();
+    }
+
+    cluster.healLink();
+    cluster.awaitConvergence();
+
+    cluster.sites().forEach(branch::verifyContent);
+  }
+
   @Test
   void relayedPushOutlastsTheProgressTimeoutWhileTheBacklogBeforeItAdvances() {
     TestSite bangalore = cluster.sites().get(1);

@@ -192,6 +192,7 @@ class ReplacedSiteTest {
         "recover-admin",
         "--config=" + cluster.local().getDirectory().configFile(node.name()),
         "--promote",
+        "--keep-credentials",
         login);
   }
 

@@ -89,6 +89,34 @@ class RestoreAfterRetirementTest {
     }
   }
 
+  /** No site has the seal, so the retirement is lost like any other write of the primary. */
+  @Test
+  void siteWhoseRetirementOnlyTheRestoredPrimaryKnewSurvivesWithItsWrites(@TempDir Path backup) {
+    try (TestCluster cluster = TestCluster.builder().nodesPerSite(1).start()) {
+      TestSite frankfurt = cluster.primary();
+      TestUser admin = cluster.admin();
+      TrackedBranch late =
+          new TrackedBranch(admin, cluster.createProjectWithMain(admin), "bangalore/late");
+      cluster.awaitConvergence();
+      frankfurt.runCli(admin, "backup", "create", backup.toString()).requireSuccess();
+      cluster.cutLinkAndAwaitDetection();
+      frankfurt
+          .api(admin)
+          .post("/api/legate/v1/sites/bangalore/retire", Map.of("confirm", "bangalore"));
+      late.push(cluster.replica());
+      cluster.restoreSite(frankfurt, backup);
+      cluster.healLink();
+
+      cluster.promoteSite(frankfurt);
+
+      late.push(cluster.replica());
+      cluster.awaitConvergence();
+      late.verifyContent(frankfurt);
+      assertThat(frankfurt.api(admin).get("/api/legate/v1/sites").findValuesAsText("role"))
+          .containsExactly("primary", "replica");
+    }
+  }
+
   @Test
   void retiredSiteThatFirstReturnsDuringTheRecoveryIsRescued(@TempDir Path backup)
       throws IOException {

@@ -9,7 +9,6 @@ import dev.legate.testing.cluster.TestCluster;
 import dev.legate.testing.cluster.TestProject;
 import dev.legate.testing.cluster.TestSite;
 import dev.legate.testing.cluster.TestUser;
-import dev.legate.testsupport.ExpectedFailure;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Map;
@@ -18,10 +17,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 class RestoreWithLaggingPeerTest {
   @Test
-  @ExpectedFailure(
-      journal = "bugs/third-site-delays-restore.md",
-      message = "the end of the promotion")
-  void primaryRecoversFromSnapshotThatLacksARecordOfAThirdSite(@TempDir Path backup) {
+  void primaryRecoversFromALaggingReplicaWhoseRetentionHasExpired(@TempDir Path backup) {
     try (TestCluster cluster =
         TestCluster.builder()
             .sites("frankfurt", "bangalore", "austin")
@@ -53,8 +49,13 @@ class RestoreWithLaggingPeerTest {
       TrackedBranch branch = new TrackedBranch(admin, project, "bangalore/topic");
       branch.push(sender);
       waitUntil(
-          "trimming of the sender's log",
-          () -> sender.api(admin).get(outboxPath).path("retainedRecords").asLong(-1) == 0);
+          "delivery of the sender's push",
+          () -> sender.api(admin).get(outboxPath).at("/peers/0/pendingRecords").asLong(-1) == 0);
+      // The writer lacks the push, so its record stays for several times the retention.
+      await("the retention of the sender's push")
+          .atMost(TestCluster.TIMEOUT)
+          .during(Duration.ofSeconds(4))
+          .until(() -> sender.api(admin).get(outboxPath).path("retainedRecords").asLong(-1) > 0);
 
       cluster.restoreSite(primary, backup);
       cluster.startNode(writer.node(0));
@@ -70,6 +71,11 @@ class RestoreWithLaggingPeerTest {
           .atMost(Duration.ofSeconds(10))
           .until(() -> api.get(Conditions.STATUS_PATH).path("state").asText().equals("serving"));
       branch.verifyHistory(primary);
+
+      cluster.setBandwidth(1_000_000_000);
+      waitUntil(
+          "trimming of the sender's log",
+          () -> sender.api(admin).get(outboxPath).path("retainedRecords").asLong(-1) == 0);
     }
   }
 }

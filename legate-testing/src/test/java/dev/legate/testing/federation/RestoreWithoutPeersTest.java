@@ -10,6 +10,7 @@ import dev.legate.testing.cluster.TestUser;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -29,7 +30,36 @@ class RestoreWithoutPeersTest {
               admin, "node", "recover-admin", "--config=" + config, "--promote", admin.login());
 
       assertThat(result.exitCode()).as(result.stderr()).isZero();
-      cluster.createProjectWithMain(admin);
+      assertThat(site.api(admin).send("GET", "/api/v3/user", null).status()).isEqualTo(401);
+      site.api(new TestUser(admin.login(), result.stdout().strip()))
+          .post("/api/v3/user/repos", Map.of("name", "later"));
+    }
+  }
+
+  @Test
+  void credentialsExpireWhenNoSiteKnowsTheLaterRevocations(@TempDir Path backup) {
+    try (TestCluster cluster = TestCluster.builder().nodesPerSite(1).start()) {
+      TestUser admin = cluster.admin();
+      TestUser leaver = cluster.createUser("leaver");
+      TestSite primary = cluster.primary();
+      cluster.awaitConvergence();
+      for (TestSite site : cluster.sites()) {
+        site.runCli(admin, "backup", "create", backup.resolve(site.name()).toString())
+            .requireSuccess();
+      }
+      primary.api(admin).put("/api/v3/users/" + leaver.login() + "/suspended", Map.of());
+      cluster.sites().forEach(site -> cluster.restoreSite(site, backup.resolve(site.name())));
+      cluster.nodes().forEach(cluster::startNode);
+      cluster.sites().forEach(site -> cluster.awaitState(site, "detached"));
+
+      var result = primary.runCli(admin, "site", "promote", "--confirm=frankfurt").requireSuccess();
+      cluster.rejoinSite(cluster.replica());
+
+      for (TestSite site : cluster.sites()) {
+        assertThat(site.api(leaver).send("GET", "/api/v3/user", null).status()).isEqualTo(401);
+        assertThat(site.api(admin).send("GET", "/api/v3/user", null).status()).isEqualTo(200);
+      }
+      assertThat(result.stderr()).contains("All other tokens and SSH keys expire");
     }
   }
 
@@ -51,6 +81,7 @@ class RestoreWithoutPeersTest {
               "recover-admin",
               "--config=" + cluster.local().getDirectory().configFile(primary.node(0).name()),
               "--promote",
+              "--keep-credentials",
               "--lost=bangalore",
               admin.login());
 

@@ -13,7 +13,6 @@ import dev.legate.testing.cluster.TestCluster;
 import dev.legate.testing.cluster.TestProject;
 import dev.legate.testing.cluster.TestSite;
 import dev.legate.testing.cluster.TestUser;
-import dev.legate.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -69,9 +68,6 @@ class SlowTransferTest {
   }
 
   @Test
-  @ExpectedFailure(
-      journal = "bugs/forward-result-times-out.md",
-      message = "ref history at the replica after the refusal.*Expected size: 1 but was: 2")
   void refusalDoesNotWaitForAnUnrelatedFile(@TempDir Path directory) {
     try (TestCluster cluster =
         TestCluster.builder().nodesPerSite(1).config("federation.progressTimeout", "8s").start()) {

@@ -216,6 +216,11 @@ class NodeLifecycleTest {
       load.readContents("large.bin", /* clientCount= */ 24);
       // The heap admits these one at a time, so a busy machine cannot serve all within the timeout.
       load.readContentsUntilTimeout("large.bin", /* clientCount= */ 120, DEFAULT_QUEUE_TIMEOUT);
+      assertThat(
+              cluster.sumSamples(
+                  proxy, line -> line.startsWith("jvm_buffer_memory_used_bytes{id=\"direct\"")))
+          .as("direct memory, of which a request that waits for its reservation holds none")
+          .isLessThan((HEAP_MEBIBYTES / 2) << 20);
       load.postLargeJson(HEAP_MEBIBYTES * 15_000);
       load.transferLfsObject();
       pushes.awaitProgress();

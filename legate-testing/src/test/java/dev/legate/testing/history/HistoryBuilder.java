@@ -54,7 +54,22 @@ final class HistoryBuilder {
     long startNanos = ++nowNanos;
     addOperations.run();
     faults.add(
-        new Fault(Fault.Kind.PAUSE_NODE, "node", startNanos, ++nowNanos, List.of(servingSite)));
+        new Fault(
+            Fault.Kind.PAUSE_NODE,
+            "node",
+            startNanos,
+            ++nowNanos,
+            List.of(servingSite),
+            List.of()));
+  }
+
+  /** The writes of {@code lostSite} may become orphans. */
+  void duringFork(String lostSite, Runnable addOperations) {
+    long startNanos = ++nowNanos;
+    addOperations.run();
+    Fault.Fork fork = new Fault.Fork(lostSite, startNanos, ++nowNanos);
+    faults.add(
+        new Fault(Fault.Kind.LOSE_PRIMARY, "node", startNanos, nowNanos, List.of(), List.of(fork)));
   }
 
   void duringPause(String node, Runnable addOperations) {

@@ -36,6 +36,8 @@ class HistoryCheckerTest {
   private static final RefChange A_TO_C = new RefChange(REF, "a", "c");
   private static final RefChange DELETE_A = new RefChange(REF, "a", ABSENT);
   private static final RefChange CREATE_D = new RefChange(REF, ABSENT, "d");
+  private static final RefChange RESCUE_B =
+      new RefChange("refs/rescue/bangalore/heads/topic", ABSENT, "b");
 
   private final HistoryBuilder history = new HistoryBuilder();
 
@@ -560,6 +562,95 @@ class HistoryCheckerTest {
     history.apply(new RefChange(Workspace.PROTECTED_REF, "root", "merge"));
 
     assertViolations("P5: A merge missed a request for changes");
+  }
+
+  @Test
+  void acceptsOrphanUnderARescueRefAndReadsOfIt() {
+    pushAndApply(REPLICA, CREATE_A);
+    history.deliverEvent("1", CREATE_A);
+    history.duringFork(
+        REPLICA,
+        () -> {
+          history.acknowledge(REPLICA, createPush(A_TO_B));
+          history.deliverEvent("2", A_TO_B);
+          history.acknowledge(REPLICA, new ReadRef(REF, "b"));
+          pushAndApply(PRIMARY, A_TO_C);
+        });
+    history.apply(RESCUE_B);
+    history.deliverEvent("3", A_TO_C);
+
+    assertViolations();
+  }
+
+  @Test
+  void detectsOrphanThatWasNotRescued() {
+    history.duringFork(REPLICA, () -> history.acknowledge(REPLICA, createPush(CREATE_A)));
+
+    assertViolations("P1: A write of a lost site was not rescued");
+  }
+
+  @Test
+  void detectsSurvivorsPushThatAnOrphanReplaced() {
+    pushAndApply(PRIMARY, CREATE_A);
+    history.duringFork(
+        REPLICA,
+        () -> {
+          history.acknowledge(PRIMARY, createPush(A_TO_B));
+          pushAndApply(REPLICA, A_TO_C);
+        });
+    history.apply(RESCUE_B);
+
+    assertViolations("P1: An acknowledged push was lost");
+  }
+
+  @Test
+  void detectsRescueOfARefusedPush() {
+    history.duringFork(PRIMARY, () -> history.add(REPLICA, createPush(A_TO_B), Outcome.REFUSED));
+    history.apply(RESCUE_B);
+
+    assertViolations("P6: A refused push was rescued");
+  }
+
+  @Test
+  void detectsRescueRefWithoutAFork() {
+    history.apply(RESCUE_B);
+
+    assertViolations("P1: A push was rescued without a fork");
+  }
+
+  @Test
+  void detectsNumberThatBothHistoriesIssued() {
+    history.duringFork(
+        PRIMARY,
+        () -> {
+          history.acknowledge(PRIMARY, new OpenReview("orphan", 1));
+          openReview(REPLICA, 1);
+        });
+    history.addFinalReview(2, "orphan", false);
+
+    assertViolations("P1: An acknowledged review was lost", "P3: A review ID was issued twice");
+  }
+
+  @Test
+  void detectsSecondDeliveryIdOfAReplayedPlainBranch() {
+    RefChange creation = new RefChange("refs/heads/plain-a", ABSENT, "a");
+    history.duringFork(REPLICA, () -> pushAndApply(REPLICA, creation));
+    history.deliverEvent("1", creation);
+    history.deliverEvent("2", creation);
+
+    assertViolations("WEBHOOKS: An event had two delivery IDs");
+  }
+
+  @Test
+  void excusesARefusalAsRejoiningOnlyDuringThatSitesRejoin() {
+    String error = "bangalore is rejoining and disconnected";
+    Runnable refuseComment =
+        () -> history.add(REPLICA, new Comment(1, "body", 0), Outcome.REFUSED, error);
+    history.duringFork(REPLICA, refuseComment);
+    assertViolations();
+
+    history.duringFork(PRIMARY, refuseComment);
+    assertViolations("AUTONOMY: A local write failed for lack of the link");
   }
 
   private void openReviewWithVotes(String firstState, String secondState) {

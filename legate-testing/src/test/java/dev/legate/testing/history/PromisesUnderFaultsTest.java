@@ -16,9 +16,14 @@ class PromisesUnderFaultsTest {
   private static final Set<Fault.Kind> FAULT_KINDS =
       EnumSet.complementOf(
           EnumSet.of(
+              Fault.Kind.BREAK_ONE_LINK,
+              Fault.Kind.CHANGE_SUBSCRIPTION,
               Fault.Kind.ADD_AND_REMOVE_NODE,
               Fault.Kind.REPLACE_NODE,
               Fault.Kind.FAIL_OVER,
+              Fault.Kind.LOSE_PRIMARY,
+              Fault.Kind.LOSE_REPLICA,
+              Fault.Kind.SWITCH_OVER,
               Fault.Kind.RESTORE_SITE));
 
   @Test

@@ -131,7 +131,7 @@ class NodeCommandTest {
         getConfigFile(cluster, site.node(0)),
         "--lost=frankfurt-2,frankfurt-3"
       };
-      assertThat(site.runCli(admin, override).stderr()).contains("must be stopped first");
+      assertThat(site.runCli(admin, override).stderr()).contains("frankfurt-2 is running");
       cluster.killSite(site);
       cluster.wipeNode(site.node(1));
       cluster.wipeNode(site.node(2));

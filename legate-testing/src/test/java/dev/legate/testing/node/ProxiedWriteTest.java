@@ -74,7 +74,7 @@ class ProxiedWriteTest {
 
   private final TestUser user = cluster.createUser("asha");
   private final TestProject project = cluster.createProjectWithMain(user);
-  private final TestNode proxy = findProxy();
+  private final TestNode proxy = findProxy(project);
   private final RestClient api = proxy.api(user);
   private final Map<String, String> responses = new ConcurrentHashMap<>();
 
@@ -129,6 +129,16 @@ class ProxiedWriteTest {
   void commentWithoutAKeyIsAddedOnce() {
     assertThat(responses.get("comment")).startsWith("HTTP/1.1 201 ");
     assertThat(api.get(project.apiPath("/issues/1/comments"))).hasSize(1);
+  }
+
+  @Test
+  void nodeThatDoesNotHoldAProjectTransfersIt() {
+    TestProject other = cluster.createProjectWithMain(user);
+    RestClient admin = findProxy(other).api(cluster.admin());
+
+    admin.post(other.apiPath("/transfer"), Map.of("new_owner", "admin"));
+
+    assertThat(admin.get(other.apiPath("")).at("/owner/login").asText()).isEqualTo("admin");
   }
 
   @Test
@@ -247,23 +257,23 @@ class ProxiedWriteTest {
   }
 
   private TestNode findLeader() {
-    String leader = listHolders(List.of(proxy)).getFirst();
+    String leader = listHolders(project, List.of(proxy)).getFirst();
     return cluster.nodes().stream()
         .filter(node -> node.name().equals(leader))
         .findAny()
         .orElseThrow();
   }
 
-  private TestNode findProxy() {
-    List<String> holders = listHolders(cluster.nodes());
+  private TestNode findProxy(TestProject target) {
+    List<String> holders = listHolders(target, cluster.nodes());
     return cluster.nodes().stream()
         .filter(node -> !holders.contains(node.name()))
         .findAny()
         .orElseThrow();
   }
 
-  private List<String> listHolders(List<TestNode> nodes) {
-    String path = "/" + project.fullName() + ".git/info/refs?service=git-receive-pack";
+  private List<String> listHolders(TestProject target, List<TestNode> nodes) {
+    String path = "/" + target.fullName() + ".git/info/refs?service=git-receive-pack";
     return nodes.stream()
         .map(node -> node.api(user))
         .map(client -> client.send(client.newRequest(path).build()))

@@ -5,8 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.google.common.collect.Maps;
+import dev.legate.cli.client.RestClient;
 import dev.legate.testing.benchmark.federation.TrackedBranch;
+import dev.legate.testing.client.PackBuilder;
 import dev.legate.testing.client.PushReport;
+import dev.legate.testing.client.RefCommand;
+import dev.legate.testing.client.SmartHttpClient;
+import dev.legate.testing.client.SyntheticCommit;
 import dev.legate.testing.cluster.ContinuousPushes;
 import dev.legate.testing.cluster.DiskFault;
 import dev.legate.testing.cluster.TestCluster;
@@ -33,6 +38,7 @@ import org.junit.jupiter.api.condition.OS;
 @EnabledOnOs(OS.LINUX)
 class StalledDiskTest {
   private static final String PROJECT_SHARD_LOG_GLOB = "*/shard-[1-9]*/log_inprogress_*";
+  private static final int SHARD_ID = 1;
   private static final String OVERLOAD_REASON = "try again shortly";
 
   // Together these exceed one user's share of cluster.maxQueuedBytes.
@@ -89,6 +95,29 @@ class StalledDiskTest {
         .isEqualTo(leader.smartHttp(user, project).listRefsForPush());
     branch.push(follower);
     branch.verifyContent(follower);
+  }
+
+  @Test
+  void copyThatLagsAfterItsAdvertisementPassesUploadToAnotherNode() throws IOException {
+    TrackedBranch main = new TrackedBranch(user, project, "main");
+    main.push(site);
+    TestNode leader = findLeader();
+    TestNode follower = site.node((site.nodes().indexOf(leader) + 1) % site.nodes().size());
+    SmartHttpClient client =
+        follower.smartHttp(user, project).withHttpClient(SmartHttpClient.createHttpClient());
+    client.listRefsForPush();
+    hangProjectLogs(follower);
+    main.push(leader);
+    PackBuilder pack = new PackBuilder();
+    SyntheticCommit commit = SyntheticCommit.createRoot(pack, "file", new byte[1], "Add a file");
+
+    // A push option needs the latest state, as an upload for review does.
+    client
+        .push(RefCommand.create("refs/heads/topic", commit.id()), pack.build(), "exclusive")
+        .requireAcknowledged();
+
+    assertThat(leader.smartHttp(user, project).listRefsForPush())
+        .containsEntry("refs/heads/topic", commit.id());
   }
 
   @Test
@@ -157,22 +186,27 @@ class StalledDiskTest {
     cluster.disk(node).injectFault(DiskFault.HUNG_SYNC, PROJECT_SHARD_LOG_GLOB);
   }
 
-  /** Only the leader names no better node for a push. */
+  /** Moves the project to a known shard, because the API names only the leaders of shards. */
   private TestNode findLeader() {
-    String path = "/" + project.fullName() + ".git/info/refs?service=git-receive-pack";
-    return await()
+    RestClient api = site.api(cluster.admin());
+    Map<String, Object> move =
+        Map.of("project_id", api.get(project.apiPath("")).path("id"), "shard", SHARD_ID);
+    await()
         .atMost(TestCluster.TIMEOUT)
-        .until(
-            () ->
-                site.nodes().stream()
-                    .filter(node ->
-                        node.api(user)
-                            .send(node.api(user).newRequest(path).build())
-                            .headers()
-                            .firstValue("X-Legate-Nodes")
-                            .isEmpty())
-                    .toList(),
-            leaders -> leaders.size() == 1)
-        .getFirst();
+        .until(() -> api.post("/api/legate/v1/project-moves", move).path("finished").asBoolean());
+    String leader =
+        await()
+            .atMost(TestCluster.TIMEOUT)
+            .until(() -> listLeaders(api), leaders -> leaders.size() == 1)
+            .getFirst();
+    return site.nodes().stream().filter(node -> node.name().equals(leader)).findAny().orElseThrow();
+  }
+
+  private static List<String> listLeaders(RestClient api) {
+    return api.get("/api/legate/v1/nodes").findParents("led_shards").stream()
+        .filter(
+            node -> node.path("led_shards").valueStream().anyMatch(id -> id.asInt() == SHARD_ID))
+        .map(node -> node.path("name").asText())
+        .toList();
   }
 }

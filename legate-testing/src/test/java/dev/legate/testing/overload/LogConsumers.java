@@ -1,21 +1,23 @@
 package dev.legate.testing.overload;
 
+import static dev.legate.testing.federation.Conditions.waitUntilAsserted;
 import static java.util.Map.entry;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.io.MoreFiles;
 import com.tngtech.archunit.core.domain.Dependency;
 import com.tngtech.archunit.core.domain.JavaClass;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
 import dev.legate.cli.client.RestClient;
-import dev.legate.cli.client.RestException;
 import dev.legate.cluster.RecordListener;
 import dev.legate.core.review.ReviewFeed;
 import dev.legate.core.stream.LogView;
 import dev.legate.core.stream.LoggedRecord;
 import dev.legate.testing.benchmark.federation.TrackedBranch;
+import dev.legate.testing.client.GerritEventStream;
+import dev.legate.testing.client.OpenSsh;
 import dev.legate.testing.client.PackBuilder;
 import dev.legate.testing.client.RefCommand;
 import dev.legate.testing.client.SmartHttpClient;
@@ -26,6 +28,8 @@ import dev.legate.testing.email.SmtpServer;
 import jakarta.mail.internet.MimeMessage;
 import java.io.IOException;
 import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -33,7 +37,6 @@ import java.util.UUID;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.awaitility.core.ThrowingRunnable;
 import org.eclipse.jgit.lib.ObjectId;
 import org.junit.jupiter.api.function.Executable;
 
@@ -49,6 +52,8 @@ record LogConsumers(
             .filter(LogConsumers::readsRecords)
             // It reads only the catalog's log, which no push enlarges.
             .filter(type -> !type.getSimpleName().equals("RetainedGrants"))
+            // It follows no log, but reads a copy with orphans once, in bounded batches.
+            .filter(type -> !type.getSimpleName().equals("HistoryReplayer"))
             .map(type -> type.getPackageName().replace("dev.legate.", ""))
             .collect(Collectors.toSet());
   }
@@ -60,8 +65,9 @@ record LogConsumers(
         entry("federation.site", this::checkForwardedPush),
         entry("federation.write", this::checkForwardedPush),
         entry("federation.placement", this::checkLeasePlacement),
-        entry("federation.admin", this::awaitReplication),
+        entry("federation.monitor", this::awaitReplication),
         entry("federation.repair", this::awaitReplication),
+        entry("server.gerrit", this::checkEventStream),
         entry("server.git", this::checkRefListing),
         entry("server.web.review", this::checkChangeToken),
         entry("federation.project", this::checkDeletionNotices),
@@ -138,6 +144,26 @@ record LogConsumers(
     int refCount = remote.listRefsForPush().size();
     LargeHistory.pushManyBranches(remote, "frankfurt/many/", large.history.base);
     assertThat(remote.listRefsForPush()).hasSize(refCount + 1000);
+  }
+
+  private void checkEventStream() throws IOException {
+    Path directory = Files.createTempDirectory("legate-ssh");
+    OpenSsh ssh = OpenSsh.create(directory, "ed25519");
+    ssh.register(cluster.primary(), large.owner);
+    SmartHttpClient remote = cluster.primary().smartHttp(large.owner, large.project);
+    try (var stream = new GerritEventStream(ssh, cluster.primary().nodes().getFirst())) {
+      waitUntilAsserted(() -> {
+        checkForwardedPush();
+        assertThat(stream.listEvents("ref-updated")).isNotEmpty();
+      });
+      LargeHistory.pushManyBranches(remote, "frankfurt/streamed/", large.history.base);
+      waitUntilAsserted(() ->
+          assertThat(stream.listEvents("ref-updated"))
+              .filteredOn(event -> event.at("/refUpdate/refName").asText().contains("/streamed/"))
+              .hasSize(1000));
+    } finally {
+      MoreFiles.deleteRecursively(directory);
+    }
   }
 
   private void checkDeletionNotices() throws IOException {
@@ -260,12 +286,5 @@ record LogConsumers(
 
   private RestClient getApi() {
     return cluster.primary().api(cluster.admin());
-  }
-
-  private static void waitUntilAsserted(ThrowingRunnable assertion) {
-    await()
-        .atMost(TestCluster.TIMEOUT)
-        .ignoreException(RestException.class)
-        .untilAsserted(assertion);
   }
 }

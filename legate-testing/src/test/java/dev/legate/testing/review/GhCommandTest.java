@@ -125,6 +125,49 @@ class GhCommandTest {
   }
 
   @Test
+  void createsListsAndArchivesProject() {
+    TestUser asha = fixture.asha;
+    String name = asha.login() + "/tools";
+
+    runScript(asha, "gh repo create %s --private --description Scripts".formatted(name));
+
+    assertThat(runScript(asha, "gh repo list"))
+        .containsSubsequence(name + "\tScripts\tprivate", fixture.project.fullName());
+    assertThat(runScript(fixture.ben, "gh repo list " + asha.login()))
+        .contains(fixture.project.fullName())
+        .doesNotContain(name);
+    assertThat(runScript(asha, "! gh repo create open --public 2>&1"))
+        .contains("no project is public");
+    runScript(asha, "gh repo archive %s --yes".formatted(name));
+    assertThat(runScript(asha, "gh repo view %s --json isArchived".formatted(name)))
+        .contains("true");
+  }
+
+  @Test
+  void createsLabelAndRevertsReview() {
+    int number = fixture.openReview(fixture.replica, "add", "a.txt", "a");
+
+    runScript(fixture.ben, "gh label create urgent --color ff0000 --description Today");
+    assertThat(runScript(fixture.ben, "! gh label create URGENT 2>&1")).contains("already exists");
+    runScript(fixture.ben, "gh pr edit %d --add-label urgent".formatted(number));
+
+    assertThat(runScript(fixture.asha, "gh pr view %d --json labels".formatted(number)))
+        .contains("urgent", "ff0000", "Today");
+    fixture.approveReview(fixture.replica, fixture.ben, number);
+    fixture.tryMerge(fixture.replica, number, Map.of()).requireSuccess();
+    // This is the request of `gh pr revert`, which Debian's gh lacks.
+    assertThat(
+            runScript(
+                fixture.asha,
+                """
+                gh api graphql -f id=$(gh pr view %d --json id --jq .id) -f query='mutation($id: ID!) {
+                  revertPullRequest(input: {pullRequestId: $id}) { revertPullRequest { title } } }'
+                """
+                    .formatted(number)))
+        .contains("Revert \\\"Change add");
+  }
+
+  @Test
   void publishesReleaseWithAssetsDuringCut() {
     TestUser asha = fixture.asha;
     runScript(asha, "git tag v1; git push origin v1; seq 500000 > app.bin; echo old > 'é 1.html'");

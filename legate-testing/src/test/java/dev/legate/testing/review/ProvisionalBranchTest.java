@@ -338,6 +338,31 @@ class ProvisionalBranchTest {
     assertThat(git.listRemoteRefs("origin")).containsEntry(REF, git.resolveRevision("HEAD~"));
   }
 
+  @Test
+  void pullDoesNotMergeAProtectedBranchThatTookTheName() {
+    cluster.cutLinkAndAwaitDetection();
+    git.run("push", "--set-upstream", "origin", BRANCH);
+    String ownId = git.resolveRevision("HEAD");
+    StockGit colleague = cloneAs(fixture.ben, fixture.primary);
+    String otherId = colleague.commitFile("b.txt", "b\n", "Other");
+    colleague.run("push", "origin", "HEAD:" + REF);
+    fixture
+        .primary
+        .api(fixture.asha)
+        .put(fixture.project.apiPath("/branches/" + BRANCH + "/protection"), Map.of());
+    healAndConverge();
+
+    assertThat(git.tryRun("pull", "--no-rebase", "--no-edit").stderr()).contains("no such ref");
+    assertThat(git.resolveRevision("HEAD")).isEqualTo(ownId);
+    assertThat(git.run("push", "origin", "HEAD:refs/heads/bangalore/other").stderr())
+        .contains("a protected branch has", "bangalore/" + BRANCH);
+    assertThat(api.get(fixture.project.apiPath("/branches/" + BRANCH)).at("/commit/sha").asText())
+        .isEqualTo(otherId);
+
+    api.delete(fixture.project.legateApiPath("/aliases?name=" + BRANCH));
+    assertThat(git.listRemoteRefs("origin")).containsEntry(REF, otherId);
+  }
+
   private int openReview(String head, String base) {
     return api.post(
             fixture.project.apiPath("/pulls"), Map.of("head", head, "base", base, "title", head))

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.legate.cli.client.RestClient;
+import dev.legate.cli.client.RestException;
 import dev.legate.cli.client.RestResponse;
 import dev.legate.cluster.concurrent.Parallel;
 import dev.legate.testing.catalog.WebhookReceiver;
@@ -12,6 +13,8 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -164,19 +167,21 @@ class RepeatedWriteTest {
             admin.get(fixture.formatPullPath(number, "")).at("/base/sha").asText()));
 
     // Different messages stand for the different commit times of two attempts.
+    List<Map<String, String>> bodies =
+        Stream.of("First", "Second", "Third", "Fourth")
+            .map(message ->
+                Map.of("message", message, "content", "dGV4dAo=", "branch", "frankfurt/files"))
+            .toList();
     List<String> commitIds =
-        Parallel.mapAll(
-            List.of("First", "Second", "Third", "Fourth"),
-            message ->
-                sendWithKey(
-                        "PUT",
-                        path,
-                        Map.of(
-                            "message", message, "content", "dGV4dAo=", "branch", "frankfurt/files"))
-                    .json()
-                    .at("/commit/sha")
-                    .asText());
+        Parallel.mapAll(bodies, body -> sendUnlessCanceled(path, body)).stream()
+            .map(response -> response.orElseGet(() -> sendWithKey("PUT", path, bodies.getFirst())))
+            .map(response -> response.json().at("/commit/sha").asText())
+            .toList();
 
+    assertThat(
+            admin.get(fixture.project.legateApiPath("/ref-history?ref=refs/heads/frankfurt/files")))
+        .as("the creation and one commit")
+        .hasSize(2);
     assertThat(commitIds)
         .containsOnly(
             admin
@@ -356,5 +361,18 @@ class RepeatedWriteTest {
   @CanIgnoreReturnValue
   private RestResponse sendWithKey(String method, String path, @Nullable Object body) {
     return admin.send(method, path, body, Map.of("Idempotency-Key", "key")).requireSuccess();
+  }
+
+  /**
+   * A concurrent attempt's cancellation can overtake this forward, whose outcome is then unknown.
+   */
+  private Optional<RestResponse> sendUnlessCanceled(String path, Map<String, String> body) {
+    try {
+      return Optional.of(sendWithKey("PUT", path, body));
+    } catch (RestException e) {
+      assertThat(e.status()).isEqualTo(504);
+      assertThat(e).hasMessageContaining("a repeat of this request has canceled this attempt");
+      return Optional.empty();
+    }
   }
 }

@@ -55,6 +55,8 @@ class ReviewApiTest {
             listValues(
                 asha.delete(fixture.formatIssuePath(number, "/labels/area%2Flogin")), "/name"))
         .containsExactly("bug");
+    // The primary acknowledged the labels, and the replica is read next.
+    fixture.cluster.awaitConvergence();
     assertThat(fixture.getReview(number, "").at("/votes/0/validity").asText())
         .isEqualTo("outdated");
     assertThat(listValues(fixture.getReview(number, "/events"), "/kind"))

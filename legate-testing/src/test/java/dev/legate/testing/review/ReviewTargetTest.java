@@ -7,6 +7,7 @@ import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.legate.cli.client.RestClient;
+import dev.legate.cli.client.RestException;
 import dev.legate.cli.client.RestResponse;
 import dev.legate.testing.client.StockGit;
 import dev.legate.testing.cluster.TestCluster;
@@ -432,6 +433,8 @@ class ReviewTargetTest {
 
   private void awaitField(int number, String field, String expected) {
     await()
+        // A review that was opened at the primary may not have reached the replica yet.
+        .ignoreExceptionsMatching(e -> e instanceof RestException rest && rest.status() == 404)
         .atMost(TestCluster.TIMEOUT)
         .untilAsserted(() ->
             assertThat(fixture.getReview(number, "").path(field).asText()).isEqualTo(expected));

@@ -5,8 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import com.google.common.io.MoreFiles;
-import com.google.common.primitives.Bytes;
+import dev.legate.cli.client.RestClient;
 import dev.legate.cli.client.RestResponse;
 import dev.legate.testing.catalog.WebhookReceiver;
 import dev.legate.testing.client.ProcessResult;
@@ -17,11 +16,8 @@ import dev.legate.testing.cluster.TestNode;
 import dev.legate.testing.cluster.TestSite;
 import java.io.IOException;
 import java.net.http.HttpResponse;
-import java.nio.file.Files;
-import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Base64;
 import java.util.HashMap;
 import java.util.List;
@@ -260,6 +256,75 @@ class SecretPurgeTest {
   }
 
   @Test
+  void lateBranchWithAPurgedBlobIsWithheldUntilItIsReplaced() {
+    fixture.git.commitFile("leak.txt", SECRET, "Leak");
+    String blobId = fixture.git.resolveRevision("HEAD:leak.txt");
+    fixture.push(fixture.primary, "HEAD:refs/heads/frankfurt/leak");
+    fixture.push(fixture.primary, ":refs/heads/frankfurt/leak");
+    fixture.cluster.awaitConvergence();
+    fixture.cluster.cutLinkAndAwaitDetection();
+    String lateId = fixture.git.commitFile("work.txt", "text", "Build on the leak");
+    fixture.push(fixture.replica, "HEAD:refs/heads/bangalore/late");
+    fixture.push(fixture.replica, "HEAD:refs/heads/bangalore/target");
+    fixture.git.run("switch", "--detach", "HEAD~2");
+    fixture.git.commitFile("clean.txt", "text", "Propose a clean change");
+    int cleanNumber = fixture.push(fixture.replica, "HEAD:refs/for/bangalore/target").getFirst();
+    fixture.git.run("switch", "-");
+    tryPurge(fixture.primary, blobId).requireSuccess();
+    fixture.cluster.healLink();
+    fixture.cluster.awaitConvergence();
+
+    for (TestSite site : fixture.cluster.sites()) {
+      String url = site.remoteUrl(fixture.ben, fixture.project);
+      for (String version : List.of("0", "2")) {
+        Path mirror = directory.resolve(site.name() + version);
+        ProcessResult clone =
+            fixture.git.run(
+                "-c", "protocol.version=" + version, "clone", "--mirror", url, mirror.toString());
+        assertThat(clone.stderr()).contains("refs/heads/bangalore/late is withheld", blobId);
+        assertThat(StockGit.inDirectory(mirror).run("show-ref").stdout())
+            .contains("refs/heads/main")
+            .doesNotContain("bangalore/late");
+      }
+      assertThat(fixture.git.tryRun("fetch", url, "bangalore/late").stderr())
+          .contains("is withheld", lateId, blobId);
+      RestClient api = site.api(fixture.asha);
+      api.get(fixture.project.apiPath("/git/commits/" + lateId));
+      assertThat(api.get(fixture.formatReviewPath(cleanNumber, "")).path("blockers").toString())
+          .contains("has purged");
+      String exportPath = directory.resolve("export").toString();
+      ProcessResult export =
+          site.runCli(fixture.asha, "project", "export", fixture.project.fullName(), exportPath);
+      assertThat(export.stderr()).contains("is withheld");
+      assertThat(export.exitCode()).isNotZero();
+      for (String format : List.of("/tarball/", "/zipball/")) {
+        assertRefused(
+            api.send("GET", fixture.project.apiPath(format + lateId), null), 404, "purged");
+      }
+      Map<String, String> ref = Map.of("ref", "refs/tags/" + site.name(), "sha", lateId);
+      assertRefused(api.send("POST", fixture.project.apiPath("/git/refs"), ref), 403, "purged");
+    }
+    assertThat(fixture.tryPush(fixture.replica, "HEAD:refs/heads/bangalore/copy").stderr())
+        .contains("[remote rejected]", "has purged");
+    fixture.git.run("rm", "leak.txt");
+    fixture.git.commitFile("more.txt", "text", "Keep the leak in the history");
+    assertThat(fixture.tryPush(fixture.replica, "HEAD:refs/heads/bangalore/late").stderr())
+        .contains("[remote rejected]", "has purged", "refs/heads/bangalore/late is withheld");
+
+    fixture.git.run("reset", "--hard", "HEAD~3");
+    String cleanId = fixture.git.commitFile("work.txt", "text", "Work without the leak");
+    String replicaUrl = fixture.replica.remoteUrl(fixture.ben, fixture.project);
+    assertThat(fixture.git.tryRun("push", replicaUrl, "HEAD:refs/heads/bangalore/late").stderr())
+        .contains("non-fast-forward");
+    fixture.push(fixture.replica, "+HEAD:refs/heads/bangalore/late");
+    assertThat(fixture.git.listRemoteRefs(replicaUrl))
+        .containsEntry("refs/heads/bangalore/late", cleanId);
+    fixture.push(fixture.replica, ":refs/heads/bangalore/target");
+    fixture.cluster.awaitConvergence();
+    purgeAndWait(blobId);
+  }
+
+  @Test
   void branchesWithAPurgedCommitCanStillBeRewrittenAndDeleted() {
     String commitId = fixture.git.commitFile("file.txt", "text", "Message " + SECRET);
     fixture.push(fixture.primary, "HEAD:refs/heads/frankfurt/leak");
@@ -308,8 +373,9 @@ class SecretPurgeTest {
       fixture.cluster.awaitConvergence();
       assertThat(listFilesWith(secret.getBytes(UTF_8))).isNotEmpty();
 
-      tryPurge(fixture.primary, blobId).requireSuccess();
+      // The commit comes first, because the purge of the blob drops it too.
       tryPurge(fixture.primary, commitId).requireSuccess();
+      tryPurge(fixture.primary, blobId).requireSuccess();
 
       StringBuilder payloads = new StringBuilder();
       api.get(hookPath + "/deliveries")
@@ -332,18 +398,9 @@ class SecretPurgeTest {
   }
 
   private List<Path> listFilesWith(byte[] content) throws IOException {
-    byte[] pattern = Arrays.copyOf(content, 32);
     List<Path> matches = new ArrayList<>();
     for (TestNode node : fixture.cluster.nodes()) {
-      for (Path file : MoreFiles.fileTraverser().breadthFirst(node.dataDirectory())) {
-        try {
-          if (Files.isRegularFile(file) && Bytes.indexOf(Files.readAllBytes(file), pattern) >= 0) {
-            matches.add(file);
-          }
-        } catch (NoSuchFileException _) {
-          // The node is running, and has deleted the file.
-        }
-      }
+      matches.addAll(node.listFilesWith(content));
     }
     return matches;
   }

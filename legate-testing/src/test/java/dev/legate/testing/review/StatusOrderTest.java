@@ -21,16 +21,11 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class StatusOrderTest {
-  private ReviewFixture fixture;
-  private TestCluster cluster;
+  private final TestCluster cluster = TestCluster.shared();
+  private final ReviewFixture fixture;
 
   StatusOrderTest(@TempDir Path directory) {
-    createProject(TestCluster.shared(), directory);
-  }
-
-  private void createProject(TestCluster target, Path directory) {
-    cluster = target;
-    fixture = new ReviewFixture(target, directory);
+    fixture = new ReviewFixture(cluster, directory);
     fixture.protectMain(Map.of("required_status_checks", Map.of("contexts", List.of("ci"))));
   }
 
@@ -105,11 +100,9 @@ class StatusOrderTest {
   }
 
   @Test
-  void configuredMergeDuringCutIsFlaggedAfterwards(@TempDir Path directory) {
-    try (TestCluster configured = startMergingWhileDisconnected()) {
-      createProject(configured, directory);
-      assertMergeDuringCutIsFlagged();
-    }
+  void allowedMergeDuringCutIsFlaggedAfterwards() {
+    allowDisconnectedMerges();
+    assertMergeDuringCutIsFlagged();
   }
 
   @Test
@@ -118,18 +111,16 @@ class StatusOrderTest {
   }
 
   @Test
-  void configuredMergeWhenReadyReceivesVetoThatReplacedQueuedApproval(@TempDir Path directory) {
-    try (TestCluster configured = startMergingWhileDisconnected()) {
-      createProject(configured, directory);
-      assertReplacedApprovalDoesNotMerge();
-    }
+  void allowedMergeWhenReadyReceivesVetoThatReplacedQueuedApproval() {
+    allowDisconnectedMerges();
+    assertReplacedApprovalDoesNotMerge();
   }
 
-  private static TestCluster startMergingWhileDisconnected() {
-    return TestCluster.builder()
-        .nodesPerSite(1)
-        .config("federation.mergeWhileDisconnected", true)
-        .start();
+  private void allowDisconnectedMerges() {
+    fixture
+        .primary
+        .api(fixture.asha)
+        .put(fixture.project.legateApiPath("/disconnected-merges"), Map.of("allowed", true));
   }
 
   private void assertReplacedApprovalDoesNotMerge() {

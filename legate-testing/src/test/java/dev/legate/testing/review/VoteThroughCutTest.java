@@ -5,6 +5,7 @@ import static dev.legate.testing.review.ReviewFixture.assertRefused;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.legate.cli.client.RestClient;
 import dev.legate.cli.client.RestResponse;
 import dev.legate.testing.client.ProcessResult;
@@ -257,6 +258,72 @@ class VoteThroughCutTest {
 
     api.delete(fixture.project.apiPath("/collaborators/" + fixture.chen.login()));
     assertRefused(fixture.tryMerge(fixture.primary, number, Map.of()), 405, "0 of 1");
+  }
+
+  @Test
+  void dismissalByRemovedAdministratorUnblocksNoMerge() {
+    int number = openReview("change");
+    fixture.approveReview(fixture.primary, fixture.chen, number);
+    TestUser removed = addAdministrator();
+    fixture.cluster.cutLinkAndAwaitDetection();
+    removeCollaborator(removed);
+    RestClient api = fixture.primary.api(fixture.asha);
+    voteAtReplica(fixture.ben, number, "REQUEST_CHANGES", "No");
+    api.put(fixture.formatReviewPath(number, "/auto-merge"), Map.of());
+    String dismissalPath = dismissVetoAtReplica(removed, number);
+
+    healLink();
+
+    assertVetoed(number);
+    for (RestClient site : List.of(api, fixture.replica.api(fixture.asha))) {
+      assertThat(site.get(fixture.formatReviewPath(number, "")).findValuesAsText("validity"))
+          .containsExactly("current", "dismissal_revoked");
+    }
+    assertThat(listSummaries(number, "/state")).containsExactly("APPROVED", "CHANGES_REQUESTED");
+    api.put(dismissalPath, Map.of("message", "Confirmed"));
+    fixture.awaitText(number, "state", "merged");
+  }
+
+  @Test
+  void dismissalOutlastsLaterRemovalOfItsAdministrator() {
+    int number = openReview("change");
+    fixture.approveReview(fixture.primary, fixture.chen, number);
+    requestChanges(number);
+    TestUser removed = addAdministrator();
+    dismissVetoAtReplica(removed, number);
+
+    removeCollaborator(removed);
+
+    fixture.tryMerge(fixture.primary, number, Map.of()).requireSuccess();
+  }
+
+  private TestUser addAdministrator() {
+    TestUser user = fixture.cluster.createUser("dana");
+    fixture
+        .primary
+        .api(fixture.asha)
+        .put(
+            fixture.project.apiPath("/collaborators/" + user.login()),
+            Map.of("permission", "admin"));
+    fixture.cluster.awaitConvergence();
+    return user;
+  }
+
+  private void removeCollaborator(TestUser user) {
+    fixture
+        .primary
+        .api(fixture.asha)
+        .delete(fixture.project.apiPath("/collaborators/" + user.login()));
+  }
+
+  /** Dismisses the second vote of the review, and returns the path of that request. */
+  @CanIgnoreReturnValue
+  private String dismissVetoAtReplica(TestUser user, int number) {
+    RestClient api = fixture.replica.api(user);
+    String votesPath = fixture.formatPullPath(number, "/reviews");
+    String path = votesPath + "/" + api.get(votesPath).at("/1/id") + "/dismissals";
+    api.put(path, Map.of("message", "Not needed"));
+    return path;
   }
 
   private int openReviewAndCutLink() {

@@ -69,11 +69,63 @@ class ImportEqualityTest {
   }
 
   @Test
+  void keepsTheNameOfAnUnbornHeadOrRefuses() {
+    StockGit empty = StockGit.inDirectory(directory.resolve("empty/app"));
+    empty.run("init", "--bare");
+    for (String branch : List.of("trunk", "develop")) {
+      empty.run("symbolic-ref", "HEAD", "refs/heads/" + branch);
+      fixture.runImport(fixture.user, empty.directory()).requireSuccess();
+      assertThat(fixture.api.get(fixture.project.apiPath("")).path("default_branch").asText())
+          .isEqualTo(branch);
+    }
+
+    source.run("symbolic-ref", "HEAD", "refs/heads/missing");
+    assertFailed(fixture.runImport(), "HEAD names a missing branch", "--ignore-head");
+    fixture.runImport("--ignore-head").requireSuccess();
+  }
+
+  @Test
+  void keepsAndFollowsTheRefsOfTheOldHostByDefault() {
+    String rootId = source.resolveRevision("HEAD");
+    String reviewedId = source.commitFile("README", "reviewed", "Propose");
+    source.run("update-ref", "refs/pull/7/head", reviewedId);
+    source.run("update-ref", "refs/pull/7/merge", reviewedId);
+    source.run("reset", "--hard", rootId);
+    fixture.runImport("--last-number=7").requireSuccess();
+    assertThat(source.listRemoteRefs(fixture.url))
+        .containsEntry("refs/imported/pull/7/head", reviewedId);
+    StockGit clone = StockGit.clone(directory.resolve("clone"), fixture.url);
+    clone.run("fetch", "origin", "refs/imported/pull/7/head");
+    // A host can have a million of them, which every push would download.
+    assertThat(
+            fixture
+                .api
+                .send(
+                    "GET",
+                    "/%s.git/info/refs?service=git-receive-pack"
+                        .formatted(fixture.project.fullName()),
+                    null)
+                .body())
+        .contains("refs/heads/main")
+        .doesNotContain("refs/imported");
+
+    source.run("update-ref", "refs/pull/7/head", rootId);
+    source.run("update-ref", "-d", "refs/pull/7/merge");
+    fixture.runImport("--last-number=7").requireSuccess();
+    assertThat(source.listRemoteRefs(fixture.url))
+        .containsEntry("refs/imported/pull/7/head", rootId)
+        .containsKey("refs/imported/pull/7/merge");
+
+    fixture.runImport("--last-number=7", "--force").requireSuccess();
+    assertThat(source.listRemoteRefs(fixture.url)).doesNotContainKey("refs/imported/pull/7/merge");
+  }
+
+  @Test
   void importsEveryNamespaceOrRefuses() {
     String rootId = source.resolveRevision("HEAD");
     source.commitFile("README", "second", "Second");
     source.run("replace", "--graft", "HEAD");
-    for (String name : List.of("tmp/work", "users/asha/wip", "meta/config", "remotes/origin/x")) {
+    for (String name : List.of("tmp/work", "users/asha/wip", "meta/other", "remotes/origin/x")) {
       source.run("update-ref", "refs/" + name, rootId);
     }
     source.run("tag", "tree", "HEAD^{tree}");
@@ -81,8 +133,8 @@ class ImportEqualityTest {
     StockGit.clone(directory.resolve("clone"), fixture.url).run("cat-file", "-e", rootId);
 
     source.run("update-ref", "refs/rescue/austin/work", rootId);
-    assertFailed(fixture.runImport(), "refs/rescue/austin/work", "--keep-host-refs");
-    fixture.runImport("--keep-host-refs").requireSuccess();
+    assertFailed(fixture.runImport("--no-keep-host-refs"), "refs/rescue/austin/work");
+    fixture.runImport().requireSuccess();
     assertThat(source.listRemoteRefs(fixture.url)).containsKey("refs/imported/rescue/austin/work");
   }
 
@@ -174,9 +226,11 @@ class ImportEqualityTest {
   void skipsTheIssueNumbersOfTheOldHost() throws IOException {
     source.run("update-ref", "refs/pull/2/head", "HEAD");
     source.commitFile("README", "fixed", "Stop the crash\n\nFixes #30");
-    assertThat(fixture.runImport().requireSuccess().stderr()).contains("above 30");
+    assertFailed(fixture.runImport(), "may have issues", "--issues-from", "--last-number");
+    assertThat(fixture.api.send("GET", fixture.project.apiPath(""), null).status()).isEqualTo(404);
+    assertThat(fixture.runImport("--last-number=0").requireSuccess().stderr()).contains("above 30");
     source.run("tag", "--message=Closes #300", "v1");
-    fixture.runImport().requireSuccess();
+    fixture.runImport("--last-number=0").requireSuccess();
     assertThat(openReview("first")).isGreaterThan(300);
 
     HttpServer oldHost =

@@ -48,11 +48,11 @@ class ImportExportTest {
     source.run("update-ref", "refs/changes/21/4321/1", "HEAD");
     var project = new TestProject(user.login(), "team-app");
 
-    ProcessResult first = runImport("--push-size=1").requireSuccess();
+    ProcessResult first = runImport("--push-size=1", "--no-keep-host-refs").requireSuccess();
 
     assertThat(first.stderr())
         .contains("part 2 of 3", "3 refs verified", "left out 1 refs", "above 4321");
-    assertThat(runImport().stdout()).contains("0 imported, 1 unchanged");
+    assertThat(runImport("--no-keep-host-refs").stdout()).contains("0 imported, 1 unchanged");
     String tip = source.commitFile("README", "new", "Continue on the old host");
     assertThat(runImport("--keep-host-refs").stdout()).contains("1 imported");
 
@@ -98,6 +98,9 @@ class ImportExportTest {
     source.run("push", "origin", "main");
     Path list = Files.writeString(directory.resolve("list"), url + " " + user.login() + "/copy");
     Path workDirectory = directory.resolve("work");
+    ImportFixture.assertFailed(
+        site.runCli(user, "project", "import", "--list=" + list, "--work-dir=" + workDirectory),
+        "may have issues");
 
     ProcessResult result =
         site.runCli(
@@ -105,6 +108,7 @@ class ImportExportTest {
                 "project",
                 "import",
                 "--json",
+                "--last-number=0",
                 "--list=" + list,
                 "--work-dir=" + workDirectory)
             .requireSuccess();
@@ -150,6 +154,11 @@ class ImportExportTest {
     assertThat(logLines)
         .filteredOn(line -> line.contains(project.fullName() + ".git/info/refs"))
         .hasSizeBetween(1, 2);
+    assertThat(
+            site.api(user)
+                .get(project.apiPath("/branches?protected=true"))
+                .findValuesAsText("name"))
+        .containsExactly("main");
 
     String rewrittenId = source.resolveRevision("b9");
     source.run("update-ref", "refs/heads/b9", "b8");
@@ -300,7 +309,7 @@ class ImportExportTest {
     source.commitFile("README", "text", "Start");
     source.run("update-ref", "refs/pull/100000001/head", "HEAD");
 
-    runImport().requireSuccess();
+    runImport("--last-number=0").requireSuccess();
   }
 
   private void assertExportsLfsObject(TestProject project) {

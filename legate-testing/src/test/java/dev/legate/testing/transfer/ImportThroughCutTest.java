@@ -71,6 +71,7 @@ class ImportThroughCutTest {
             "project",
             "import",
             "--owner=" + user.login(),
+            "--last-number=0",
             "--work-dir=" + directory.resolve("work"),
             directory.resolve("sources").toString());
   }

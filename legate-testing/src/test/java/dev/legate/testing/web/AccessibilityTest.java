@@ -50,6 +50,9 @@ class AccessibilityTest {
                     "/settings/keys",
                     "/-/sites",
                     "/-/users",
+                    "/-/users/admin",
+                    "/-/deleted-projects",
+                    "/organizations",
                     "/-/audit"),
                 Stream.of(
                         "",
@@ -60,6 +63,8 @@ class AccessibilityTest {
                         "/commit/" + head,
                         "/compare/limit",
                         "/branches",
+                        "/tags",
+                        "/releases",
                         "/pulls",
                         review,
                         review + "/files",

@@ -10,6 +10,8 @@ import com.microsoft.playwright.Locator.ClickOptions;
 import com.microsoft.playwright.Page;
 import com.microsoft.playwright.options.KeyboardModifier;
 import dev.legate.testing.client.StockGit;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.util.List;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
@@ -29,6 +31,36 @@ class CodeNavigationTest extends ReviewBrowserBase {
 
     assertThat(page).hasURL(Pattern.compile(review.headId() + "/lines.txt#L2-L4$"));
     assertThat(page.locator(".linked .code")).hasText(new String[] {"b", "c", "d"});
+  }
+
+  @Test
+  void choosesAmongManyFilesWithKeyboardAndFollowsRename() throws IOException {
+    StockGit git = review.project().git();
+    for (int index = 10; index < 70; index++) {
+      Files.writeString(git.directory().resolve("part-" + index), "Part " + index);
+    }
+    git.run("add", ".");
+    git.run("commit", "--message=Add parts");
+    git.run("mv", "lines.txt", "letters.txt");
+    git.run("commit", "--message=Rename lines");
+    review.project().pushMain();
+    Page page = review.openProjectPage("");
+
+    page.getByText("Go to file").click();
+    fillField(page, "Parts of a path", "part");
+    assertThat(page.locator("[data-options*=file-options] a").first()).hasText("part-10");
+    assertThat(page.locator("[data-options*=file-options]")).containsText("first 50 matches");
+    page.keyboard().press("ArrowDown");
+    page.keyboard().press("ArrowDown");
+    awaitPageLoad(page, () -> page.keyboard().press("Enter"));
+    assertThat(page).hasURL(Pattern.compile("/part-11$"));
+
+    page.getByText("Go to file").click();
+    fillField(page, "Parts of a path", "letters");
+    awaitPageLoad(page, () -> page.keyboard().press("Enter"));
+    followLink(page, "History");
+    followLink(page, "Earlier history, as lines.txt");
+    assertThat(page.locator("main")).containsText("Add lines");
   }
 
   @Test

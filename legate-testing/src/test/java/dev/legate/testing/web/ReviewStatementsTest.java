@@ -162,6 +162,24 @@ class ReviewStatementsTest extends ReviewBrowserBase {
   }
 
   @Test
+  void showsThatApprovalLostToConcurrentVeto() {
+    String votesPath = review.getApiPath("/pulls/%d/reviews");
+    cluster.awaitConvergence();
+    cluster.cutLinkAndAwaitDetection();
+    cluster.primary().api(cluster.admin()).post(votesPath, Map.of("event", "REQUEST_CHANGES"));
+    cluster.replica().api(cluster.admin()).post(votesPath, Map.of("event", "APPROVE"));
+    Page page = review.openPage("");
+    assertThat(page.locator("#timeline .badge.success")).containsText("approved");
+
+    cluster.healLink();
+    cluster.awaitConvergence();
+
+    assertThat(page.locator("#timeline .badge.danger")).containsText("requested changes");
+    assertThat(page.locator("#timeline .badge.success")).hasCount(0);
+    assertThat(page.locator("#timeline")).containsText("approved revision 1 (does not count)");
+  }
+
+  @Test
   void marksReleaseAsPendingUntilThePrimaryHasIt() {
     review.project().git().run("push", "origin", "HEAD:refs/tags/v1");
     cluster.awaitConvergence();

@@ -5,6 +5,7 @@ import static dev.legate.testing.web.Chromium.fillField;
 import static dev.legate.testing.web.Chromium.findButton;
 import static dev.legate.testing.web.Chromium.findField;
 import static dev.legate.testing.web.Chromium.submitForm;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import com.microsoft.playwright.Page;
 import java.util.Map;
@@ -39,6 +40,7 @@ class UnseenReplyTest extends ReviewBrowserBase {
     findButton(page, "Resolve").click();
 
     assertThreadIsOpen();
+    assertThat(chromium.listQuestions()).singleElement().asString().contains("has a new reply");
     findButton(page, "Resolve").click();
     assertThat(page.locator(".thread > summary")).containsText("resolved · 2 comments");
   }

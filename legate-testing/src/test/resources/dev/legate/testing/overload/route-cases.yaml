@@ -25,9 +25,11 @@
 - routes: ^PUT .*/sites/\{site}$
   body: {addresses: {bangalore-1: "127.0.0.1:$replicaPort"}}
   order: 4
-- routes: /promote$
+- routes: /promote$|/switchover$
   parameters: {site: [frankfurt]}
   sites: [frankfurt]
+- routes: /(un)?subscribe$
+  body: {patterns: [unused-owner]}
 - routes: /rejoin$
   sites: [frankfurt]
   order: 8
@@ -42,6 +44,27 @@
   administrator: true
 
 # Accounts and credentials.
+- routes: ^PATCH .*/scim/
+  rawBody: '{"Operations": [{"op": "add", "path": "externalId", "value": "x"}]}'
+- routes: /scim/.*/Users
+  administrator: true
+  parameters: {scim_id: [$newUser.id]}
+  body: {userName: $unique, body: "", title: ""}
+- routes: /scim/.*/Groups
+  administrator: true
+  parameters: {scim_id: [$group.id]}
+  body: {displayName: large/$unique}
+- routes: /scim/
+  administrator: true
+  parameters: {scim_id: [User, "urn:ietf:params:scim:schemas:core:2.0:User"]}
+- routes: ^PATCH .*/admin/users/
+  body: {login: $unique-2}
+- routes: ^POST /-/(users|organizations)$
+  body: {login: $unique, admin: $user}
+- routes: ^POST .*/people$
+  body: {login: $newUser.login, add: ""}
+- routes: ^POST .*/settings/teams/\{team_slug}$
+  body: {name: $unique}
 - routes: ^POST .*/admin/(users|organizations)$
   body: {login: $unique, admin: $user}
 - routes: admin/users/\{username}/keys/
@@ -80,13 +103,25 @@
   parameters: {repo: [$newProject.name], former_owner: [large], former_name: [$newProject.name]}
   body: {former_owner: large, former_name: $newProject.name}
   requires: [rename]
-- routes: /deleted-repos/
+- routes: /deleted-(repos|projects)/
   parameters: {id: [$newProject.id]}
   requires: [deletion]
+- routes: ^POST /\{owner}/\{repo}/(tags|releases)$
+  body: {tag_name: $unique, revision: $tip}
 - routes: /settings/members$
   body: {name: $user, permission: read}
 - routes: ^PUT .*/topics$
   body: {names: [a]}
+- routes: ^PUT .*/rulesets/
+  rawBody: '{"enforcement": "disabled"}'
+- routes: ^POST .*/rulesets$
+  rawBody: '{"name": "api", "target": "push", "enforcement": "disabled"}'
+- routes: ^POST .*/settings/rules$
+  body: {name: page, target: push, projects: absent}
+- routes: ^POST .*/settings/rules/
+  body: {name: $ruleset.name, target: push, projects: "~ALL", protect_names: "on"}
+- routes: \{ruleset_id}
+  parameters: {ruleset_id: [$ruleset.id]}
 - routes: ^POST .*/settings/protection$
   body: {pattern: $unique}
 - routes: /settings/protection/|^(GET|DELETE) .*/branches/.*/protection$
@@ -104,6 +139,28 @@
 - routes: ^DELETE .*/lease-defaults$
   query: scope=refs/heads/$unique
   requires: [leaseDefault]
+- routes: ^PUT .*/disconnected-merges$
+  body: {allowed: false}
+- routes: ^GET /-/change$
+  query: number=1
+- routes: ^PUT .*/applied-access$
+  rawBody: "{}"
+- routes: ^PUT .*/mirror$
+  body: {state: finished}
+  sites: [frankfurt]
+- routes: ^POST .*/imported-reviews$
+  body:
+    reviews:
+      - number: 99999
+        state: open
+        author: {name: Stranger}
+        target: imported
+        change_id: I1
+        created_at: "2020-01-01T00:00:00Z"
+        revisions: [{uploader: {name: Stranger}, created_at: "2020-01-01T00:00:00Z"}]
+  sites: [frankfurt]
+- routes: ^GET /api/legate/v1/users$
+  query: email=nobody@example.com
 - routes: /review-numbers/skip$|/number-reserves/
   body: {through: 100000, count: 1000}
 - routes: \{org}/hooks/
@@ -200,6 +257,15 @@
 # Reviews. A merge of a large one is computed and then blocked; the replica forwards it.
 - routes: /merge(-stack)?$|/update-branch$
   parameters: {number: [$review, $newReview.number]}
+- routes: /(revert|cherry-pick)$
+  parameters: {number: [$newReview.number]}
+- routes: /revert$
+  requires: [merge]
+- routes: /cherry-pick$
+  body: {base: $unique-stable}
+  requires: [merge, stable]
+- routes: \{repo}/labels(/<name>)?$
+  body: {name: $unique}
 - routes: ^PUT .*\{number}/merge$
   sites: [frankfurt, bangalore]
 - routes: ^GET .*\{number}/merge$

@@ -23,6 +23,13 @@ deletion:
 team:
   request: POST /api/v3/orgs/large/teams
   body: {name: $unique}
+group:
+  request: POST /api/v3/scim/v2/organizations/large/Groups
+  administrator: true
+  body: {displayName: $unique}
+ruleset:
+  request: POST /api/v3/orgs/large/rulesets
+  body: {name: $unique, target: push}
 teamMember:
   request: PUT /api/v3/orgs/large/teams/$team.slug/memberships/$newUser.login
 token:
@@ -68,6 +75,9 @@ source:
 target:
   request: POST /api/v3/repos/large/project/git/refs
   body: {ref: refs/heads/$unique-target, sha: $base}
+stable:
+  request: POST /api/v3/repos/large/project/git/refs
+  body: {ref: refs/heads/$unique-stable, sha: $base}
 protection:
   request: PUT /api/v3/repos/large/project/branches/$unique/protection
   requires: [source]

@@ -3,7 +3,7 @@ package dev.legate.server.merge.threeway;
 import com.google.common.base.Ascii;
 import com.google.common.base.CharMatcher;
 import com.google.common.collect.Lists;
-import dev.legate.core.review.Wildcards;
+import dev.legate.core.codeowners.Wildcards;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiPredicate;

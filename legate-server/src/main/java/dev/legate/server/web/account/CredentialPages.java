@@ -1,5 +1,7 @@
 package dev.legate.server.web.account;
 
+import static dev.legate.server.http.AccessRule.SITE_ADMIN;
+
 import dev.legate.server.auth.Principal;
 import dev.legate.server.auth.TokenScope;
 import dev.legate.server.catalog.UserService;
@@ -51,6 +53,7 @@ public final class CredentialPages {
       case USER -> "Manage your tokens and keys";
       case ADMIN_ORG -> "Manage your organizations";
       case METRICS -> "Read the metrics, if you administer the installation";
+      case SCIM -> "Let a directory manage users and teams, if you administer the installation";
       case SITE_ADMIN -> "Administer the installation";
     };
   }

@@ -14,6 +14,7 @@ import dev.legate.server.web.page.PageRenderer;
 import java.net.URL;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /** The signed-in user's settings for email. */
 public record EmailPages(
@@ -27,8 +28,13 @@ public record EmailPages(
 
   private void showSettings(RequestContext request) {
     Account user = catalog.syncView().requireAccount(request.principal().id());
-    pages.render(
-        request, "account/email", Map.of("user", user, "sites", List.copyOf(federation.sites())));
+    pages.render(request, "account/email", Map.of("user", user, "sites", listSites()));
+  }
+
+  private List<String> listSites() {
+    return Stream.concat(Stream.of(federation.primary()), federation.sites().stream())
+        .distinct()
+        .toList();
   }
 
   /** Returns the user's home site, or the primary, which is first in {@code sites}. */
@@ -44,7 +50,7 @@ public record EmailPages(
 
   private void updateSettings(RequestContext request) {
     Account user = catalog.syncView().requireAccount(request.principal().id());
-    Form form = toFormValues(user, federation.sites()).readChanges(request);
+    Form form = toFormValues(user, listSites()).readChanges(request);
     UpdateAccount.Builder update = UpdateAccount.newBuilder().setId(user.getId());
     form.findChange("enabled", form::has).ifPresent(enabled -> update.setEmailDisabled(!enabled));
     form.findChange("home_site", form::get).ifPresent(update::setHomeSite);

@@ -3,6 +3,7 @@ package dev.legate.server.web.admin;
 import dev.legate.cluster.ClusterNode;
 import dev.legate.core.RefusedException;
 import dev.legate.core.catalog.CatalogNames;
+import dev.legate.core.catalog.CatalogView;
 import dev.legate.core.proto.Project;
 import dev.legate.federation.Federation;
 import dev.legate.federation.SiteStatus;
@@ -19,6 +20,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /** The operators' overview of this site and its links. Nothing on it crosses a link. */
 public final class SitePages {
@@ -59,28 +61,39 @@ public final class SitePages {
         LastBackup.findTime(cluster)
             .map(time -> time.truncatedTo(ChronoUnit.SECONDS).toString())
             .orElse("none"));
+    federation.findSwitchover().ifPresent(switchover -> parameters.put("switchover", switchover));
     parameters.put("witnessFailure", cluster.witness().findFailure().orElse(""));
     parameters.put("shards", cluster.listShards());
     parameters.put("reserves", federation.listLowestReserves(PROJECT_COUNT));
     parameters.put("catalog", catalog.view());
-    parameters.put("projects", findProjects(Form.fromQuery(request).getFilter("q")));
+    Map<Long, Long> backlogs = new HashMap<>();
     try {
       SiteStatus status = federation.getStatus();
       List<Sample> samples = history.listSamples(status);
       parameters.put("status", status);
+      status
+          .peers()
+          .forEach(peer ->
+              peer.largestBacklogs().forEach((id, bytes) -> backlogs.merge(id, bytes, Math::max)));
       parameters.put(
           "links", status.peers().stream().map(peer -> createLinkView(peer, samples)).toList());
     } catch (RefusedException e) {
       // The status needs every shard, and the list of nodes matters most when one is down.
       parameters.put("statusError", e.getRefusal().getMessage());
     }
+    parameters.put("backlogs", backlogs);
+    parameters.put("projects", findProjects(Form.fromQuery(request).getFilter("q"), backlogs));
     pages.render(request, "admin/sites", parameters);
   }
 
-  private List<Project> findProjects(Predicate<String> query) {
-    return catalog
-        .view()
-        .streamProjects()
+  /** Returns the largest {@code backlogs} first, and then the other projects by name. */
+  private List<Project> findProjects(Predicate<String> query, Map<Long, Long> backlogs) {
+    CatalogView view = catalog.view();
+    return Stream.concat(
+            backlogs.entrySet().stream()
+                .sorted(Map.Entry.<Long, Long>comparingByValue().reversed())
+                .flatMap(backlog -> view.findProject(backlog.getKey()).stream()),
+            view.streamProjects().filter(project -> !backlogs.containsKey(project.getId())))
         .filter(project -> query.test(CatalogNames.formatFullName(project)))
         .limit(PROJECT_COUNT + 1)
         .toList();

@@ -53,6 +53,7 @@ public final class BranchPages {
       boolean isProvisional,
       List<Review> reviews,
       List<Review> incomingReviews,
+      Optional<String> commitId,
       Optional<Instant> commitTime,
       Optional<Divergence> divergence) {
     /** Returns the numbers of the reviews that a deletion affects, separated by commas. */
@@ -226,19 +227,20 @@ public final class BranchPages {
         storedRef.startsWith(Constants.R_HEADS) && !view.isProtected(storedRef)
             ? new ReviewView(view).listOpenByTarget(storedName)
             : List.of(),
+        commit.map(info -> info.id().name()),
         commit.map(info -> info.committer().time()),
         divergence);
   }
 
   private static Map<String, String> describeFailedClaims(AliasView aliases) {
     Map<String, String> noticesByBranch = new TreeMap<>();
-    aliases.listAliases().values().stream()
+    aliases.listAllAliases().values().stream()
         .filter(alias -> alias.getState() != BranchAlias.State.PROVISIONAL)
         .limit(Slice.SIZE)
         .forEach(alias ->
             noticesByBranch.put(
                 Repository.shortenRefName(alias.getName()),
-                AliasNotices.describeAlias(aliases.view(), alias)));
+                AliasNotices.describeAlias(aliases, alias)));
     return noticesByBranch;
   }
 }

@@ -11,6 +11,7 @@ import dev.legate.server.browse.CommitPage;
 import dev.legate.server.browse.Comparison;
 import dev.legate.server.diff.CommitRange;
 import dev.legate.server.diff.DiffService;
+import dev.legate.server.diff.FileDiff;
 import dev.legate.server.http.HttpError;
 import dev.legate.server.http.RequestContext;
 import dev.legate.server.web.diff.DiffOverlay;
@@ -25,6 +26,8 @@ import java.io.IOException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import org.eclipse.jgit.diff.DiffEntry.ChangeType;
 import org.eclipse.jgit.lib.Constants;
 import org.eclipse.jgit.lib.ObjectId;
 import org.eclipse.jgit.lib.ObjectReader;
@@ -79,7 +82,32 @@ public final class CommitPages {
             "location",
             location,
             "commits",
-            Slice.of(request, history.commits(), history.hasMore())));
+            Slice.of(request, history.commits(), history.hasMore()),
+            "formerLocation",
+            findFormerLocation(repository, location, history)));
+  }
+
+  /** Returns where a file was before the last commit of its history, if that renamed it. */
+  private Optional<Location> findFormerLocation(
+      Repository repository, Location location, CommitPage history) throws IOException {
+    if (history.hasMore() || history.commits().isEmpty() || location.path().isEmpty()) {
+      return Optional.empty();
+    }
+    CommitInfo oldest = history.commits().getLast();
+    ObjectId parentId = oldest.firstParentId();
+    if (parentId == null) {
+      return Optional.empty();
+    }
+    try (ObjectReader reader = repository.newObjectReader()) {
+      CommitInfo parent = browse.findCommit(repository, parentId).orElseThrow();
+      return diffs.diffCommits(reader, new CommitRange(parentId, oldest.id())).files().stream()
+          .map(FileDiff::change)
+          .filter(change ->
+              change.type() == ChangeType.RENAME && change.newPath().equals(location.path()))
+          .findFirst()
+          .map(change ->
+              new Location(location.project(), parentId.name(), parent, change.oldPath()));
+    }
   }
 
   private void showCommit(RequestContext request, ProjectView view, Repository repository)

@@ -12,19 +12,24 @@ import dev.legate.server.http.HttpError;
 import dev.legate.server.http.RequestContext;
 import dev.legate.server.lfs.LfsService;
 import dev.legate.server.repository.BranchReads;
+import dev.legate.server.repository.ReleaseService;
 import dev.legate.server.web.page.Form;
 import dev.legate.server.web.page.PageRenderer;
 import dev.legate.server.web.page.Slice;
+import dev.legate.server.web.page.Urls;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 
 /** A project's releases and their files. */
-public record ReleasePages(PageRenderer pages) {
+public record ReleasePages(ReleaseService releaseService, PageRenderer pages) {
   private static final int PAGE_SIZE = 10;
 
   public void registerRoutes(CodeRoutes routes) {
+    AccessRule write = AccessRule.project(Permission.WRITE);
+    routes.routes().post("/{owner}/{repo}/tags", write, this::createTag);
+    routes.routes().post("/{owner}/{repo}/releases", write, this::createRelease);
     routes.get("/releases", (request, view, _) -> showReleases(request, view));
     routes.get(
         "/releases/tag/<tag>",
@@ -41,6 +46,24 @@ public record ReleasePages(PageRenderer pages) {
                 sendAsset(request, project);
               }
             });
+  }
+
+  private void createTag(RequestContext request) throws IOException {
+    Form form = Form.fromBody(request);
+    releaseService.createTag(request, form.getTrimmed("tag_name"), form.getTrimmed("revision"));
+    pages.redirect(request, Urls.toProject(request.access().project()) + "/tags");
+  }
+
+  private void createRelease(RequestContext request) throws IOException {
+    Form form = Form.fromBody(request);
+    releaseService.createRelease(
+        request,
+        form.getTrimmed("tag_name"),
+        form.getTrimmed("revision"),
+        form.getTrimmed("title"),
+        form.getText("body"),
+        form.has("prerelease"));
+    pages.redirect(request, Urls.toProject(request.access().project()) + "/releases");
   }
 
   private void showReleases(RequestContext request, ProjectView view) {

@@ -1,5 +1,7 @@
 package dev.legate.server.web.page;
 
+import dev.legate.core.proto.Project;
+import dev.legate.core.proto.SubscriptionMode;
 import dev.legate.federation.Federation;
 import dev.legate.federation.PeerState;
 import dev.legate.server.auth.Principal;
@@ -7,20 +9,15 @@ import dev.legate.server.auth.ProjectAccess;
 import dev.legate.server.http.RequestContext;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 
 /** What every template may know about the request: the user, the project and the site. */
 public final class Page {
   private final RequestContext request;
   private final Federation federation;
-  private final boolean mergesWhileDisconnected;
   private final StaticAssets assets;
 
-  Page(
-      RequestContext request,
-      Federation federation,
-      boolean mergesWhileDisconnected,
-      StaticAssets assets) {
-    this.mergesWhileDisconnected = mergesWhileDisconnected;
+  Page(RequestContext request, Federation federation, StaticAssets assets) {
     this.request = request;
     this.federation = federation;
     this.assets = assets;
@@ -75,16 +72,22 @@ public final class Page {
     return federation.site();
   }
 
+  /** Returns the replica at which the user is, if the primary renders this page for it. */
+  public Optional<String> findRelayingSite() {
+    return request.findRelayingSite();
+  }
+
+  /** Returns how this site stores {@code project}. */
+  public SubscriptionMode getSubscriptionMode(Project project) {
+    return federation.getSubscriptionMode(project.getId());
+  }
+
   public String primary() {
     return federation.primary();
   }
 
   public List<PeerState> peers() {
     return federation.peers();
-  }
-
-  public boolean mergesWhileDisconnected() {
-    return mergesWhileDisconnected;
   }
 
   public boolean isReachable(String site) {

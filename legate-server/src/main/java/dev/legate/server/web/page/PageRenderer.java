@@ -3,7 +3,6 @@ package dev.legate.server.web.page;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.legate.federation.Federation;
-import dev.legate.federation.FederationConfig;
 import dev.legate.server.http.HttpError;
 import dev.legate.server.http.RequestContext;
 import gg.jte.Content;
@@ -29,11 +28,9 @@ public final class PageRenderer {
 
   private final TemplateEngine engine = TemplateEngine.createPrecompiled(ContentType.Html);
   private final Federation federation;
-  private final FederationConfig config;
   private final StaticAssets assets;
 
-  public PageRenderer(Federation federation, FederationConfig config, StaticAssets assets) {
-    this.config = config;
+  public PageRenderer(Federation federation, StaticAssets assets) {
     this.federation = federation;
     this.assets = assets;
   }
@@ -51,14 +48,21 @@ public final class PageRenderer {
   /** Returns {@code template} as a value that another template can embed. */
   public Content createContent(RequestContext request, String template, Map<String, ?> parameters) {
     Map<String, Object> allParameters = new HashMap<>(parameters);
-    allParameters.put(
-        "page", new Page(request, federation, config.mergeWhileDisconnected(), assets));
+    allParameters.put("page", new Page(request, federation, assets));
     return output -> engine.render(template + ".jte", allParameters, output);
   }
 
   /** Sends the browser to {@code url}. A script gets the URL and decides what to load. */
   public void redirect(RequestContext request, String url) {
     request.http().status(isFromScript(request) ? 204 : 303).header("Location", url);
+  }
+
+  /** Like {@link #redirect}, after a script has shown {@code notice}. */
+  public void redirectWithNotice(RequestContext request, String url, String notice) {
+    redirect(request, url);
+    if (isFromScript(request)) {
+      setHeaders(request.http().status(202).result(notice), "text/plain");
+    }
   }
 
   public void renderError(RequestContext request, HttpError error) {

@@ -10,6 +10,7 @@ import dev.legate.server.auth.ProjectAccess;
 import dev.legate.server.auth.ProjectPermissions;
 import dev.legate.server.catalog.ProjectService;
 import dev.legate.server.http.AccessRule;
+import dev.legate.server.http.GerritUrls;
 import dev.legate.server.http.RequestContext;
 import dev.legate.server.http.Routes;
 import dev.legate.server.web.page.Form;
@@ -63,7 +64,13 @@ public final class ProjectPages {
   }
 
   private void showOwner(RequestContext request) {
-    String login = catalog.view().requireAccount(request.pathParam("login")).getLogin();
+    String name = request.pathParam("login");
+    if (name.matches("\\d{1,9}") && catalog.view().findAccount(name).isEmpty()) {
+      // Gerrit's short address of a change.
+      pages.redirect(request, Urls.addParameter(GerritUrls.LOOKUP_PATH, "number", name));
+      return;
+    }
+    String login = catalog.view().requireAccount(name).getLogin();
     pages.redirect(request, Urls.addParameter("/projects", "q", login + "/"));
   }
 

@@ -10,6 +10,7 @@ import dev.legate.core.proto.UpdateProject;
 import dev.legate.server.auth.Catalog;
 import dev.legate.server.auth.Permission;
 import dev.legate.server.auth.ProjectPermissions;
+import dev.legate.server.catalog.DisconnectedMergeService;
 import dev.legate.server.catalog.ProjectService;
 import dev.legate.server.catalog.ProtectionService;
 import dev.legate.server.catalog.ProtectionService.Matches;
@@ -36,13 +37,19 @@ public final class SettingsPages {
   private final Catalog catalog;
   private final ProjectService projects;
   private final ProtectionService protection;
+  private final DisconnectedMergeService disconnectedMerges;
   private final PageRenderer pages;
 
   public SettingsPages(
-      Catalog catalog, ProjectService projects, ProtectionService protection, PageRenderer pages) {
+      Catalog catalog,
+      ProjectService projects,
+      ProtectionService protection,
+      DisconnectedMergeService disconnectedMerges,
+      PageRenderer pages) {
     this.catalog = catalog;
     this.projects = projects;
     this.protection = protection;
+    this.disconnectedMerges = disconnectedMerges;
     this.pages = pages;
   }
 
@@ -95,7 +102,11 @@ public final class SettingsPages {
     pages.render(
         request,
         "project/general",
-        Map.of("formerNames", projects.listFormerNames(request.access())));
+        Map.of(
+            "formerNames",
+            projects.listFormerNames(request.access()),
+            "disconnectedMerges",
+            disconnectedMerges.getProjectSetting(request.access())));
   }
 
   private void releaseFormerName(RequestContext request) {

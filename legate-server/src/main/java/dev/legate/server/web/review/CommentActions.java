@@ -67,7 +67,8 @@ public final class CommentActions {
     actions.post("/comments/{id}/delete", this::deleteComment);
     actions.post("/threads", ReviewContext.createHandler(store, this::startThread));
     actions.post("/threads/{id}", this::addReply);
-    actions.post("/threads/{id}/resolve", this::resolveThread);
+    routes.post(
+        ReviewContext.PATH + "/threads/{id}/resolve", ReviewContext.RULE, this::resolveThread);
     actions.post("/drafts/{id}", ReviewContext.createHandler(store, this::editDraft));
     actions.post("/drafts/{id}/delete", this::deleteDraft);
     actions.post(
@@ -188,6 +189,25 @@ public final class CommentActions {
     findSeenCommentCount(form).ifPresent(resolution::setSeenCommentCount);
     comments.resolveThread(
         request.access(), getNumber(request), resolution.build(), request.requestId());
+    boolean hasUnseenReply =
+        resolution.getResolved()
+            && resolution.hasSeenCommentCount()
+            && store.readResult(
+                request.access().projectId(),
+                snapshot ->
+                    snapshot
+                            .reviews()
+                            .countThreadComments(getNumber(request), resolution.getThreadId())
+                        > resolution.getSeenCommentCount());
+    String url = Urls.toReview(request.access().project(), getNumber(request));
+    if (hasUnseenReply) {
+      pages.redirectWithNotice(
+          request,
+          url,
+          "This thread has a new reply, so it stays open. Resolve it after reading that.");
+    } else {
+      pages.redirect(request, url);
+    }
   }
 
   static Optional<Integer> findSeenCommentCount(Form form) {

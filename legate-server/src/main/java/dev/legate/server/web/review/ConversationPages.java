@@ -5,8 +5,8 @@ import static dev.legate.server.web.review.ReviewContext.RULE;
 
 import com.fasterxml.jackson.databind.node.TextNode;
 import dev.legate.core.proto.Comment;
-import dev.legate.core.review.CommentThread;
 import dev.legate.core.review.Reviews;
+import dev.legate.core.review.comment.CommentThread;
 import dev.legate.server.browse.CommitInfo;
 import dev.legate.server.http.HttpError;
 import dev.legate.server.http.RequestContext;
@@ -150,8 +150,12 @@ public final class ConversationPages {
   private MergeView loadMergeView(ReviewContext context, int shownRevision) throws IOException {
     return new MergeView(
         Reviews.isOpen(context.review())
-            ? checker.checkStackMerge(
-                context.snapshot(), context.access().project(), context.review())
+            ? checker.addRulesetRefusals(
+                context.snapshot(),
+                context.access(),
+                context.review(),
+                checker.checkStackMerge(
+                    context.snapshot(), context.access().project(), context.review()))
             : null,
         context.reviews().listThreads(context.number()).stream()
             .filter(thread -> !thread.isResolved())

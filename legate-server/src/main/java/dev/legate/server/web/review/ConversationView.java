@@ -2,6 +2,7 @@ package dev.legate.server.web.review;
 
 import dev.legate.core.proto.Review;
 import dev.legate.core.proto.ReviewUser;
+import dev.legate.core.review.Reviews;
 import dev.legate.server.merge.MergeCheck.CountedVote;
 import dev.legate.server.web.page.Slice;
 import java.util.List;
@@ -30,6 +31,8 @@ public record ConversationView(
   }
 
   public Optional<CountedVote> findVote(ReviewUser user) {
-    return votes.stream().filter(counted -> counted.vote().getUser().equals(user)).findFirst();
+    return votes.stream()
+        .filter(counted -> Reviews.isSameUser(counted.vote().getUser(), user))
+        .findFirst();
   }
 }

@@ -1,6 +1,6 @@
 package dev.legate.server.web.review;
 
-import dev.legate.core.review.MergeBlocker;
+import dev.legate.core.review.merge.MergeBlocker;
 import dev.legate.server.merge.MergeCheck;
 import dev.legate.server.web.page.Formats;
 import java.util.List;

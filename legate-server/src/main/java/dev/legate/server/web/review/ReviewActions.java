@@ -11,6 +11,7 @@ import dev.legate.server.http.HttpError;
 import dev.legate.server.http.RequestContext;
 import dev.legate.server.http.Routes;
 import dev.legate.server.merge.MergeService;
+import dev.legate.server.repository.ReviewReplayService;
 import dev.legate.server.review.ReviewService;
 import dev.legate.server.review.ReviewServices;
 import dev.legate.server.review.ReviewStore;
@@ -33,9 +34,15 @@ public final class ReviewActions {
   private final ReviewUsers users;
   private final SuggestionService suggestions;
   private final MergeService merges;
+  private final ReviewReplayService replays;
   private final PageRenderer pages;
 
-  public ReviewActions(ReviewServices services, MergeService merges, PageRenderer pages) {
+  public ReviewActions(
+      ReviewServices services,
+      MergeService merges,
+      ReviewReplayService replays,
+      PageRenderer pages) {
+    this.replays = replays;
     this.store = services.store();
     this.reviews = services.reviews();
     this.users = services.users();
@@ -46,6 +53,8 @@ public final class ReviewActions {
 
   public void registerRoutes(Routes routes) {
     routes.post("/{owner}/{repo}/pulls", ReviewContext.RULE, this::createReview);
+    routes.post(ReviewContext.PATH + "/revert", ReviewContext.RULE, this::revertReview);
+    routes.post(ReviewContext.PATH + "/cherry-pick", ReviewContext.RULE, this::cherryPickReview);
     ActionRoutes actions = new ActionRoutes(routes, pages);
     actions.post("/edit", this::editReview);
     actions.post("/attention", this::setAttention);
@@ -92,6 +101,27 @@ public final class ReviewActions {
             Form.fromBody(request).get("source"),
             parseEdit(request, Form.fromBody(request)),
             request.requestId());
+    pages.redirect(request, Urls.toReview(request.access().project(), review.getNumber()));
+  }
+
+  private void revertReview(RequestContext request) {
+    request.markCompoundWrite();
+    Review review =
+        replays.revertReview(
+            request.access(),
+            getNumber(request),
+            ReviewEdit.getDefaultInstance(),
+            request.requestId());
+    pages.redirect(request, Urls.toReview(request.access().project(), review.getNumber()));
+  }
+
+  private void cherryPickReview(RequestContext request) {
+    request.markCompoundWrite();
+    ReviewEdit properties =
+        ReviewEdit.newBuilder().setTargetBranch(Form.fromBody(request).getTrimmed("base")).build();
+    Review review =
+        replays.cherryPickReview(
+            request.access(), getNumber(request), properties, request.requestId());
     pages.redirect(request, Urls.toReview(request.access().project(), review.getNumber()));
   }
 

@@ -1,22 +1,27 @@
 package dev.legate.server.web.review;
 
 import dev.legate.core.RefusedException;
+import dev.legate.core.catalog.CatalogNames;
 import dev.legate.server.http.AccessRule;
+import dev.legate.server.http.GerritUrls;
 import dev.legate.server.http.HttpError;
 import dev.legate.server.http.RequestContext;
 import dev.legate.server.http.Routes;
+import dev.legate.server.search.ReviewHit;
 import dev.legate.server.search.ReviewSearch;
 import dev.legate.server.search.SearchResult;
 import dev.legate.server.site.RescueNotices;
 import dev.legate.server.web.page.Form;
 import dev.legate.server.web.page.PageRenderer;
 import dev.legate.server.web.page.Slice;
+import dev.legate.server.web.page.Urls;
 import java.util.List;
 import java.util.Map;
 
 /** The dashboard, and the review lists of one project and of all projects. */
 public final class SearchPages {
   private static final String DEFAULT_QUERY = "is:open";
+  private static final int MAX_CANDIDATE_COUNT = 500;
 
   private final ReviewSearch search;
   private final RescueNotices rescueNotices;
@@ -35,6 +40,7 @@ public final class SearchPages {
   public void registerRoutes(Routes routes) {
     routes.get("/", AccessRule.AUTHENTICATED, this::showDashboard);
     routes.post("/-/rescue-notices/dismiss", AccessRule.AUTHENTICATED, this::dismissRescueNotices);
+    routes.get(GerritUrls.LOOKUP_PATH, AccessRule.AUTHENTICATED, this::redirectToChange);
     routes.get(
         "/pulls",
         AccessRule.AUTHENTICATED,
@@ -52,6 +58,28 @@ public final class SearchPages {
                 "review/projectSearch",
                 (query, offset) ->
                     search.searchProject(request.access(), query, offset, Slice.SIZE)));
+  }
+
+  /**
+   * Lists the candidates unless one review matches. An import may have added an owner to the path.
+   */
+  private void redirectToChange(RequestContext request) {
+    String query = "number:" + Form.fromQuery(request).getInt("number");
+    String path = request.queryParam("project").orElse("");
+    SearchResult result = search.search(request.principal(), query, 0, MAX_CANDIDATE_COUNT);
+    List<ReviewHit> hits =
+        result.hits().stream()
+            .filter(hit ->
+                path.isEmpty()
+                    || CatalogNames.formatFullName(hit.project())
+                        .equalsIgnoreCase(CatalogNames.flattenPath(path))
+                    || hit.project().getName().equalsIgnoreCase(path.replace('/', '-')))
+            .toList();
+    pages.redirect(
+        request,
+        hits.size() == 1 && result.omittedProjects().isEmpty()
+            ? Urls.toReview(hits.getFirst().project(), hits.getFirst().review().getNumber())
+            : Urls.addParameter("/pulls", "q", query));
   }
 
   private void showDashboard(RequestContext request) {
@@ -74,7 +102,7 @@ public final class SearchPages {
     Form form = Form.fromQuery(request);
     String query = form.has("q") ? form.getTrimmed("q") : DEFAULT_QUERY;
     int offset = Slice.getOffset(request);
-    SearchResult result = new SearchResult(List.of(), 0, false);
+    SearchResult result = SearchResult.EMPTY;
     String error = "";
     try {
       result = searcher.search(query, offset);

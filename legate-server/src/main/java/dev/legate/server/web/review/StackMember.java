@@ -2,7 +2,7 @@ package dev.legate.server.web.review;
 
 import dev.legate.core.proto.Review;
 import dev.legate.core.proto.Vote;
-import dev.legate.core.review.ReviewStack;
+import dev.legate.core.review.merge.ReviewStack;
 import dev.legate.server.merge.MergeCheck.CountedVote;
 import dev.legate.server.merge.MergeChecker;
 import java.util.List;

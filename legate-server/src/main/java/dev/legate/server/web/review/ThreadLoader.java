@@ -7,7 +7,7 @@ import dev.legate.core.proto.Comment;
 import dev.legate.core.proto.CommentAnchor;
 import dev.legate.core.proto.NewComment;
 import dev.legate.core.proto.Revision;
-import dev.legate.core.review.CommentThread;
+import dev.legate.core.review.comment.CommentThread;
 import dev.legate.server.diff.DiffLine;
 import dev.legate.server.diff.DiffService;
 import dev.legate.server.diff.FileDiff;

@@ -1,7 +1,5 @@
 package dev.legate.testing.benchmark.fault;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.legate.cli.local.ClusterDescriptor;
 import dev.legate.cluster.tls.TlsFiles;
@@ -16,7 +14,6 @@ import dev.legate.testing.cluster.ClusterClient;
 import dev.legate.testing.cluster.TestSite;
 import dev.legate.testing.cluster.TestUser;
 import java.io.IOException;
-import java.io.PrintStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -92,21 +89,19 @@ public final class FaultLoadBenchmark implements Callable<Integer> {
     idleDevelopers.addAll(Parallel.map(DEVELOPER_COUNT, index -> createDeveloper(measured, index)));
 
     System.out.println("The load starts at " + Instant.now());
-    try (PrintStream samples = new PrintStream(sampleFile.toFile(), UTF_8)) {
+    try (SampleLog samples = new SampleLog(sampleFile)) {
       startLoop(pushRate, () -> primary.drawProject().pushCommit(0));
       startLoop(pushRate, () -> pushWithLightClient(measured, samples));
       startLoop(stockPushRate, () -> pushWithStockGit(site, samples));
       startLoop(
           FETCHES_PER_PUSH * pushRate,
-          () -> recordSample(samples, "fetch", measured.drawProject()::fetchOnNewConnection));
+          () -> samples.recordSample("fetch", measured.drawProject()::fetchOnNewConnection));
       startLoop(
           pushRate,
           () ->
-              recordSample(
-                  samples,
-                  "comment",
-                  commenters.get(ThreadLocalRandom.current().nextInt(REVIEW_COUNT))));
-      startLoop(pushRate, () -> recordSample(samples, "handshake", () -> openConnection(site)));
+              samples.recordSample(
+                  "comment", commenters.get(ThreadLocalRandom.current().nextInt(REVIEW_COUNT))));
+      startLoop(pushRate, () -> samples.recordSample("handshake", () -> openConnection(site)));
       loops.forEach(CompletableFuture::join);
     }
     idleDevelopers.forEach(developer -> developer.workingCopy().close());
@@ -161,37 +156,21 @@ public final class FaultLoadBenchmark implements Callable<Integer> {
     }
   }
 
-  private static void pushWithLightClient(Dataset dataset, PrintStream samples) {
+  private static void pushWithLightClient(Dataset dataset, SampleLog samples) {
     int binaryBytes = Dataset.drawBinaryBytes();
-    recordSample(
-        samples,
+    samples.recordSample(
         binaryBytes == 0 ? "light push" : "large push",
         () -> dataset.drawProject().pushCommit(binaryBytes));
   }
 
   /** Counts the wait for an idle working copy, but not the time to commit. */
-  private void pushWithStockGit(TestSite site, PrintStream samples) throws IOException {
+  private void pushWithStockGit(TestSite site, SampleLog samples) throws IOException {
     Instant start = Instant.now();
     Developer developer = Uninterruptibles.takeUninterruptibly(idleDevelopers);
     String ref = "refs/heads/" + site.name() + "/work";
-    recordSample(
-        samples, "stock push", start, () -> developer.workingCopy().push(developer.remote(), ref));
+    samples.recordSample(
+        "stock push", start, () -> developer.workingCopy().push(developer.remote(), ref));
     developer.workingCopy().commit(0);
     idleDevelopers.add(developer);
-  }
-
-  private static void recordSample(PrintStream samples, String name, Latencies.Operation action) {
-    recordSample(samples, name, Instant.now(), action);
-  }
-
-  private static void recordSample(
-      PrintStream samples, String name, Instant start, Latencies.Operation action) {
-    String failure = "";
-    try {
-      action.run();
-    } catch (IOException | RuntimeException | AssertionError e) {
-      failure = e.toString();
-    }
-    samples.println(new Sample(name, start, start.until(Instant.now()), failure).formatLine());
   }
 }

@@ -41,7 +41,7 @@ public final class FaultReport implements Callable<Integer> {
           .forEach(sample -> faults.forEach(fault -> fault.addIfOverlapping(sample)));
     }
     System.out.println(
-        "fault                operation    count  failed   p50 ms   p99 ms  slowest success, ms");
+        "fault                operation                    count  failed   p50 ms   p99 ms  slowest success, ms");
     faults.forEach(Fault::printRows);
     return 0;
   }
@@ -67,7 +67,7 @@ public final class FaultReport implements Callable<Integer> {
     void printRows() {
       rowsByOperation.forEach((operation, row) ->
           System.out.printf(
-              "%-20s %-10s %7d %7d %8.1f %8.1f %8.0f%n",
+              "%-20s %-26s %7d %7d %8.1f %8.1f %8.0f%n",
               name,
               operation,
               row.successes.getCount() + row.failureCount,

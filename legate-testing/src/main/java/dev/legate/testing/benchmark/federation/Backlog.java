@@ -89,7 +89,7 @@ final class Backlog {
       while (stopwatch.elapsed().toMillis() < readPeer(site).path("lagMillis").asLong()) {
         checkState(
             stopwatch.elapsed().compareTo(DRAIN_TIMEOUT) < 0, "%s did not drain", site.name());
-        Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(500));
+        Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(250));
       }
     }
   }
@@ -110,6 +110,16 @@ final class Backlog {
 
   void verifyBranches() {
     TrackedBranch.verifyAll(cluster, branches);
+  }
+
+  /** Like {@link #verifyBranches}, without fetching the content. */
+  void verifyHistories() {
+    Parallel.map(
+        branches.size(),
+        index -> {
+          cluster.sites().forEach(branches.get(index)::verifyHistory);
+          return index;
+        });
   }
 
   static CompletableFuture<Duration> startTimed(Runnable task) {

@@ -34,6 +34,9 @@ public final class BranchRateBenchmark extends FederationBenchmark {
   @Option(names = "--rate", description = "New branches a second, over both sites.")
   private double rate = 40;
 
+  @Option(names = "--git-rate", description = "Pushes of each kind a second with stock Git.")
+  private double gitRate = 15;
+
   @Option(names = "--duration", description = "The length of each phase.")
   private Duration duration = Duration.ofSeconds(15);
 
@@ -83,6 +86,7 @@ public final class BranchRateBenchmark extends FederationBenchmark {
         cluster.awaitConvergence();
       }
     }
+    measureStockGit(developers);
     pushOptions.forEach(option -> measureLargePushes(cluster, developers.get(1), option));
 
     // The phase includes the seconds before the sites notice the cut.
@@ -130,6 +134,29 @@ public final class BranchRateBenchmark extends FederationBenchmark {
                       .push(developer.site())));
     }
     loops.forEach((label, latencies) -> report(label, latencies.join()));
+  }
+
+  /** Times stock Git at the site that lacks the prefix, beside the light client's load. */
+  private void measureStockGit(List<Developer> developers) {
+    Developer developer = developers.get(1);
+    try (StockGitProbe git =
+        new StockGitProbe(developer.site(), developer.user(), List.of(developer.project()))) {
+      Phase phase = new Phase();
+      phase.addProbe(
+          "new",
+          gitRate,
+          latencies ->
+              git.measureCreation(
+                  latencies, "refs/heads/agent/git" + nextSuffix.incrementAndGet()));
+      phase.addProbe("update", gitRate, git::measurePush);
+      phase.runUntil(
+          CompletableFuture.runAsync(
+              () -> runPhase("beside stock Git", developers, "plain"), Thread.ofPlatform()::start));
+      report("stock Git", phase);
+      phase
+          .latenciesByName()
+          .forEach((name, latencies) -> addSummary("stock Git, " + name + ": " + latencies));
+    }
   }
 
   private void measureLargePushes(TestCluster cluster, Developer developer, String option) {

@@ -8,8 +8,11 @@ import dev.legate.testing.benchmark.server.LegateServer;
 import dev.legate.testing.benchmark.server.ServerOptions;
 import dev.legate.testing.cluster.ClusterClient;
 import dev.legate.testing.cluster.TestCluster;
+import dev.legate.testing.cluster.TestSite;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
 import picocli.CommandLine.Mixin;
@@ -19,6 +22,7 @@ public abstract class FederationBenchmark implements Runnable {
   @Mixin private final ServerOptions options = new ServerOptions();
 
   private final Map<String, Number> figures = new LinkedHashMap<>();
+  private final List<String> summaryLines = new ArrayList<>();
 
   @Override
   public final void run() {
@@ -31,6 +35,7 @@ public abstract class FederationBenchmark implements Runnable {
               name
                   + ": "
                   + (value instanceof Double fraction ? "%.2f".formatted(fraction) : value)));
+      summaryLines.forEach(System.out::println);
     }
   }
 
@@ -44,6 +49,11 @@ public abstract class FederationBenchmark implements Runnable {
 
   final void report(String name, Number value) {
     figures.put(name, value);
+  }
+
+  /** Prints {@code line} after all figures. */
+  final void addSummary(String line) {
+    summaryLines.add(line);
   }
 
   final void report(String name, Latencies latencies) {
@@ -72,6 +82,12 @@ public abstract class FederationBenchmark implements Runnable {
     cluster.nodes().forEach(cluster::startNode);
     options.confineSites(cluster);
     cluster.nodes().forEach(cluster::awaitReady);
+  }
+
+  /** Starts the stopped nodes of {@code site} on that site's processors. */
+  final void startNodes(TestCluster cluster, TestSite site) {
+    site.nodes().forEach(cluster::startNode);
+    options.confineSites(cluster);
   }
 
   static void waitUntil(String description, BooleanSupplier condition) {

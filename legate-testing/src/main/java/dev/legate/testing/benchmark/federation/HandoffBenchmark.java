@@ -39,7 +39,7 @@ public final class HandoffBenchmark extends FederationBenchmark {
   @Option(names = "--duration", description = "Length of each measured phase.")
   private Duration duration = Duration.ofSeconds(10);
 
-  @Option(names = "--rounds", description = "Pairs of phases without and with handoffs.")
+  @Option(names = "--rounds", description = "Rounds of the phases without and with handoffs.")
   private int roundCount = 8;
 
   @Override
@@ -75,10 +75,9 @@ public final class HandoffBenchmark extends FederationBenchmark {
             phase.addProbe("other branches with stock Git", rate / 4, git::measurePush);
             return phase;
           };
-      Supplier<Phase> createForced =
+      Supplier<Phase> createShared =
           () -> {
             Phase phase = createControl.get();
-            phase.addOperation("handoff", rate, handOff::run);
             phase.addOperation(
                 "moving branches",
                 rate,
@@ -88,17 +87,26 @@ public final class HandoffBenchmark extends FederationBenchmark {
                 });
             return phase;
           };
+      Supplier<Phase> createForced =
+          () -> {
+            Phase phase = createShared.get();
+            phase.addOperation("handoff", rate, handOff::run);
+            return phase;
+          };
       Phase warmUp = createForced.get();
       warmUp.runFor(duration.multipliedBy(roundCount));
       report("warm-up", warmUp);
-      // In turns, so that compilation and the growth of the project affect both alike.
+      // In turns, so that compilation and the growth of the project affect all alike.
       Phase control = createControl.get();
+      Phase shared = createShared.get();
       Phase forced = createForced.get();
       for (int round = 0; round < roundCount; round++) {
         control.runFor(duration);
+        shared.runFor(duration);
         forced.runFor(duration);
       }
-      report("without handoffs", control);
+      report("alone", control);
+      report("without handoffs", shared);
       report("with handoffs", forced);
     }
 

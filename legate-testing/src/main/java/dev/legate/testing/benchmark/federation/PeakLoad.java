@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.BiFunction;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import picocli.CommandLine.Option;
@@ -104,9 +105,15 @@ final class PeakLoad {
   }
 
   Phase createPhase() {
+    return createPhase((_, push) -> push);
+  }
+
+  /** Runs each push through {@code decorator}. */
+  Phase createPhase(BiFunction<TestSite, Latencies.Operation, Latencies.Operation> decorator) {
     Phase phase = new Phase();
     datasets.forEach((site, dataset) -> {
-      addPushes(phase, site, pushRate);
+      phase.addOperation(
+          "push at " + site.name(), pushRate, decorator.apply(site, createPush(site)));
       phase.addOperation(
           "fetch", pushRate * fetchesPerPush, () -> dataset.drawProject().fetchCommit());
     });
@@ -119,11 +126,16 @@ final class PeakLoad {
   }
 
   void addPushes(Phase phase, TestSite site, double ratePerSecond) {
+    phase.addOperation("push at " + site.name(), ratePerSecond, createPush(site));
+  }
+
+  private Latencies.Operation createPush(TestSite site) {
     Dataset dataset = requireNonNull(datasets.get(site));
-    phase.addOperation(
-        "push at " + site.name(),
-        ratePerSecond,
-        () -> dataset.drawProject().pushCommit(isMixed ? Dataset.drawBinaryBytes() : 0));
+    return () -> dataset.drawProject().pushCommit(isMixed ? Dataset.drawBinaryBytes() : 0);
+  }
+
+  double getPushRate() {
+    return pushRate;
   }
 
   void verifyRefs() {
@@ -140,7 +152,7 @@ final class PeakLoad {
     return new Remote(site.nodes().stream().map(node -> node.url().resolve(path)).toList(), user);
   }
 
-  private static Remote moveRemote(Remote remote, TestSite site) {
+  static Remote moveRemote(Remote remote, TestSite site) {
     return createRemote(site, remote.chooseUrl().getPath(), remote.user());
   }
 }

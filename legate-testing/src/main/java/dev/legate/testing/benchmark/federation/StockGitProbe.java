@@ -14,11 +14,18 @@ import java.nio.file.Files;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.function.Function;
 
 /** Times small pushes of stock Git, each to a branch that the pushing site owns. */
 final class StockGitProbe implements AutoCloseable {
   private static final int DEVELOPER_COUNT = 8;
   private static final int FILE_COUNT = 20;
+
+  /** Like {@link Latencies#measureFrom}. */
+  @FunctionalInterface
+  interface Timer {
+    void measureFrom(long startNanos, Latencies.Operation operation);
+  }
 
   private record Developer(WorkingCopy copy, Remote remote, String ref) {}
 
@@ -41,16 +48,29 @@ final class StockGitProbe implements AutoCloseable {
                 }));
   }
 
-  /** Counts the wait for an idle working copy, but not the time to commit. */
   void measurePush(Latencies latencies) throws IOException {
+    recordPush(latencies::measureFrom);
+  }
+
+  void recordPush(Timer timer) throws IOException {
+    measurePush(timer, Developer::ref);
+  }
+
+  /** Pushes to the new branch {@code ref} instead. */
+  void measureCreation(Latencies latencies, String ref) throws IOException {
+    measurePush(latencies::measureFrom, _ -> ref);
+  }
+
+  /** Counts the wait for an idle working copy, but not the time to commit. */
+  private void measurePush(Timer timer, Function<Developer, String> selectRef) throws IOException {
     Stopwatch queued = Stopwatch.createStarted();
     Developer developer = Uninterruptibles.takeUninterruptibly(idleDevelopers);
     long queuedNanos = queued.elapsed().toNanos();
     try {
       developer.copy().commit(0);
-      latencies.measureFrom(
+      timer.measureFrom(
           System.nanoTime() - queuedNanos,
-          () -> developer.copy().push(developer.remote(), developer.ref()));
+          () -> developer.copy().push(developer.remote(), selectRef.apply(developer)));
     } finally {
       idleDevelopers.add(developer);
     }

@@ -29,14 +29,18 @@ import java.util.Map;
 import java.util.Optional;
 
 /**
- * Carries the packets between the sites of a local cluster through {@code packet_link.c}, under the
- * cluster's {@link NetworkConditions}. The nodes' own TCP then meets the delay, the loss and the
- * bottleneck, which the cluster's proxies hide from it.
+ * Carries the packets between the sites of a local cluster through {@code packet_link.c}, with the
+ * bandwidth and cuts of the cluster's {@link NetworkConditions}. The nodes' own TCP then meets the
+ * delay, the loss and the bottleneck, which the cluster's proxies hide from it.
  */
 final class PacketLink {
   private static final String DEVICE = "wan0";
   private static final String SOURCE_NAME = "packet_link.c";
   private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
+
+  /** Constant, because TCP would remember the shorter round trip of a set-up for five minutes. */
+  private static final Duration ONE_WAY_DELAY = Duration.ofMillis(95);
+
   private static final YAMLMapper YAML = new YAMLMapper();
 
   private final LocalCluster cluster;
@@ -139,7 +143,7 @@ final class PacketLink {
             "%d %d %d %d %s%n",
             getSiteNumber(route.source()),
             getSiteNumber(route.destination()),
-            conditions.roundTripTime().dividedBy(2).toNanos(),
+            ONE_WAY_DELAY.toNanos(),
             conditions.bitsPerSecond(),
             conditions.blockedRoutes().contains(route) ? 1 : lossProbability);
       }

@@ -1,6 +1,8 @@
 package dev.legate.testing.benchmark.push;
 
 import com.google.common.math.Quantiles;
+import dev.legate.cluster.concurrent.Deadline;
+import dev.legate.testing.benchmark.ClosedLoop;
 import dev.legate.testing.benchmark.Latencies;
 import dev.legate.testing.benchmark.OpenLoop;
 import dev.legate.testing.benchmark.ProcessCounters;
@@ -47,7 +49,19 @@ public final class ComparisonBenchmark implements Callable<Integer> {
       processes.addAll(server.listProcesses(server.cluster().primary()));
       double allocatedBytes =
           server.cluster().nodes().stream().mapToDouble(this::readAllocatedBytes).sum();
-      return ProcessCounters.read(processes, allocatedBytes, countersByThread);
+      double entryCount = server.cluster().nodes().stream().mapToDouble(this::readEntryCount).sum();
+      return ProcessCounters.read(
+          processes,
+          Map.of(
+              ProcessCounters.Counter.ALLOCATED_BYTES, allocatedBytes,
+              ProcessCounters.Counter.LOG_ENTRIES, entryCount),
+          countersByThread);
+    }
+
+    private double readEntryCount(TestNode node) {
+      return server
+          .cluster()
+          .sumSamples(node, line -> line.startsWith("legate_cluster_batch_commands_count"));
     }
 
     /** The counter advances only at a collection, by what that found in the young generation. */
@@ -83,7 +97,12 @@ public final class ComparisonBenchmark implements Callable<Integer> {
   @Option(names = "--push-rate", description = "Pushes a second.")
   private int pushRate = 100;
 
-  @Option(names = "--fetch-rate", description = "Fetches a second.")
+  @Option(
+      names = "--clients",
+      description = "Saturates each build with this many pushing clients, instead of --push-rate.")
+  private int clientCount;
+
+  @Option(names = "--fetch-rate", description = "Fetches a second, or 0 for none.")
   private int fetchRate = 350;
 
   @Option(names = "--slice", defaultValue = "2s", description = "Length of one build's turn.")
@@ -107,8 +126,9 @@ public final class ComparisonBenchmark implements Callable<Integer> {
       }
       options.confineClients();
       builds.forEach(build -> options.warmUp(ServerKind.LEGATE, build.server()));
-      var pushes = runRounds("push", pushRate, data -> () -> data.drawProject().pushCommit(0));
-      var fetches = runRounds("fetch", fetchRate, data -> () -> data.drawProject().fetchCommit());
+      List<List<Sample>> pushes = runRounds("push", this::runPushSlice);
+      List<List<Sample>> fetches =
+          fetchRate == 0 ? List.of() : runRounds("fetch", this::runFetchSlice);
       List<ProcessCounters> idleUsage = measureIdleUsage();
       printCosts("push", pushes, idleUsage);
       printCosts("fetch", fetches, idleUsage);
@@ -126,28 +146,38 @@ public final class ComparisonBenchmark implements Callable<Integer> {
         .toArray(String[]::new);
   }
 
+  private Latencies runPushSlice(Dataset dataset) {
+    Latencies.Operation push = () -> dataset.drawProject().pushCommit(0);
+    if (clientCount == 0) {
+      return OpenLoop.run(pushRate, sliceDuration, push);
+    }
+    Deadline deadline = Deadline.after(sliceDuration);
+    return ClosedLoop.start(clientCount, () -> !deadline.isExpired(), push).join();
+  }
+
+  private Latencies runFetchSlice(Dataset dataset) {
+    return OpenLoop.run(fetchRate, sliceDuration, () -> dataset.drawProject().fetchCommit());
+  }
+
   /** Returns a sample of each build for each round, after an untimed round. */
-  private List<List<Sample>> runRounds(
-      String label, int rate, Function<Dataset, Latencies.Operation> operation) throws IOException {
+  private List<List<Sample>> runRounds(String label, Function<Dataset, Latencies> runSlice)
+      throws IOException {
     builds.forEach(build -> build.server().cluster().awaitConvergence());
     List<List<Sample>> rounds = new ArrayList<>();
     for (int round = 0; round <= roundCount; round++) {
       System.err.printf("Starting %s round %d%n", label, round);
-      rounds.add(runRound(rate, operation));
+      rounds.add(runRound(runSlice));
     }
     return rounds.subList(1, rounds.size());
   }
 
-  private List<Sample> runRound(int rate, Function<Dataset, Latencies.Operation> operation)
-      throws IOException {
+  private List<Sample> runRound(Function<Dataset, Latencies> runSlice) throws IOException {
     List<Latencies> latencies = builds.stream().map(_ -> new Latencies()).toList();
     List<ProcessCounters> before = readCounters();
     long startNanos = System.nanoTime();
     for (int slice = 0; slice < SLICES_PER_ROUND * builds.size(); slice++) {
       int index = slice % builds.size();
-      latencies
-          .get(index)
-          .addAll(OpenLoop.run(rate, sliceDuration, operation.apply(builds.get(index).dataset())));
+      latencies.get(index).addAll(runSlice.apply(builds.get(index).dataset()));
     }
     long idleNanos = System.nanoTime() - startNanos - SLICES_PER_ROUND * sliceDuration.toNanos();
     List<ProcessCounters> after = readCounters();
@@ -160,6 +190,7 @@ public final class ComparisonBenchmark implements Callable<Integer> {
 
   /** Returns what all nodes of each build use in a second without requests. */
   private List<ProcessCounters> measureIdleUsage() throws IOException, InterruptedException {
+    builds.forEach(build -> build.server().finishMaintenance());
     System.err.println("Starting the idle period");
     List<ProcessCounters> before = readCounters();
     Thread.sleep(IDLE_DURATION);
@@ -185,7 +216,7 @@ public final class ComparisonBenchmark implements Callable<Integer> {
         ratios.add(cost.getSteadyCpuMillis() / firstCost.getSteadyCpuMillis());
         System.out.printf("%s, %s: %s %s%n", label, name, cost, round.get(i).latencies());
       }
-      if (i > 0) {
+      if (i > 0 && !ratios.isEmpty()) {
         System.out.printf(
             "%s, %s: median CPU time is %.3f of the first build's%n",
             label, name, Quantiles.median().compute(ratios));

@@ -40,10 +40,20 @@ public final class ServerOptions {
   private int coreCount = Math.clamp(Runtime.getRuntime().availableProcessors() / 3, 1, 6);
 
   @Option(
+      names = "--primary-cores",
+      description = "Processors of the other site, or 0 for --cores.")
+  private int primaryCoreCount;
+
+  @Option(
       names = "--set",
       paramLabel = "KEY=VALUE",
       description = "Sets a configuration key of Legate.")
   private Map<String, String> configOverrides = new HashMap<>();
+
+  @Option(
+      names = "--unconfined",
+      description = "Lets sites and clients share all processors, for CPU time on a small machine.")
+  private boolean unconfined;
 
   @Option(names = "--nodes", description = "Nodes in each Legate site.")
   private int nodeCount = 3;
@@ -64,16 +74,22 @@ public final class ServerOptions {
 
   /** Moves this process, and so the clients and the emulated link, off the servers' processors. */
   public void confineClients() {
+    if (unconfined) {
+      return;
+    }
     checkArgument(
-        machineCoreCount > 2 * coreCount,
-        "--cores=%s needs more than twice as many processors, but there are %s",
-        coreCount,
+        machineCoreCount > coreCount + getPrimaryCores().count(),
+        "The sites need %s processors and the clients one, but there are %s",
+        coreCount + getPrimaryCores().count(),
         machineCoreCount);
     getClientCores().confine(ProcessHandle.current());
   }
 
   /** Moves the running nodes of each site to that site's processors. */
   public void confineSites(TestCluster cluster) {
+    if (unconfined) {
+      return;
+    }
     for (TestNode node : cluster.nodes()) {
       boolean isPrimary = node.site().equals(cluster.primary().name());
       (isPrimary ? getPrimaryCores() : getServerCores())
@@ -115,7 +131,8 @@ public final class ServerOptions {
   }
 
   public CoreSet getClientCores() {
-    return new CoreSet(firstCore + 2 * coreCount, machineCoreCount - 2 * coreCount);
+    int siteCoreCount = coreCount + getPrimaryCores().count();
+    return new CoreSet(firstCore + siteCoreCount, machineCoreCount - siteCoreCount);
   }
 
   CoreSet getServerCores() {
@@ -123,7 +140,7 @@ public final class ServerOptions {
   }
 
   CoreSet getPrimaryCores() {
-    return new CoreSet(firstCore + coreCount, coreCount);
+    return new CoreSet(firstCore + coreCount, primaryCoreCount > 0 ? primaryCoreCount : coreCount);
   }
 
   TestCluster.Builder configureCluster() {

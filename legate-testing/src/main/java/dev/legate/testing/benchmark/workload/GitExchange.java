@@ -68,7 +68,9 @@ final class GitExchange implements Closeable {
               get + exchange.authorization,
               new byte[0],
               200,
-              command.oldId().name() + " " + command.ref());
+              command.oldId().equals(ObjectId.zeroId())
+                  ? ""
+                  : command.oldId().name() + " " + command.ref());
       byte[] body = encodeRequest(command, advertisement, pack);
       exchange.send(
           exchange.formatPost("git-receive-pack", body), body, 200, "ok " + command.ref());
@@ -79,12 +81,10 @@ final class GitExchange implements Closeable {
    * Makes a new connection, the 401 challenge, and the requests for capabilities, refs and the pack
    * of {@code lastUpdate}. Throws if the server lacks that acknowledged update of {@code ref}.
    */
-  static void fetch(Remote remote, String ref, Optional<RefCommand> lastUpdate) throws IOException {
+  static void fetch(Remote remote, String prefix, String ref, Optional<RefCommand> lastUpdate)
+      throws IOException {
     try (GitExchange exchange = new GitExchange(remote)) {
-      String get = exchange.formatGet("git-upload-pack") + VERSION_2_HEADER;
-      exchange.send(get, new byte[0], 401, "");
-      exchange.send(get + exchange.authorization, new byte[0], 200, "version 2");
-      String refs = exchange.sendCommand(encodeCommand("ls-refs", "ref-prefix refs/heads/"), ref);
+      String refs = exchange.listRefs(prefix, ref);
       if (lastUpdate.isPresent()) {
         String oldId = lastUpdate.get().oldId().name();
         checkState(!refs.contains(oldId + " " + ref + "\n"), "%s is stale", ref);
@@ -93,6 +93,33 @@ final class GitExchange implements Closeable {
             encodeCommand("fetch", "thin-pack", "ofs-delta", want, "have " + oldId, "done"),
             "PACK");
       }
+    }
+  }
+
+  /**
+   * Makes the requests of {@code git clone --depth=1}, and returns the tip that it has received.
+   */
+  static ObjectId cloneShallow(Remote remote) throws IOException {
+    try (GitExchange exchange = new GitExchange(remote)) {
+      String refs = exchange.listRefs("refs/heads/", " HEAD symref-target:");
+      String tip = refs.substring(4, 4 + Constants.OBJECT_ID_STRING_LENGTH);
+      String response =
+          exchange.sendCommand(
+              encodeCommand(
+                  "fetch",
+                  "thin-pack",
+                  "no-progress",
+                  "include-tag",
+                  "ofs-delta",
+                  "deepen 1",
+                  "want " + tip,
+                  "done"),
+              "shallow " + tip);
+      checkState(
+          response.contains("PACK") && response.endsWith("0000"),
+          "The pack of %s is incomplete",
+          tip);
+      return ObjectId.fromString(tip);
     }
   }
 
@@ -152,6 +179,22 @@ final class GitExchange implements Closeable {
     }
     packets.end();
     return request.toByteArray();
+  }
+
+  private String listRefs(String prefix, String expectedText) throws IOException {
+    String get = formatGet("git-upload-pack") + VERSION_2_HEADER;
+    send(get, new byte[0], 401, "");
+    send(get + authorization, new byte[0], 200, "version 2");
+    return sendCommand(
+        encodeCommand(
+            "ls-refs",
+            "peel",
+            "symrefs",
+            "unborn",
+            "ref-prefix HEAD",
+            "ref-prefix " + prefix,
+            "ref-prefix refs/tags/"),
+        expectedText);
   }
 
   @CanIgnoreReturnValue

@@ -2,12 +2,14 @@ package dev.legate.testing.benchmark.workload;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import com.google.common.base.Stopwatch;
 import com.google.common.collect.Lists;
 import dev.legate.testing.client.PackBuilder;
 import dev.legate.testing.client.RefCommand;
 import dev.legate.testing.client.SmartHttpClient;
 import dev.legate.testing.cluster.TestUser;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -61,6 +63,11 @@ public final class SyntheticProject {
 
   /** Pushes one new commit to a branch that no other push is using. */
   public void pushCommit(int binaryBytes) throws IOException {
+    var _ = measurePush(binaryBytes);
+  }
+
+  /** Like {@link #pushCommit}, and returns the time without that of building the pack. */
+  public Duration measurePush(int binaryBytes) throws IOException {
     Branch branch = lockBranch();
     try {
       resolveUnconfirmedPush(branch);
@@ -70,10 +77,13 @@ public final class SyntheticProject {
           parent.createChild(pack, binaryBytes, "Change a file", ThreadLocalRandom.current());
       RefCommand command = new RefCommand(branch.name, parent.id(), commit.id());
       branch.unconfirmedTip = commit;
-      GitExchange.push(remote, command, pack.build());
+      byte[] packBytes = pack.build();
+      Stopwatch stopwatch = Stopwatch.createStarted();
+      GitExchange.push(remote, command, packBytes);
       branch.unconfirmedTip = null;
       branch.tip = commit;
       branch.lastUpdate = command;
+      return stopwatch.elapsed();
     } finally {
       branch.lock.unlock();
     }
@@ -97,7 +107,13 @@ public final class SyntheticProject {
   /** Like {@link #fetchCommit}, with the connection and all the requests that stock Git makes. */
   public void fetchOnNewConnection() throws IOException {
     Branch branch = branches.get(branchPopularity.drawIndex());
-    GitExchange.fetch(remote, branch.name, Optional.ofNullable(branch.lastUpdate));
+    GitExchange.fetch(remote, "refs/heads/", branch.name, Optional.ofNullable(branch.lastUpdate));
+  }
+
+  /** Like {@link #fetchOnNewConnection}, as {@code git fetch origin BRANCH}. */
+  public void fetchOneBranch() throws IOException {
+    Branch branch = branches.get(branchPopularity.drawIndex());
+    GitExchange.fetch(remote, branch.name, branch.name, Optional.ofNullable(branch.lastUpdate));
   }
 
   /** Receives all that {@code tip} reaches, as a clone of one branch does. */
@@ -126,7 +142,7 @@ public final class SyntheticProject {
   private void resolveUnconfirmedPush(Branch branch) throws IOException {
     SourceCommit commit = branch.unconfirmedTip;
     if (commit != null
-        && commit.id().equals(remote.createClient().listRefs(branch.name).get(branch.name))) {
+        && commit.id().equals(remote.createClient().listRefsForPush().get(branch.name))) {
       branch.tip = commit;
     }
   }

@@ -1,0 +1,2 @@
+/** Writes the files of every node and load balancer from one description of an installation. */
+package dev.legate.cli.installation;

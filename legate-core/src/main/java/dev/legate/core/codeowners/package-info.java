@@ -1,0 +1,2 @@
+/** The syntax of CODEOWNERS files. */
+package dev.legate.core.codeowners;

@@ -1,0 +1,2 @@
+/** Keeps reviews in step with their source and target branches. */
+package dev.legate.core.review.branch;

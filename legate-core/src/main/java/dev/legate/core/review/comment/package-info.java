@@ -1,0 +1,2 @@
+/** Comments, threads and drafts. */
+package dev.legate.core.review.comment;

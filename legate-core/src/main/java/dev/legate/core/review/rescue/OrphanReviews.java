@@ -1,0 +1,225 @@
+package dev.legate.core.review.rescue;
+
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toList;
+
+import com.google.common.collect.Lists;
+import dev.legate.core.ProjectView;
+import dev.legate.core.kv.Key;
+import dev.legate.core.proto.Comment;
+import dev.legate.core.proto.OrphanDraft;
+import dev.legate.core.proto.OrphanReview;
+import dev.legate.core.proto.OrphanReviewChange;
+import dev.legate.core.proto.RegisterValue;
+import dev.legate.core.proto.RegisterWrite;
+import dev.legate.core.proto.Review;
+import dev.legate.core.proto.ReviewChange;
+import dev.legate.core.proto.ReviewDraft;
+import dev.legate.core.proto.ReviewEvent;
+import dev.legate.core.proto.ReviewUpdate;
+import dev.legate.core.proto.ReviewUser;
+import dev.legate.core.proto.ThreadResolution;
+import dev.legate.core.proto.Verdict;
+import dev.legate.core.proto.WriteStamp;
+import dev.legate.core.release.ReleaseAssets;
+import dev.legate.core.release.Releases;
+import dev.legate.core.review.ReviewTables;
+import dev.legate.core.review.ReviewView;
+import dev.legate.core.review.comment.Drafts;
+import dev.legate.core.review.vote.RegisterRows;
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+
+/** Reads from a site's copy what {@link ReviewRescue} needs to know of that history. */
+public final class OrphanReviews {
+  /** A stored value as the change that would write it, with its record and its author. */
+  public record Row(ReviewChange change, WriteStamp stamp, ReviewUser user) {}
+
+  private OrphanReviews() {}
+
+  public static OrphanReviewChange describeChange(ProjectView copy, ReviewChange change) {
+    OrphanReviewChange.Builder described = OrphanReviewChange.newBuilder().setChange(change);
+    if (change.getNumber() != 0) {
+      Comment comment = change.getComment();
+      OrphanReview.Builder review =
+          describeReview(
+              copy,
+              change.getNumber(),
+              Stream.of(
+                  comment.getRevision(),
+                  comment.getAnchor().getRevision(),
+                  change.getRegisterWrite().getValue().getVote().getRevision()));
+      if (change.hasUpdate()) {
+        review.addAllPreviousEvents(
+            listLastEvents(
+                new ReviewView(copy),
+                change.getNumber(),
+                change.getUpdate().getReview().getUpdated().getLogicalTime()));
+      }
+      described.setReview(review);
+    }
+    return described.build();
+  }
+
+  public static OrphanDraft describeDraft(ProjectView copy, String site, int number, long userId) {
+    ReviewDraft draft = Drafts.getAtSite(copy, site, number, userId);
+    Stream<Integer> revisions =
+        Stream.concat(
+            Stream.of(draft.getRevision()),
+            draft.getCommentsList().stream().map(comment -> comment.getAnchor().getRevision()));
+    return OrphanDraft.newBuilder()
+        .setSite(site)
+        .setUserId(userId)
+        .setDraft(draft)
+        .setReview(describeReview(copy, number, revisions))
+        .build();
+  }
+
+  /** Returns the drafts of the copy's own site. */
+  public static List<OrphanDraft> listDrafts(ProjectView copy) {
+    List<OrphanDraft> drafts = new ArrayList<>();
+    Drafts.forEachKey(
+        copy, (number, userId) -> drafts.add(describeDraft(copy, copy.site(), number, userId)));
+    return drafts;
+  }
+
+  /** Visits the rows of all reviews, statuses and releases, each review before its comments. */
+  public static void forEachRow(ProjectView copy, Consumer<Row> visitor) {
+    ReviewView view = new ReviewView(copy);
+    for (int number : view.listNumbers()) {
+      forEachUpdate(view, view.getReview(number), visitor);
+      for (Comment header : view.listAllCommentHeaders(number)) {
+        // A reply needs its thread, so an edited comment also goes with the record that created it.
+        Stream.of(header.getCreated(), header.getEdited())
+            .filter(stamp -> stamp.getLogicalTime() > 0)
+            .map(stamp ->
+                new Row(
+                    newChange(number).setComment(view.loadBody(header)).build(),
+                    stamp,
+                    header.getAuthor()))
+            .forEach(visitor);
+      }
+      forEachRegisterWrite(view, number, visitor);
+      for (ThreadResolution row : copy.tables().list(ReviewTables.RESOLUTIONS, Key.of(number))) {
+        visitor.accept(
+            new Row(newChange(number).setResolution(row).build(), row.getStamp(), row.getUser()));
+      }
+    }
+    view.forEachStatus(row ->
+        visitor.accept(
+            new Row(newChange(0).setStatus(row).build(), row.getCreated(), row.getCreator())));
+    new Releases(copy)
+        .forEachRelease(row ->
+            visitor.accept(
+                new Row(newChange(0).setRelease(row).build(), row.getUpdated(), row.getAuthor())));
+    new ReleaseAssets(copy)
+        .forEachAsset(row ->
+            visitor.accept(
+                new Row(newChange(0).setAsset(row).build(), row.getUpdated(), row.getUploader())));
+  }
+
+  /** Returns the last event of each kind before {@code logicalTime}. */
+  static List<ReviewEvent> listLastEvents(ReviewView view, int number, long logicalTime) {
+    Map<ReviewEvent.Kind, ReviewEvent> eventsByKind = new EnumMap<>(ReviewEvent.Kind.class);
+    view.streamEvents(number)
+        .takeWhile(event -> event.getStamp().getLogicalTime() < logicalTime)
+        .forEach(event ->
+            eventsByKind.put(
+                event.getKind(),
+                ReviewEvent.newBuilder()
+                    .setKind(event.getKind())
+                    .setStamp(event.getStamp())
+                    .build()));
+    return List.copyOf(eventsByKind.values());
+  }
+
+  /** Rebuilds the update of each record from its events. Each has the review's last text. */
+  private static void forEachUpdate(ReviewView view, Review last, Consumer<Row> visitor) {
+    List<WriteStamp> registerStamps =
+        Lists.transform(
+            RegisterRows.listValues(view.project().tables(), last.getNumber()),
+            RegisterValue::getStamp);
+    view.streamEvents(last.getNumber())
+        .collect(groupingBy(ReviewEvent::getStamp, LinkedHashMap::new, toList()))
+        .forEach((stamp, events) -> {
+          if (registerStamps.contains(stamp)
+              && events.stream()
+                  .map(ReviewEvent::getKind)
+                  .allMatch(RegisterRescue.EVENTS::contains)) {
+            events.forEach(event ->
+                visitor.accept(
+                    new Row(
+                        newChange(last.getNumber()).setEvent(event).build(),
+                        stamp,
+                        event.getActor())));
+            return;
+          }
+          Review.Builder review =
+              last.toBuilder()
+                  .setUpdated(stamp)
+                  .setCurrentRevision(view.getRevision(last, events.getLast().getRevision()));
+          if (stamp.getLogicalTime() < last.getClosed().getLogicalTime()) {
+            review.setState(Review.State.OPEN);
+          }
+          ReviewUpdate.Builder update =
+              ReviewUpdate.newBuilder().setReview(review).addAllEvents(events);
+          visitor.accept(
+              new Row(
+                  newChange(last.getNumber()).setUpdate(update).build(),
+                  stamp,
+                  events.getFirst().getActor()));
+        });
+  }
+
+  /**
+   * A register does not keep the values that it replaced. Each had the stamp of an event or of a
+   * summary, and the primary ignores the stamps that are not in the register.
+   */
+  private static void forEachRegisterWrite(ReviewView view, int number, Consumer<Row> visitor) {
+    List<RegisterValue> values = RegisterRows.listValues(view.project().tables(), number);
+    Map<WriteStamp, ReviewUser> writers = new LinkedHashMap<>();
+    view.streamEvents(number)
+        .filter(event -> RegisterRescue.EVENTS.contains(event.getKind()))
+        .forEach(event -> writers.put(event.getStamp(), event.getActor()));
+    view.listAllCommentHeaders(number).stream()
+        .filter(header -> header.getVerdict() != Verdict.NO_VERDICT)
+        .forEach(header -> writers.put(header.getCreated(), header.getAuthor()));
+    for (RegisterValue value : values) {
+      Set<WriteStamp> replaced =
+          new LinkedHashSet<>(value.hasDismissal() ? Set.of() : writers.keySet());
+      values.stream()
+          .filter(other -> RegisterRows.isSameRegister(value, other))
+          .forEach(other -> replaced.remove(other.getStamp()));
+      RegisterWrite.Builder write =
+          RegisterWrite.newBuilder().setValue(value).addAllReplaced(replaced);
+      visitor.accept(
+          new Row(
+              newChange(number).setRegisterWrite(write).build(),
+              value.getStamp(),
+              writers.getOrDefault(value.getStamp(), ReviewUser.getDefaultInstance())));
+    }
+  }
+
+  private static OrphanReview.Builder describeReview(
+      ProjectView copy, int number, Stream<Integer> revisionNumbers) {
+    OrphanReview.Builder review = OrphanReview.newBuilder().setNumber(number);
+    new ReviewView(copy).findReview(number).map(Review::getCreated).ifPresent(review::setCreated);
+    revisionNumbers
+        .distinct()
+        .flatMap(revision ->
+            copy.tables().find(ReviewTables.REVISIONS, Key.of(number).add(revision)).stream())
+        .forEach(review::addRevisions);
+    return review;
+  }
+
+  private static ReviewChange.Builder newChange(int number) {
+    return ReviewChange.newBuilder().setNumber(number);
+  }
+}

@@ -1,0 +1,86 @@
+package dev.legate.federation.failover;
+
+import static dev.legate.core.ProjectView.CATALOG_ID;
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Maps;
+import dev.legate.core.ProjectView;
+import dev.legate.core.catalog.CatalogNames;
+import dev.legate.core.catalog.CatalogView;
+import dev.legate.core.catalog.SubscriptionView;
+import dev.legate.core.proto.LogState.Erasure;
+import dev.legate.core.proto.Project;
+import dev.legate.core.proto.SiteState;
+import dev.legate.core.proto.SubscriptionMode;
+import dev.legate.federation.proto.ProjectCopy;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BiPredicate;
+
+/** Finds the projects without which a site cannot become the primary. */
+public final class MissingProjects {
+  private static final int PROJECTS_PER_PAGE = 2048;
+  private static final int MAX_NAMED_COUNT = 50;
+
+  private MissingProjects() {}
+
+  /** Returns whether the promotion of the catalog's site would leave {@code project} incomplete. */
+  public static boolean blocksPromotion(ProjectView catalog, Project project, ProjectCopy copy) {
+    if (copy.getComplete()) {
+      return false;
+    }
+    SubscriptionView rules = new SubscriptionView(catalog);
+    String site = catalog.site();
+    if (copy.getErasure() != Erasure.NOT_ERASED
+        || rules.getMode(site, project) == SubscriptionMode.UNSUBSCRIBED) {
+      return true;
+    }
+    // A project that the site has followed since its creation lacks only records in transit.
+    long followedSince =
+        Math.max(
+            rules.getVersion(site),
+            catalog.findSite(site).map(SiteState::getAdmissionSequence).orElse(0L));
+    return project.getLifecycle() != Project.Lifecycle.DELETED
+        && (project.getCreationVersion() < followedSince
+            || (!rules.includesAllProjects(site)
+                && project.getSpecVersion() != project.getCreationVersion()));
+  }
+
+  /** The target of a switchover must be a writer too, and must stay one. */
+  public static boolean blocksSwitchover(ProjectView catalog, Project project, ProjectCopy copy) {
+    return new SubscriptionView(catalog).getMode(catalog.site(), project)
+            != SubscriptionMode.READ_WRITE
+        || blocksPromotion(catalog, project, copy);
+  }
+
+  /** Returns the sorted names of the projects whose copies at this site match {@code filter}. */
+  static List<String> listNames(
+      ProjectView catalog, Copies copies, BiPredicate<Project, ProjectCopy> filter) {
+    List<Project> projects =
+        new CatalogView(catalog)
+            .streamProjectsById(CATALOG_ID)
+            .filter(project -> !project.getPurged())
+            .toList();
+    List<String> names = new ArrayList<>();
+    for (List<Project> page : Iterables.partition(projects, PROJECTS_PER_PAGE)) {
+      Map<Long, ProjectCopy> copiesById =
+          Maps.uniqueIndex(
+              copies.readCopies(page.stream().map(Project::getId).toList()),
+              ProjectCopy::getProjectId);
+      page.stream()
+          .filter(project -> filter.test(project, requireNonNull(copiesById.get(project.getId()))))
+          .map(CatalogNames::formatFullName)
+          .forEach(names::add);
+    }
+    return names.stream().sorted().toList();
+  }
+
+  static String formatNames(List<String> names) {
+    String named = String.join(", ", Iterables.limit(names, MAX_NAMED_COUNT));
+    return names.size() > MAX_NAMED_COUNT
+        ? "%s and %d more projects".formatted(named, names.size() - MAX_NAMED_COUNT)
+        : named;
+  }
+}

@@ -1,0 +1,2 @@
+/** Work that a site does once after an upgrade from an earlier format. */
+package dev.legate.federation.upgrade;

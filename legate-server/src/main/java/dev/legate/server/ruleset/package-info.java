@@ -1,0 +1,2 @@
+/** The rulesets of organizations: their REST API, and their enforcement before a write. */
+package dev.legate.server.ruleset;

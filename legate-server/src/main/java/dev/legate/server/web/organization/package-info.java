@@ -1,0 +1,2 @@
+/** The pages of organizations and their teams. */
+package dev.legate.server.web.organization;
