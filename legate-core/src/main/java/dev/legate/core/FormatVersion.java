@@ -21,15 +21,15 @@ public final class FormatVersion {
   public static final int OLDEST_ACTIVE;
 
   /** Nodes of a site talk only if this is equal, so an upgrade that raises it stops the site. */
-  public static final int PROTOCOL = 6;
+  public static final int PROTOCOL = 7;
 
   /** The first released version. */
   private static final int OLDEST = 3;
 
   static {
     // Not constants, which callers would inline: RollingUpgradeTest replaces only this class.
-    CURRENT = 6;
-    OLDEST_ACTIVE = 6;
+    CURRENT = 7;
+    OLDEST_ACTIVE = 7;
   }
 
   private FormatVersion() {}
