@@ -17,13 +17,12 @@ import dev.legate.core.proto.Change;
 import dev.legate.core.proto.Command;
 import dev.legate.core.proto.CommandResult;
 import dev.legate.core.proto.ObjectPayload;
-import dev.legate.core.proto.Orphan;
 import dev.legate.core.proto.ProjectRecord;
 import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.proto.Review;
 import dev.legate.core.proto.StoredFile;
 import dev.legate.core.request.RequestTable;
-import dev.legate.core.rescue.Rescue;
+import dev.legate.core.rescue.OrphanBatchHandler;
 import dev.legate.core.rescue.RescueContext;
 import dev.legate.core.review.merge.LentReviews;
 import dev.legate.core.review.merge.ReviewLoans;
@@ -169,7 +168,7 @@ public final class ShardStateMachine {
       case DISCARD_HISTORY -> SavedCopies.discardHistory(buffer, site, command);
       case SETTLE_SAVED_COPY -> SavedCopies.settle(buffer, site, command);
       case RESCUE_ORPHANS -> {
-        return rescueOrphans(tables, command);
+        return rescueOrphans(buffer, command);
       }
       default -> {
         return writeRecord(tables, command);
@@ -217,28 +216,19 @@ public final class ShardStateMachine {
     return accept(records, command.hasObjects());
   }
 
-  /** Writes one record for each orphan. The first carries the objects of all. */
-  private Outcome rescueOrphans(MutableTables tables, Command batch) {
-    requireCurrentPruneEpoch(new LogView(tables), batch.getObjects());
-    List<LoggedRecord> records = new ArrayList<>();
-    for (Orphan orphan : batch.getRescueOrphans().getOrphansList()) {
-      if (Rescue.needsRecord(new ProjectView(tables, site), orphan)) {
-        Command.Builder command = Rescue.createCommand(batch, orphan);
-        if (!records.isEmpty()) {
-          command.clearObjects();
-        }
-        records.addAll(
-            runHandler(
-                    tables,
-                    command.build(),
-                    context -> {
-                      CommandHandlers.checkCommand(context);
-                      Rescue.rescueOrphan(tables, context, orphan);
-                    })
-                .records());
-      }
-    }
-    return accept(records, batch.hasObjects() && !records.isEmpty());
+  private Outcome rescueOrphans(WriteBuffer buffer, Command batch) {
+    requireCurrentPruneEpoch(
+        new ProjectView(buffer, site, batch.getProjectId()).log(), batch.getObjects());
+    OrphanBatchHandler handler = new OrphanBatchHandler(buffer, site, batch, this::runRescue);
+    List<LoggedRecord> records = handler.rescueOrphans();
+    Outcome outcome = accept(records, batch.hasObjects() && !records.isEmpty());
+    return handler.findDefect().map(outcome::withDefect).orElse(outcome);
+  }
+
+  private List<LoggedRecord> runRescue(
+      MutableTables tables, Command command, Consumer<CommandContext> rescue) {
+    Consumer<CommandContext> check = CommandHandlers::checkCommand;
+    return runHandler(tables, command, check.andThen(rescue)).records();
   }
 
   /** A snapshot can contain a close request or a merge, whose record this site will never apply. */
@@ -296,7 +286,7 @@ public final class ShardStateMachine {
         Math.max(
             command.getTimeMillis(),
             records.isEmpty() ? 0 : records.getLast().record().getTimeMillis());
-    Optional<RuntimeException> defect = Optional.empty();
+    Optional<RuntimeException> defect = outcome.defect();
     for (Review review : LentReviews.listReturnedReviews(view)) {
       Command response =
           newResponse(command, timeMillis)

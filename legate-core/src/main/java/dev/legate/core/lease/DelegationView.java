@@ -8,6 +8,7 @@ import dev.legate.core.mergequeue.MergeQueueView;
 import dev.legate.core.proto.CommandOrBuilder;
 import dev.legate.core.proto.Delegation;
 import dev.legate.core.proto.MergeQueueEntry;
+import dev.legate.core.proto.OrphanBatch;
 import dev.legate.core.proto.RefUpdate;
 import dev.legate.core.ref.BranchPattern;
 import dev.legate.core.ref.Protection;
@@ -94,7 +95,10 @@ public final class DelegationView {
 
   public static List<String> listNewBranches(CommandOrBuilder command) {
     if (command.hasRescueOrphans()) {
-      return Rescue.listNewBranches(command.getRescueOrphans());
+      OrphanBatch batch = command.getRescueOrphans();
+      return batch.hasStored()
+          ? batch.getStored().getNewBranchesList()
+          : Rescue.listNewBranches(batch);
     }
     // The entry can be built after the queue was turned off and its scope's row deleted.
     MergeQueueEntry entry = command.getReview().getReplaceQueueEntry().getNext();

@@ -261,7 +261,7 @@ final class OrphanConverter {
         new LostRevocations(catalog).listForChange(change, Records.getVersion(record));
     parts.restrictions().addAllRevocations(revocations);
     Project project = change.getProject();
-    if (change.hasProject() && project.getCreatedAtMillis() == record.getTimeMillis()) {
+    if (change.hasProject() && ProjectRescue.isCreation(record, project)) {
       parts.work().addNewProjects(describeProject(catalog.requireProject(project.getId())));
     } else if (revocations.isEmpty()) {
       CatalogEdits.describeEdit(catalog, change).ifPresent(parts.work()::addUnappliedEdits);

@@ -8,6 +8,7 @@ import dev.legate.core.catalog.CatalogView;
 import dev.legate.core.proto.NewProject;
 import dev.legate.core.proto.Project;
 import dev.legate.core.proto.Project.Lifecycle;
+import dev.legate.core.proto.ProjectRecord;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -32,6 +33,14 @@ public final class ProjectRescue {
   /** Returns whether a rescue has created the project, and so has dropped its grants. */
   static boolean isRecreated(ProjectView catalog, long projectId) {
     return RescueMarkers.contains(catalog, "recreated/" + projectId);
+  }
+
+  /** Returns whether {@code record} adds {@code project}. A rescue keeps its time of creation. */
+  static boolean isCreation(ProjectRecord record, Project project) {
+    return project.getCreatedAtMillis() == record.getTimeMillis()
+        || record.getChangesList().stream()
+            .anyMatch(
+                change -> change.getRescueMarker().getId().equals("recreated/" + project.getId()));
   }
 
   /** Returns the project whose name a recreated project had in the orphan's history, or 0. */

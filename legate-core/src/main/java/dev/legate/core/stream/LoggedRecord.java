@@ -46,7 +46,7 @@ public record LoggedRecord(
     }
   }
 
-  static ByteString computeHash(ByteString encodedRecord) {
+  public static ByteString computeHash(ByteString encodedRecord) {
     return ByteString.copyFrom(Hashing.sha256().hashBytes(encodedRecord.toByteArray()).asBytes());
   }
 

@@ -48,11 +48,15 @@ public final class RecordParts {
 
   /** Returns no parts for a record of up to {@code partBytes}, which travels whole. */
   public static List<RecordPart> split(LoggedRecord logged, int partBytes) {
-    ByteString encoded = logged.encoded();
-    if (encoded.size() <= partBytes) {
-      return List.of();
-    }
-    RecordPart.Builder part = RecordPart.newBuilder().setHeader(logged.computeHeader());
+    return logged.encoded().size() <= partBytes
+        ? List.of()
+        : splitBytes(logged.computeHeader(), logged.encoded(), partBytes);
+  }
+
+  /** {@code header} must have the hash of {@code encoded}. */
+  public static List<RecordPart> splitBytes(
+      RecordHeader header, ByteString encoded, int partBytes) {
+    RecordPart.Builder part = RecordPart.newBuilder().setHeader(header);
     List<RecordPart> parts = new ArrayList<>();
     for (int start = 0; start < encoded.size(); start += partBytes) {
       int end = Math.min(start + partBytes, encoded.size());

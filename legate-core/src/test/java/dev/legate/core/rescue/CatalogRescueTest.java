@@ -536,6 +536,76 @@ class CatalogRescueTest {
         .hasMessageContaining("the name is taken");
   }
 
+  @Test
+  void recreatesAProjectThatALostRescueHadRecreated() {
+    History first = new History(new WriteBuffer(common.store));
+    long id = first.executeText("create_project {owner_id: %d name: 'tool'}", userId);
+    lost.executeCommand(TestRescues.buildRescue(first.view, lost.view));
+
+    rescueCatalog();
+
+    assertThat(kept.catalog.findProject(id)).map(Project::getName).hasValue("tool");
+  }
+
+  @Test
+  void renamesANewProjectWhoseNameADeletedProjectReserves() {
+    Command.Builder creation =
+        Command.newBuilder().setActor(Actor.newBuilder().setUserId(userId).setLogin("ben"));
+    creation
+        .getCatalogBuilder()
+        .getCreateProjectBuilder()
+        .setOwnerId(organizationId)
+        .setName("tool");
+    lost.executeCommand(creation);
+    long namesakeId =
+        kept.executeText("create_project {owner_id: %d name: 'tool'}", organizationId);
+    kept.executeText("update_project {id: %d lifecycle: DELETING}", namesakeId);
+    kept.executeText("update_project {id: %d lifecycle: DELETED}", namesakeId);
+
+    rescueCatalog();
+
+    assertThat(kept.catalog.findProject("bank", "tool-rescued-1")).isPresent();
+  }
+
+  @Test
+  void listsARefusedRevocationAndReplaysTheOthers() {
+    putGrant(common, userId, Role.WRITE);
+    putGrant(lost, userId, Role.READ);
+    lost.executeText("update_account {id: %d suspended: true}", userId);
+    Command.Builder rescue = TestRescues.buildRescue(lost.view, kept.view);
+    Orphan.Builder first = rescue.getRescueOrphansBuilder().getOrphansBuilder(0);
+    first.addRevocations(0, first.getRevocations(0).toBuilder().setKindValue(999));
+
+    kept.executeCommand(rescue);
+    kept.executeCommand(rescue);
+
+    assertThat(kept.catalog.getGrantedRole(projectId, userId)).isEqualTo(Role.READ);
+    assertThat(kept.catalog.requireAccount(userId).getSuspended()).isTrue();
+    assertThat(TestRescues.listUnappliedEdits(kept.store))
+        .singleElement()
+        .asString()
+        .contains(
+            "role read for ben in bank/ledger", "refused: a lost revocation is of an unknown");
+  }
+
+  @Test
+  void continuesAfterATransferWhoseGrantIsRefused() {
+    long toolId = common.executeText("create_project {owner_id: %d name: 'tool'}", userId);
+    common.executeText("put_membership {user_id: %d organization_id: %d}", userId, organizationId);
+    Command.Builder transfer =
+        Command.newBuilder().setActor(Actor.newBuilder().setUserId(userId).setLogin("ben"));
+    transfer.getCatalogBuilder().getUpdateProjectBuilder().setId(toolId).setOwnerId(organizationId);
+    lost.executeCommand(transfer);
+    lost.executeText("update_account {id: %d suspended: true}", userId);
+    kept.executeText("update_project {id: %d lifecycle: DELETING}", toolId);
+    kept.executeText("update_project {id: %d lifecycle: DELETED}", toolId);
+
+    rescueCatalog();
+
+    assertThat(kept.catalog.requireAccount(userId).getSuspended()).isTrue();
+    assertThat(kept.catalog.getGrantedRole(toolId, userId)).isEqualTo(Role.NONE);
+  }
+
   private List<String> listKeptSettings(String prefix) {
     return new SiteSettings(kept.view).list(prefix).stream().map(ByteString::toStringUtf8).toList();
   }

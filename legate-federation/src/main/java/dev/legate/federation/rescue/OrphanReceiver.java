@@ -7,6 +7,7 @@ import static java.util.stream.Collectors.toSet;
 import com.google.common.collect.Iterables;
 import com.google.protobuf.BoolValue;
 import com.google.protobuf.Empty;
+import com.google.protobuf.Int32Value;
 import dev.legate.cluster.ProjectHandle;
 import dev.legate.cluster.SiteLog;
 import dev.legate.core.Messages;
@@ -19,12 +20,15 @@ import dev.legate.core.proto.ObjectPayload;
 import dev.legate.core.proto.Orphan;
 import dev.legate.core.proto.Project;
 import dev.legate.core.proto.Purge;
+import dev.legate.core.proto.RecordPart;
 import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.proto.StoredFile;
 import dev.legate.core.proto.VersionVector;
 import dev.legate.core.rescue.Fork;
+import dev.legate.core.rescue.OrphanParts;
 import dev.legate.core.rescue.ProjectRescue;
 import dev.legate.core.rescue.Rescue;
+import dev.legate.core.stream.RecordParts;
 import dev.legate.federation.SiteMethod;
 import dev.legate.federation.link.SiteTransport;
 import dev.legate.federation.link.SiteTransport.Callers;
@@ -52,6 +56,10 @@ public final class OrphanReceiver {
   static final SiteMethod<Command, Empty> RESCUE =
       new SiteMethod<>("RescueOrphans", Command.parser(), Empty.parser());
 
+  /** Answers with the index of the next part that the primary lacks. */
+  static final SiteMethod<RecordPart, Int32Value> STORE_PART =
+      new SiteMethod<>("StoreOrphanPart", RecordPart.parser(), Int32Value.parser());
+
   private static final int MAX_BRANCH_TIP_COUNT = 1000;
 
   private final SiteLog cluster;
@@ -75,7 +83,14 @@ public final class OrphanReceiver {
     transport.register(
         SELECT_MISSING, Callers.PEERS, (_, projectId, ids) -> selectMissing(projectId, ids));
     transport.register(
-        RESCUE, Callers.PEERS, (_, projectId, command) -> commitRescue(projectId, command));
+        STORE_PART,
+        Callers.PEERS,
+        (_, projectId, part) -> {
+          storePart(projectId, part);
+          return Int32Value.of(
+              cluster.readStale(projectId, view -> RecordParts.findNextMissingIndex(view, part)));
+        });
+    transport.register(RESCUE, Callers.PEERS, this::commitRescue);
   }
 
   private PrimaryHistory describeHistory(String sender, long projectId) {
@@ -111,15 +126,21 @@ public final class OrphanReceiver {
     }
   }
 
-  private Empty commitRescue(long projectId, Command received) {
+  private void storePart(long projectId, RecordPart part) {
+    requireAccepted(
+        cluster.submit(
+            Command.newBuilder().setProjectId(projectId).setStoreRecordPart(part).build()));
+  }
+
+  private Empty commitRescue(String sender, long projectId, Command received) {
     ProjectView catalog = cluster.syncCatalog();
     Command.Builder command =
-        Command.newBuilder()
-            .setProjectId(projectId)
-            .setRescueOrphans(received.getRescueOrphans())
-            .setObjects(received.getObjects());
+        Command.newBuilder().setProjectId(projectId).setObjects(received.getObjects());
     boolean hasPurgedObject;
     try (ProjectHandle project = cluster.read(projectId)) {
+      command
+          .getRescueOrphansBuilder()
+          .addAllOrphans(OrphanParts.readOrphans(project.view(), received.getRescueOrphans()));
       command.getObjectsBuilder().setPruneEpoch(project.view().log().state().getPruneEpoch());
       if (Payloads.findMissing(project.objects(), received.getObjects(), Set.of()).isPresent()) {
         throw new RefusedException(
@@ -135,6 +156,12 @@ public final class OrphanReceiver {
           Rescue.isWritePermitted(catalog, projectId, orphan.build())
               && !(hasPurgedObject && orphan.getRefChangesCount() > 0));
     }
+    command.setRescueOrphans(
+        OrphanParts.storeIfLarge(
+            command.getRescueOrphans(),
+            sender,
+            OrphanParts.Stage.AUTHORIZED,
+            part -> storePart(projectId, part)));
     requireAccepted(router.execute(command.build()));
     return Empty.getDefaultInstance();
   }

@@ -15,6 +15,7 @@ import dev.legate.core.proto.Orphan;
 import dev.legate.core.proto.OrphanBatch;
 import dev.legate.core.proto.VersionVector;
 import dev.legate.core.rescue.Fork;
+import dev.legate.core.rescue.OrphanParts;
 import dev.legate.core.rescue.Orphans;
 import dev.legate.core.rescue.ProjectRescue;
 import dev.legate.core.stream.LogView;
@@ -39,6 +40,7 @@ import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import org.eclipse.jgit.lib.ObjectId;
 import org.eclipse.jgit.lib.ObjectReader;
@@ -165,10 +167,24 @@ public final class OrphanUploader {
     route.sendBulk(
         OrphanReceiver.RESCUE,
         Command.newBuilder()
-            .setRescueOrphans(OrphanBatch.newBuilder().addAllOrphans(selected))
+            .setRescueOrphans(uploadIfLarge(project.view().site(), route, selected))
             .setObjects(payload)
             .build());
     Closures.discardPayload(project.objects(), payload);
+  }
+
+  /** Omits the parts that the primary has stored, so that a repeat continues after a cut. */
+  private static OrphanBatch uploadIfLarge(String site, Route route, List<Orphan> orphans) {
+    AtomicInteger nextIndex = new AtomicInteger();
+    return OrphanParts.storeIfLarge(
+        OrphanBatch.newBuilder().addAllOrphans(orphans).build(),
+        site,
+        OrphanParts.Stage.UPLOADED,
+        part -> {
+          if (part.getIndex() >= nextIndex.get()) {
+            nextIndex.set(route.sendBulk(OrphanReceiver.STORE_PART, part).getValue());
+          }
+        });
   }
 
   /** A repeat of the request that created a project can replace it while it has no content. */
