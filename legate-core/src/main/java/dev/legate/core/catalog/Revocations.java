@@ -69,7 +69,8 @@ public final class Revocations {
       revocation
           .putAllAppliedSequences(record.getDependenciesMap())
           .putAppliedSequences(Streams.getName(record), record.getSequence());
-    } else {
+    }
+    if (record.getFormatVersion() < 7) {
       revocation.clearCredentialId().clearCredentialCreatedAtMillis();
     }
     Key key = Key.of(loss.subjectId()).add(version).add(loss.resourceId());

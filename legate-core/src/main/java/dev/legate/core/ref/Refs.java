@@ -105,9 +105,9 @@ public final class Refs {
 
     List<String> writers = previous.getRecentWriterSitesList();
     // A site that applied a record of an earlier format before its upgrade stored fewer fields.
-    boolean isCurrentFormat = context.record().getFormatVersion() >= 6;
+    int formatVersion = context.record().getFormatVersion();
     Optional<BranchIdentity> identity =
-        RefNames.isBranch(name) && isCurrentFormat
+        RefNames.isBranch(name) && formatVersion >= 6
             ? new Branches(context.tables()).findNextIdentity(previous, change)
             : Optional.empty();
     RefState.Builder state =
@@ -149,7 +149,7 @@ public final class Refs {
             .setUser(context.record().getActor().getLogin())
             .setUserId(context.record().getActor().getUserId())
             .setTimeMillis(context.record().getTimeMillis());
-    if (isCurrentFormat) {
+    if (formatVersion >= 7) {
       entry.setLogicalTime(context.record().getLogicalTime());
       if (change.getOldId().isEmpty()) {
         entry.putAllDependencies(new TreeMap<>(context.record().getDependenciesMap()));

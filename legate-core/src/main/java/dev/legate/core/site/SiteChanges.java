@@ -43,7 +43,9 @@ public final class SiteChanges {
     if (!concernsOrigin) {
       context.checkFromPrimary("a change of site " + name);
     }
-    if (change.hasSealed() || change.hasAdmitted() || change.hasPromoted()) {
+    int formatVersion = context.record().getFormatVersion();
+    if (formatVersion >= 7
+        && (change.hasSealed() || change.hasAdmitted() || change.hasPromoted())) {
       ForkTimes.addFork(context);
     }
     switch (change.getKindCase()) {
@@ -62,8 +64,10 @@ public final class SiteChanges {
       }
       case ADMITTED -> {
         startIncarnation(context, name, change.getAdmitted(), /* continuous= */ false);
-        context.updateSite(
-            name, site -> site.setAdmissionSequence(Records.getVersion(context.record())));
+        if (formatVersion >= 7) {
+          context.updateSite(
+              name, site -> site.setAdmissionSequence(Records.getVersion(context.record())));
+        }
       }
       case PROMOTED -> applyPromotion(context, change);
       case HANDED_OVER -> applyHandover(context, change.getHandedOver().getTerm());
@@ -95,7 +99,7 @@ public final class SiteChanges {
             .setIndex(change.getJoinedWithIndex())
             .setIncarnation(change.getJoinedIncarnation());
     if (context.view().projectId() == ProjectView.CATALOG_ID
-        && context.record().getFormatVersion() >= 6
+        && context.record().getFormatVersion() >= 7
         && context.record().getSequence() > 1) {
       member.setAdmissionSequence(Records.getVersion(context.record()));
     }
@@ -194,7 +198,8 @@ public final class SiteChanges {
     NumberSpan span = NumberSpan.ofPromotion(change.getPromotedIndex(), incarnation);
     context.updateState(state -> {
       // Only a primary that has lost no record knows which short numbers are left.
-      if (!change.getPromotedContinuously()
+      if (context.record().getFormatVersion() < 7
+          || !change.getPromotedContinuously()
           || !state.getPrimary().equals(name)
           || ReviewNumbers.isLong(state.getNumberCursor())) {
         state.setNumberCursor(ReviewNumbers.restartCursor(state.getNumberCursor(), span));

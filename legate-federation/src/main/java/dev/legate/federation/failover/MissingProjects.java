@@ -38,12 +38,13 @@ public final class MissingProjects {
       return true;
     }
     // A project that the site has followed since its creation lacks only records in transit.
+    // Formats before version 7 stored neither version, so both can be 0.
     long followedSince =
         Math.max(
             rules.getVersion(site),
             catalog.findSite(site).map(SiteState::getAdmissionSequence).orElse(0L));
     return project.getLifecycle() != Project.Lifecycle.DELETED
-        && (project.getCreationVersion() < followedSince
+        && (project.getCreationVersion() <= followedSince
             || (!rules.includesAllProjects(site)
                 && project.getSpecVersion() != project.getCreationVersion()));
   }

@@ -2,7 +2,6 @@ package dev.legate.testing.compatibility;
 
 import static com.google.common.base.Preconditions.checkState;
 
-import com.fasterxml.jackson.databind.ObjectMapper;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.legate.cli.local.LocalCluster;
 import dev.legate.cli.local.LocalFiles;
@@ -12,11 +11,11 @@ import dev.legate.testing.cluster.ClusterClient;
 import dev.legate.testing.cluster.TestCluster;
 import dev.legate.testing.cluster.TestNode;
 import dev.legate.testing.cluster.TestProject;
+import dev.legate.testing.cluster.TestSite;
 import dev.legate.testing.cluster.TestUser;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.FileSystem;
-import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -38,11 +37,7 @@ public record StoredDataSet(
   static final String LFS_PATH = "model.bin";
   static final String LFS_CONTENT = "Stored outside Git";
 
-  static final String DATABASE_DIRECTORY = "store/database";
-  private static final String MANIFEST = "manifest.json";
-  private static final ObjectMapper MAPPER = new ObjectMapper();
-
-  /** Writes a data set in the current format to the ZIP file named by the only argument. */
+  /** Writes a data set in the current format, and its backups, to the two ZIP files named. */
   public static void main(String[] arguments) throws IOException {
     Path directory = Files.createTempDirectory("legate");
     try (TestCluster cluster =
@@ -50,13 +45,11 @@ public record StoredDataSet(
                 .parentDirectory(directory)
                 .config("storage.repackObjectCount", 6)
                 .start();
-        FileSystem archive =
-            FileSystems.newFileSystem(Path.of(arguments[0]), Map.of("create", "true"))) {
+        FileSystem backups = ClusterArchive.createZip(Path.of(arguments[1]))) {
       StoredDataSet dataSet = populate(cluster, directory.resolve("clone"));
-      Files.write(archive.getPath(MANIFEST), MAPPER.writeValueAsBytes(dataSet));
-      for (TestNode node : cluster.nodes()) {
-        deleteNativeLibrary(node);
-        LocalFiles.copyRecursively(node.dataDirectory(), archive.getPath("/" + node.name()));
+      ClusterArchive.writeCluster(Path.of(arguments[0]), cluster, dataSet);
+      for (String site : SITES) {
+        LocalFiles.copyRecursively(directory.resolve(site), backups.getPath("/" + site));
       }
     } finally {
       LocalFiles.deleteRecursively(directory);
@@ -64,30 +57,18 @@ public record StoredDataSet(
   }
 
   static StoredDataSet readManifest(Path archiveFile) throws IOException {
-    try (FileSystem archive = FileSystems.newFileSystem(archiveFile)) {
-      return MAPPER.readValue(Files.readAllBytes(archive.getPath(MANIFEST)), StoredDataSet.class);
-    }
+    return ClusterArchive.readManifest(archiveFile, StoredDataSet.class);
   }
 
   /** Replaces the data of a cluster that has not been started. */
   @CanIgnoreReturnValue
   static StoredDataSet install(Path archiveFile, LocalCluster cluster) throws IOException {
-    try (FileSystem archive = FileSystems.newFileSystem(archiveFile)) {
-      for (TestNode node : new ClusterClient(cluster.getDescriptor()).nodes()) {
-        Path dataDirectory = node.dataDirectory();
-        LocalFiles.deleteRecursively(dataDirectory);
-        LocalFiles.copyRecursively(archive.getPath(node.name()), dataDirectory);
-      }
-      StoredDataSet dataSet = readManifest(archiveFile);
-      Path descriptor = cluster.getDirectory().descriptorFile();
-      Files.writeString(
-          descriptor,
-          Files.readString(descriptor)
-              .replace(cluster.getDescriptor().adminToken(), dataSet.adminToken()));
-      return dataSet;
-    }
+    StoredDataSet dataSet = readManifest(archiveFile);
+    ClusterArchive.installCluster(archiveFile, cluster, dataSet.adminToken());
+    return dataSet;
   }
 
+  /** Leaves each site's backup beside {@code directory}, under the site's name. */
   private static StoredDataSet populate(TestCluster cluster, Path directory) {
     TestUser user = cluster.createUser("asha");
     TestProject project = cluster.createProject(user);
@@ -109,7 +90,7 @@ public record StoredDataSet(
 
     TestNode unappliedNode = cluster.replica().node(1);
     cluster.process(unappliedNode).kill();
-    Path database = unappliedNode.dataDirectory().resolve(DATABASE_DIRECTORY);
+    Path database = unappliedNode.dataDirectory().resolve(ClusterArchive.DATABASE_DIRECTORY);
     Path oldDatabase = directory.resolveSibling("old-database");
     LocalFiles.copyRecursively(database, oldDatabase);
     cluster.recoverFromFaults();
@@ -124,20 +105,16 @@ public record StoredDataSet(
         .api(user)
         .post(project.apiPath("/issues/1/comments"), Map.of("body", COMMENT));
     Map<String, String> refs = git.listRemoteRefs("origin");
+    for (TestSite site : cluster.sites()) {
+      String backup = directory.resolveSibling(site.name()).toString();
+      site.runCli(cluster.admin(), "backup", "create", backup).requireSuccess();
+    }
 
     // This node has the last writes only in its log, and the third node lacks them.
     cluster.local().kill();
     LocalFiles.deleteRecursively(database);
     LocalFiles.copyRecursively(oldDatabase, database);
     return new StoredDataSet(cluster.admin().token(), user, project, refs);
-  }
-
-  /** A killed node leaves its copy of RocksDB's library behind. */
-  private static void deleteNativeLibrary(TestNode node) throws IOException {
-    try (var libraries =
-        Files.newDirectoryStream(node.dataDirectory().resolve(DATABASE_DIRECTORY), "librocksdb*")) {
-      libraries.forEach(LocalFiles::deleteRecursively);
-    }
   }
 
   private static boolean hasPackFile(TestNode node) {

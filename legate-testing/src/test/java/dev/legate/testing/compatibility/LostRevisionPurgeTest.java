@@ -60,6 +60,8 @@ class LostRevisionPurgeTest {
             .addObjectRowsBuilder()
             .setKey(ByteString.copyFrom(key));
       }
+      // The primary would otherwise fetch the lost objects from the replica as soon as it starts.
+      cluster.cutLink();
       cluster.killSite(primary);
       StoppedNodeStore.editShard(
           cluster,
@@ -77,6 +79,7 @@ class LostRevisionPurgeTest {
       String purgesPath = project.legateApiPath("/purges");
 
       replicaApi.put(purgesPath + "/" + blobId, Map.of());
+      cluster.healLink();
 
       waitUntil("the purge request at the primary", () -> !primaryApi.get(purgesPath).isEmpty());
       await("blob status at the replica")

@@ -12,6 +12,7 @@ import java.nio.file.FileSystems;
 import java.nio.file.Path;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
@@ -24,7 +25,7 @@ class StoredBackupTest {
   @TempDir Path directory;
 
   @ParameterizedTest
-  @ValueSource(ints = {3, 4, 5})
+  @ValueSource(ints = {3, 4, 5, 6})
   void restoresBothSitesWithTheReplicasBacklog(int format) throws IOException {
     Path archive = DATA_SETS.resolve("format-" + format + ".zip");
     StoredDataSet dataSet = StoredDataSet.readManifest(archive);
@@ -43,14 +44,15 @@ class StoredBackupTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"frankfurt", "bangalore"})
-  void restoresOneUpgradedSiteFromABackupOfTheLastRelease(String siteName) throws IOException {
-    Path archive = DATA_SETS.resolve("format-5.zip");
+  @CsvSource({"5, frankfurt", "5, bangalore", "6, frankfurt", "6, bangalore"})
+  void restoresOneUpgradedSiteFromABackupOfTheEarlierRelease(int format, String siteName)
+      throws IOException {
+    Path archive = DATA_SETS.resolve("format-" + format + ".zip");
     StoredDataSet dataSet = StoredDataSet.readManifest(archive);
     try (TestCluster cluster = startCluster(archive)) {
       cluster.awaitConvergence();
       TestSite site = cluster.site(siteName);
-      cluster.restoreSite(site, extractBackup(5, site));
+      cluster.restoreSite(site, extractBackup(format, site));
       cluster.recoverSite(site);
 
       assertSitesHaveData(cluster, dataSet);

@@ -18,7 +18,6 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -29,7 +28,7 @@ class StoredDataSetTest {
   @TempDir Path directory;
 
   @ParameterizedTest
-  @ValueSource(strings = {"format-3.zip", "format-4.zip", "format-5.zip"})
+  @ValueSource(strings = {"format-3.zip", "format-4.zip", "format-5.zip", "format-6.zip"})
   void opensReleasedFormatAndDeliversItsOutbox(String fileName) throws Exception {
     LocalCluster local = createCluster();
     StoredDataSet dataSet = StoredDataSet.install(DATA_SETS.resolve(fileName), local);
@@ -70,16 +69,17 @@ class StoredDataSetTest {
     }
   }
 
-  @Test
-  void refusesUpgradeAfterAPowerLossAndKeepsTheFormat() throws Exception {
+  @ParameterizedTest
+  @ValueSource(ints = {5, 6})
+  void refusesUpgradeAfterAPowerLossAndKeepsTheFormat(int format) throws Exception {
     LocalCluster local = createCluster();
-    StoredDataSet.install(DATA_SETS.resolve("format-5.zip"), local);
+    StoredDataSet.install(DATA_SETS.resolve("format-" + format + ".zip"), local);
     List<TestNode> nodes = new ClusterClient(local.getDescriptor()).replica().nodes();
     // The first two nodes then have the last acknowledged writes only in their logs.
-    Path database = nodes.get(0).dataDirectory().resolve(StoredDataSet.DATABASE_DIRECTORY);
+    Path database = nodes.get(0).dataDirectory().resolve(ClusterArchive.DATABASE_DIRECTORY);
     LocalFiles.deleteRecursively(database);
     LocalFiles.copyRecursively(
-        nodes.get(1).dataDirectory().resolve(StoredDataSet.DATABASE_DIRECTORY), database);
+        nodes.get(1).dataDirectory().resolve(ClusterArchive.DATABASE_DIRECTORY), database);
     try {
       assertThatThrownBy(() -> local.start(LocalCluster.Lifetime.ATTACHED))
           .hasMessageContainingAll("Refusing the upgrade", "Start the earlier release");
@@ -89,7 +89,7 @@ class StoredDataSetTest {
 
     for (TestNode node : nodes) {
       StoppedNodeStore.useStore(
-          local, node, store -> assertThat(store.getFormatVersion()).isEqualTo(5));
+          local, node, store -> assertThat(store.getFormatVersion()).isEqualTo(format));
     }
   }
 
