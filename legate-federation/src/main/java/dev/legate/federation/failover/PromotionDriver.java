@@ -152,7 +152,9 @@ public final class PromotionDriver implements ProjectSweep.Operation {
       return doneIds;
     }
     cancelIfSuperseded(term, waiting);
-    Map<String, CopyList> answers = fenceProjects(identity, listParticipants(identity), waiting);
+    Map<String, CopyList> answers =
+        fenceParticipants(identity, listParticipants(identity), waiting);
+    fenceOwnCopies(identity, waiting, answers);
     List<SiteState> members = site.loadTopology().toJoinSites().getMembersList();
     List<Long> collectedIds = selectCollected(waiting, answers);
     promoteProjects(identity, collectedIds, members);
@@ -178,7 +180,16 @@ public final class PromotionDriver implements ProjectSweep.Operation {
     }
     Map<String, CopyList> answers;
     try {
-      answers = fenceProjects(identity, participants, List.of(copy));
+      answers = fenceParticipants(identity, participants, List.of(copy));
+      List<String> sealedSites = PromotionSteps.listSealedSites(answers);
+      if (!sealedSites.isEmpty()) {
+        // The fence here admits records, and an orphan that preceded its seal would block it.
+        SiteIdentity.Builder next = identity.toBuilder();
+        next.getPromotionBuilder().addAllLostSites(sealedSites);
+        site.writeLocal(CATALOG_ID, Identities.replace(identity, next));
+        return;
+      }
+      fenceOwnCopies(identity, List.of(copy), answers);
     } catch (RefusedException e) {
       if (e.getCode() == Code.CONFLICT) {
         cancelPromotion(identity, e.getRefusal().getMessage());
@@ -187,7 +198,7 @@ public final class PromotionDriver implements ProjectSweep.Operation {
     }
     requireNoOrphans(List.of(copy), answers);
     if (selectCollected(List.of(copy), answers).isEmpty()
-        || !participants.containsAll(listCatalogParticipants(identity))) {
+        || !participants.equals(listCatalogParticipants(identity))) {
       return;
     }
     String formerPrimary = cluster.catalog().state().getPrimary();
@@ -270,15 +281,19 @@ public final class PromotionDriver implements ProjectSweep.Operation {
     }
   }
 
-  /** Fences the projects at the {@code participants} and then here. Returns their answers. */
-  private Map<String, CopyList> fenceProjects(
+  /** Fences the projects at the {@code participants}, and returns their answers. */
+  private Map<String, CopyList> fenceParticipants(
       SiteIdentity identity, Set<String> participants, List<ProjectCopy> waiting) {
+    CopyList request =
+        CopyList.newBuilder().setRequester(getTerm(identity)).addAllCopies(waiting).build();
+    return Parallel.computeAll(
+        participants,
+        name -> transport.openDirectRoute(name).send(PromotionService.FENCE, request));
+  }
+
+  private void fenceOwnCopies(
+      SiteIdentity identity, List<ProjectCopy> waiting, Map<String, CopyList> answers) {
     Term term = getTerm(identity);
-    CopyList request = CopyList.newBuilder().setRequester(term).addAllCopies(waiting).build();
-    Map<String, CopyList> answers =
-        Parallel.computeAll(
-            participants,
-            name -> transport.openDirectRoute(name).send(PromotionService.FENCE, request));
     Map<Long, Fence.Builder> fences = new HashMap<>();
     waiting.stream()
         .filter(copy -> copy.getProjectId() == CATALOG_ID || !copy.getEffectiveTerm().equals(term))
@@ -294,7 +309,6 @@ public final class PromotionDriver implements ProjectSweep.Operation {
         fences.entrySet().stream()
             .map(fence -> newCommand(identity, fence.getKey()).setFence(fence.getValue()).build())
             .toList());
-    return answers;
   }
 
   /** A copy with records that a later term has sealed out cannot take that term's records. */
@@ -303,8 +317,9 @@ public final class PromotionDriver implements ProjectSweep.Operation {
     answers.forEach((name, answer) -> {
       for (ProjectCopy other : answer.getCopiesList()) {
         ProjectCopy own = requireNonNull(ownCopies.get(other.getProjectId()));
-        if (Terms.PROMOTION_ORDER.compare(other.getTerm(), own.getTerm()) > 0
-            && !VersionVectors.covers(other.getApplied(), own.getApplied())) {
+        if ((Terms.PROMOTION_ORDER.compare(other.getTerm(), own.getTerm()) > 0
+                && !VersionVectors.covers(other.getApplied(), own.getApplied()))
+            || PromotionSteps.isBlockedBySeal(own, other, answer.getReport())) {
           throw new RefusedException(
               Code.CONFLICT,
               "%1$s has records of project %3$d that a later primary has sealed out; run `legate site promote --lost %1$s --confirm %2$s` at %2$s, and rejoin %1$s"

@@ -3,10 +3,14 @@ package dev.legate.federation.failover;
 import dev.legate.core.ProjectView;
 import dev.legate.core.proto.SiteState;
 import dev.legate.core.proto.VersionVector;
+import dev.legate.core.site.Incarnations;
 import dev.legate.core.stream.Streams;
 import dev.legate.core.stream.VersionVectors;
+import dev.legate.federation.proto.CopyList;
 import dev.legate.federation.proto.ProjectCopy;
 import dev.legate.federation.proto.SiteReport;
+import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 
 /** Decides what a candidate must collect from the other sites. It does no I/O. */
@@ -41,6 +45,32 @@ public final class PromotionSteps {
     return isSurvivor(report) || !(hasOrphans(own, other) || hasOrphans(other, own))
         ? other.getFencedVector()
         : VersionVector.getDefaultInstance();
+  }
+
+  /** Returns the participants whose incarnation a survivor's catalog in {@code answers} seals. */
+  static List<String> listSealedSites(Map<String, CopyList> answers) {
+    return answers.values().stream()
+        .filter(answer -> answer.getReport().getAdmitted() && isSurvivor(answer.getReport()))
+        .flatMap(answer -> answer.getCopiesList().stream())
+        .flatMap(catalog -> catalog.getMembersList().stream())
+        .filter(member -> member.getRetired() && isAtMostIncarnationOf(member, answers))
+        .map(SiteState::getName)
+        .distinct()
+        .toList();
+  }
+
+  private static boolean isAtMostIncarnationOf(SiteState member, Map<String, CopyList> answers) {
+    CopyList answer = answers.get(member.getName());
+    return answer != null
+        && !Incarnations.isAfter(answer.getReport().getIncarnation(), member.getIncarnation());
+  }
+
+  /** Returns whether {@code own} needs a seal of {@code other} that its own records exceed. */
+  static boolean isBlockedBySeal(ProjectCopy own, ProjectCopy other, SiteReport report) {
+    return isSurvivor(report)
+        && !other.getSnapshotIncomplete()
+        && hasOrphans(own, other)
+        && !VersionVectors.covers(own.getApplied(), other.getFencedVector());
   }
 
   /** Returns whether {@code copy} has a record beyond a seal in {@code history}. */

@@ -163,6 +163,11 @@ public final class SiteTransport {
 
   private boolean isCurrentPeer(String sender, SiteRequest request) {
     SiteIdentity identity = site.identity();
+    // A candidate's catalog lists a lost site as active until the seal, and must take no orphans.
+    if (identity.getPromotion().getLostSitesList().contains(sender)
+        && cluster.catalog().getTerm().getIncarnation() != identity.getIncarnation()) {
+      return false;
+    }
     if (identity.getPromotion().getSourcesList().contains(sender)) {
       return true;
     }

@@ -13,6 +13,7 @@ import dev.legate.testing.cluster.TestUser;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Map;
+import java.util.UUID;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -60,6 +61,52 @@ class RestoreAfterRetirementTest {
       cluster.rejoinSite(bangalore);
       undelivered.verifyContent(frankfurt);
       assertThat(api.get(STATUS_PATH).path("stoppedStreams")).isEmpty();
+    }
+  }
+
+  /** The backlog before the seal lets the retired site's record reach the candidate first. */
+  @Test
+  void retiredSitesCatalogRecordDoesNotOvertakeItsSeal(@TempDir Path backup) {
+    try (TestCluster cluster =
+        TestCluster.builder().sites("frankfurt", "bangalore", "austin").nodesPerSite(1).start()) {
+      TestSite frankfurt = cluster.primary();
+      TestSite bangalore = cluster.site("bangalore");
+      TestUser admin = cluster.admin();
+      RestClient api = frankfurt.api(admin);
+      TestUser suspended = cluster.createUser("suspended");
+      TrackedBranch late =
+          new TrackedBranch(admin, cluster.createProjectWithMain(admin), "bangalore/late");
+      cluster.awaitConvergence();
+      frankfurt.runCli(admin, "backup", "create", backup.toString()).requireSuccess();
+      cluster.cutLinkAndAwaitDetection();
+      late.push(bangalore);
+      bangalore.runCli(admin, "user", "suspend", "--local", suspended.login());
+      cluster.killSite(bangalore);
+      for (int index = 0; index < 300; index++) {
+        api.post(
+            "/api/v3/admin/organizations",
+            Map.of("login", "org-" + UUID.randomUUID().toString().substring(0, 23)));
+      }
+      cluster.healLink();
+      frankfurt
+          .runCli(admin, "site", "retire", "bangalore", "--confirm=bangalore")
+          .requireSuccess();
+      frankfurt.runCli(admin, "site", "status", "--wait").requireSuccess();
+      cluster.killSite(cluster.site("austin"));
+      cluster.restoreSite(frankfurt, backup);
+      cluster.startSite(bangalore);
+      cluster.startNode(frankfurt.node(0));
+      cluster.awaitState(frankfurt, "detached");
+      cluster.startNode(cluster.site("austin").node(0));
+      cluster.setBandwidth(500_000);
+
+      cluster.promoteSite(frankfurt);
+
+      cluster.setBandwidth(100_000_000);
+      cluster.rejoinSite(bangalore);
+      late.verifyContent(frankfurt);
+      assertThat(bangalore.api(suspended).send("GET", "/api/v3/user", null).status())
+          .isEqualTo(401);
     }
   }
 
