@@ -97,7 +97,7 @@ public final class PurgeRoutes {
             .anyMatch(purge -> purge.getObjectId().equals(id.name()));
     if (!repeated || hasAnyObject(projectId, Set.of(id))) {
       request.task().getWorkingSet().assumeStreaming();
-      requirePurgeable(projectId, id);
+      requirePurgeable(projectId, id, repeated);
     }
     Purge purge =
         Purge.newBuilder()
@@ -167,13 +167,17 @@ public final class PurgeRoutes {
                     && !federation.sites().contains(purge.getSite()));
   }
 
-  private void requirePurgeable(long projectId, ObjectId id) throws IOException {
+  private void requirePurgeable(long projectId, ObjectId id, boolean repeated) throws IOException {
     try (ProjectHandle project = cluster.read(projectId);
         TieredObjectReader reader = project.objects().newUnrestrictedReader()) {
       if (project.view().isClosed()) {
         throw new RefusedException(Code.PROJECT_CLOSED, "unarchive the project for the purge");
       }
       int type = reader.findType(id);
+      if (repeated && type == Constants.OBJ_BAD) {
+        // The first request's purge has just pruned the object.
+        return;
+      }
       if (type != Constants.OBJ_BLOB && type != Constants.OBJ_COMMIT) {
         throw HttpError.invalid(
             "%s is not a blob or a commit of this project".formatted(id.name()));

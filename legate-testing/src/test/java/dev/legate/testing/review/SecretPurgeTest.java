@@ -7,6 +7,7 @@ import static org.awaitility.Awaitility.await;
 
 import dev.legate.cli.client.RestClient;
 import dev.legate.cli.client.RestResponse;
+import dev.legate.cluster.concurrent.Parallel;
 import dev.legate.testing.catalog.WebhookReceiver;
 import dev.legate.testing.client.ProcessResult;
 import dev.legate.testing.client.StockGit;
@@ -17,8 +18,10 @@ import dev.legate.testing.cluster.TestSite;
 import java.io.IOException;
 import java.net.http.HttpResponse;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Base64;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -348,6 +351,33 @@ class SecretPurgeTest {
 
     fixture.cluster.awaitConvergence();
     purgeAndWait(commitId);
+  }
+
+  @Test
+  void repeatsOfAPurgeSucceedWhileItsObjectIsPruned() {
+    List<String> commitIds = new ArrayList<>();
+    for (int index = 0; index < 4; index++) {
+      commitIds.add(fixture.git.commitFile("file.txt", "text " + index, "Leak"));
+      fixture.push(fixture.primary, "HEAD:refs/heads/frankfurt/leak");
+      fixture.push(fixture.primary, ":refs/heads/frankfurt/leak");
+      fixture.git.run("reset", "--hard", "HEAD~");
+    }
+    fixture.cluster.awaitConvergence();
+    // Without calls to the replica, a request spends more of its time on the check of the object.
+    fixture.cluster.cutLinkAndAwaitDetection();
+
+    for (String commitId : commitIds) {
+      tryPurge(fixture.primary, commitId).requireSuccess();
+      Parallel.runAll(
+          Collections.nCopies(16, commitId),
+          id ->
+              await()
+                  .pollInterval(Duration.ofMillis(1))
+                  .atMost(TestCluster.TIMEOUT)
+                  .until(
+                      () -> tryPurge(fixture.primary, id).requireSuccess().json(),
+                      purge -> purge.at("/sites/frankfurt").asText().equals("removed")));
+    }
   }
 
   @Test
