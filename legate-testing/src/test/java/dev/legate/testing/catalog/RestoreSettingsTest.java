@@ -257,7 +257,7 @@ class RestoreSettingsTest {
     assertThat(backlogReceiver.listPushedIds(peerRef)).containsOnly(firstId);
     assertThat(api.get(hooks)).containsExactly(created);
     String secondId = pushCommit(git, "after the restore");
-    receiver.awaitDeliveries(200, 3);
+    var _ = receiver.awaitBodyContaining(secondId);
     assertThat(receiver.listPushedIds(REF)).containsExactly(firstId, secondId);
     git.run("push", "origin", "HEAD:refs/heads/" + foreignBranch);
     assertThat(git.listRemoteRefs("origin"))
