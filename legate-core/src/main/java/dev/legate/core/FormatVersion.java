@@ -20,7 +20,7 @@ public final class FormatVersion {
    */
   public static final int OLDEST_ACTIVE;
 
-  /** Nodes of a site talk only if this is equal, so an upgrade that raises it stops the site. */
+  /** Nodes talk only if this is equal, so an upgrade that raises it stops each site and its links. */
   public static final int PROTOCOL = 7;
 
   /** The first released version. */

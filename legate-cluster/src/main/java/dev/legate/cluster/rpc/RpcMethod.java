@@ -14,7 +14,7 @@ public record RpcMethod<Q extends Message, R extends Message>(
   /** The largest message that a node accepts. */
   public static final int MAX_MESSAGE_BYTES = 32 << 20;
 
-  /** Hides a site's internal methods from its nodes of another protocol version, and theirs too. */
+  /** A node of another protocol version would run a call without the fields that it does not know. */
   private static final String VERSION_SUFFIX = "V" + FormatVersion.PROTOCOL;
 
   /** Declares a method with one request and one response. {@code name} is "Service/Method". */
@@ -31,8 +31,7 @@ public record RpcMethod<Q extends Message, R extends Message>(
   }
 
   public RpcMethod<Q, R> allowOtherSites() {
-    String unversionedName = name().substring(0, name().length() - VERSION_SUFFIX.length());
-    return new RpcMethod<>(descriptor.toBuilder().setFullMethodName(unversionedName).build(), true);
+    return new RpcMethod<>(descriptor, true);
   }
 
   public String name() {

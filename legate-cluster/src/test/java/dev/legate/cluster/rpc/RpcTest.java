@@ -66,6 +66,18 @@ class RpcTest {
   }
 
   @Test
+  void siteOfAnEarlierProtocolRunsNoCallOfAnotherSite() {
+    var releasedMethod =
+        new RpcMethod<>(
+            ANY_SITE.descriptor().toBuilder().setFullMethodName("Test/AnySite").build(),
+            /* otherSitesAllowed= */ true);
+    server.register(releasedMethod, (_, _) -> EMPTY);
+
+    assertThatThrownBy(() -> callServer(client, "a", ANY_SITE))
+        .hasMessageContaining("UNIMPLEMENTED");
+  }
+
+  @Test
   void rejectsCertificateOfOtherAuthority() throws IOException {
     server.register(ANY_SITE, (_, _) -> EMPTY);
     TlsFiles foreign =
