@@ -7,6 +7,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -30,6 +31,8 @@ public record CodeOwners(List<Rule> rules, List<String> errors, List<Rule> inval
   private static final char BYTE_ORDER_MARK = '\uFEFF';
   private static final String REPLACEMENT_CHARACTER = "\uFFFD";
   private static final Pattern OWNER = Pattern.compile("@[^@/,]+(/[^@/,]+)?|[^@/,]+@[^@/,]+");
+
+  private static final Pattern ESCAPE = Pattern.compile("\\\\[^\\p{L}\\p{N}]");
 
   /**
    * One line of the file.
@@ -58,7 +61,7 @@ public record CodeOwners(List<Rule> rules, List<String> errors, List<Rule> inval
         rules.add(parseRule(index + 1, tokens));
       } catch (IllegalArgumentException e) {
         errors.add("line %d: %s".formatted(index + 1, e.getMessage()));
-        invalidRules.add(createInvalidRule(index + 1, tokens.getFirst()));
+        invalidRules.add(createInvalidRule(index + 1, tokens));
       }
     }
     return new CodeOwners(List.copyOf(rules), List.copyOf(errors), List.copyOf(invalidRules));
@@ -79,9 +82,12 @@ public record CodeOwners(List<Rule> rules, List<String> errors, List<Rule> inval
         .max(Comparator.comparingInt(Rule::lineNumber));
   }
 
-  private static Rule createInvalidRule(int lineNumber, String pattern) {
+  private static Rule createInvalidRule(int lineNumber, List<String> tokens) {
+    String pattern = tokens.getFirst();
     // A section also changes the meaning of the lines after it.
-    return isSection(pattern) || pattern.contains(REPLACEMENT_CHARACTER)
+    return isSection(pattern)
+            || pattern.contains(REPLACEMENT_CHARACTER)
+            || findPatternError(tokens).isPresent()
         ? createInvalidFileRule()
         : new Rule(
             lineNumber, PathPattern.parse(pattern.replaceFirst("^!", "")), List.of(ADMINISTRATOR));
@@ -108,6 +114,10 @@ public record CodeOwners(List<Rule> rules, List<String> errors, List<Rule> inval
       throw new IllegalArgumentException(
           "sections are not supported; write '\\[' for a file name that starts with '['");
     }
+    Optional<String> patternError = findPatternError(tokens);
+    if (patternError.isPresent()) {
+      throw new IllegalArgumentException("pattern '%s' %s".formatted(pattern, patternError.get()));
+    }
     List<String> owners = new ArrayList<>();
     for (String owner : tokens.subList(1, tokens.size())) {
       if (!OWNER.matcher(owner).matches()) {
@@ -117,6 +127,31 @@ public record CodeOwners(List<Rule> rules, List<String> errors, List<Rule> inval
       owners.add(owner.toLowerCase(Locale.ROOT));
     }
     return new Rule(lineNumber, PathPattern.parse(pattern), List.copyOf(owners));
+  }
+
+  /** Finds syntax of other tools. Taken literally, it would match none of the intended files. */
+  private static Optional<String> findPatternError(List<String> tokens) {
+    String pattern = tokens.getFirst();
+    String unescaped = ESCAPE.matcher(pattern).replaceAll("_");
+    if (unescaped.contains("\\")) {
+      return Optional.of("has a '\\' that escapes nothing; separate directories with '/'");
+    }
+    if (unescaped.contains("[")) {
+      return Optional.of(
+          "has a character class, which is not supported; write one line for each name, or '\\[' for a bracket in a name");
+    }
+    if (unescaped.contains(",") || unescaped.contains("|")) {
+      return Optional.of(
+          "has alternatives, which are not supported; write one line for each, or '\\,' and '\\|' for these characters in a name");
+    }
+    if (PathPattern.splitPath(pattern).stream().anyMatch(Set.of(".", "..")::contains)) {
+      return Optional.of("has a segment '.' or '..'; start it with '/' for the root directory");
+    }
+    if (OWNER.matcher(unescaped).matches() && (tokens.size() == 1 || !unescaped.contains("*"))) {
+      return Optional.of(
+          "looks like an owner; put a pattern and a space before it, or write '\\@' for '@' in a name");
+    }
+    return Optional.empty();
   }
 
   /** Splits at unescaped whitespace and drops a trailing comment. Escapes stay in the tokens. */

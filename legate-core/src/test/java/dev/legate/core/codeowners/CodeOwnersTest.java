@@ -37,7 +37,11 @@ class CodeOwnersTest {
           file?.txt,      file1.txt,           true
           README,         readme,              false
           my\\ files/,    my files/a,          true
-          app/[id]/,      app/[id]/page.tsx,   true
+          app/\\[id]/,    app/[id]/page.tsx,   true
+          {{name}}/,      {{name}}/a,          true
+          @types/,        @types/a,            true
+          *@2x.png,       logo@2x.png,         true
+          logo\\@2x.png,  logo@2x.png,         true
           \\#notes,       '#notes',            true
           /दस्तावेज़/,    दस्तावेज़/a.md,      true
           """)
@@ -66,6 +70,31 @@ class CodeOwnersTest {
     assertThat(parseText("* asha\n!x @asha\n[Docs]\n* @a,@b\n").errors())
         .extracting(error -> error.substring(0, 14))
         .containsExactly("line 1: owner ", "line 2: negate", "line 3: sectio", "line 4: owner ");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ';',
+      textBlock =
+          """
+          *.[ch] @ben;       character class
+          app/[id]/ @ben;    character class
+          *.{c,h} @ben;      alternatives
+          *.(c|h) @ben;      alternatives
+          ./src/ @ben;       segment
+          docs/../src @ben;  segment
+          src\\main @ben;    escapes nothing
+          @ben;              looks like an owner
+          @acme/core @ben;   looks like an owner
+          ben@example.com;   looks like an owner
+          *.c@ben;           looks like an owner
+          """)
+  void lineThatCannotMatchItsFilesIsAnError(String line, String expectedCause) {
+    CodeOwners file = parseText("* @asha\n" + line);
+
+    assertThat(file.errors()).singleElement().asString().contains("line 2", expectedCause);
+    assertThat(file.findRule("CODEOWNERS").orElseThrow().owners())
+        .containsExactly(CodeOwners.ADMINISTRATOR);
   }
 
   @Test

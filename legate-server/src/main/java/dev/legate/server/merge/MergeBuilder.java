@@ -4,7 +4,9 @@ import dev.legate.core.RefusedException;
 import dev.legate.core.proto.MergeOptions;
 import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.proto.Review;
+import dev.legate.core.proto.Revision;
 import dev.legate.core.review.ReviewLimits;
+import dev.legate.core.review.ReviewView;
 import dev.legate.core.review.Reviews;
 import dev.legate.server.browse.CommitInfo;
 import dev.legate.server.diff.DiffService;
@@ -15,7 +17,10 @@ import dev.legate.server.review.RevisionChange;
 import dev.legate.server.review.TargetAncestry;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
 import org.eclipse.jgit.lib.CommitBuilder;
 import org.eclipse.jgit.lib.Constants;
 import org.eclipse.jgit.lib.ObjectId;
@@ -29,6 +34,7 @@ import org.eclipse.jgit.revwalk.RevWalk;
 final class MergeBuilder implements AutoCloseable {
   private static final int MAX_REBASED_COMMIT_COUNT = 1000;
 
+  private final ReviewSnapshot snapshot;
   private final ObjectInserter inserter;
   private final ObjectReader reader;
   private final RevWalk walk;
@@ -41,6 +47,7 @@ final class MergeBuilder implements AutoCloseable {
 
   MergeBuilder(ReviewSnapshot snapshot, ObjectInserter inserter, Review review, ObjectId targetId)
       throws IOException {
+    this.snapshot = snapshot;
     this.inserter = inserter;
     this.reader = inserter.newReader();
     this.walk = new RevWalk(reader);
@@ -68,14 +75,37 @@ final class MergeBuilder implements AutoCloseable {
    */
   void requireReviewedContent(ObjectId treeId, RevisionChange shown)
       throws IOException, MergeConflictException {
-    boolean usedShownBase =
-        shown.equals(ancestry.change())
-            && shown.bases().size() <= 1
-            && (!Reviews.isSingleCommit(review) || head.getParentCount() <= 1);
-    if (!usedShownBase && !isReplayResult(treeId, shown)) {
+    if (!createVerifier(review.getCurrentRevision()).isResultOf(shown, target, treeId)
+        && !isInTarget(head)) {
       throw new MergeConflictException(
           "merging would not give the reviewed content; rebase onto the target", List.of());
     }
+  }
+
+  /**
+   * Returns whether {@code treeId}, which has passed {@link #requireReviewedContent}, is the target
+   * plus {@code approved}, the change that an approval of {@code revision} saw.
+   */
+  boolean isApprovedContent(
+      ObjectId treeId, RevisionChange shown, Revision revision, RevisionChange approved)
+      throws IOException {
+    return createVerifier(revision).isApproved(approved, shown, target, treeId) || isInTarget(head);
+  }
+
+  /** Returns the commits with which the parents of {@code revision} have merged, to any branch. */
+  static List<ObjectId> listParentMergeIds(
+      ReviewSnapshot snapshot, Review review, Revision revision) throws IOException {
+    ReviewView reviews = snapshot.reviews();
+    return CommitGraph.listPresent(
+        snapshot.reader(),
+        Stream.concat(
+                Stream.of(revision.getParentReview()),
+                snapshot.getFacts(review, revision).getParentReviewsList().stream())
+            .flatMap(number -> reviews.findReview(number).stream())
+            .flatMap(
+                parent -> Stream.concat(Stream.of(parent), reviews.listDuplicates(parent).stream()))
+            .map(Review::getMergeCommitId)
+            .toList());
   }
 
   /** Returns the files in which {@code treeId} differs from the target. */
@@ -106,6 +136,18 @@ final class MergeBuilder implements AutoCloseable {
     };
   }
 
+  /**
+   * Like {@link #buildCommits}, but copies the head instead of a fast-forward. Statuses belong to
+   * commits, so the queue's pending build would otherwise block the review itself.
+   */
+  ObjectId buildQueueCommits(MergeOptions options, PersonIdent committer)
+      throws IOException, MergeConflictException {
+    ObjectId tipId = buildCommits(options, committer);
+    return tipId.equals(head) && !head.equals(target)
+        ? copyCommit(head, head.getTree(), head.getParent(0), committer)
+        : tipId;
+  }
+
   /** Returns whether {@code treeId} has exactly the files of the head. */
   boolean isHeadTree(ObjectId treeId) {
     return head.getTree().equals(treeId);
@@ -134,12 +176,17 @@ final class MergeBuilder implements AutoCloseable {
         && !isInTarget(head.getParent(0));
   }
 
-  private boolean isReplayResult(ObjectId treeId, RevisionChange change) throws IOException {
-    try {
-      return merger.replayChange(change, target).equals(treeId);
-    } catch (MergeConflictException e) {
-      return false;
-    }
+  private ChangeVerifier createVerifier(Revision revision) throws IOException {
+    Revision current = review.getCurrentRevision();
+    List<Integer> parentNumbers = snapshot.getFacts(review, current).getParentReviewsList();
+    Set<ObjectId> mergeIds = new LinkedHashSet<>(listParentMergeIds(snapshot, review, current));
+    mergeIds.addAll(listParentMergeIds(snapshot, review, revision));
+    return new ChangeVerifier(
+        merger,
+        (headId, targetId) ->
+            TargetAncestry.compute(
+                snapshot.reviews(), reader, parentNumbers, headId, List.of(targetId)),
+        List.copyOf(mergeIds));
   }
 
   private boolean isInTarget(ObjectId commitId) throws IOException {

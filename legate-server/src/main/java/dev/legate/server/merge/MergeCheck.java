@@ -4,14 +4,20 @@ import dev.legate.core.proto.ProtectionRule;
 import dev.legate.core.proto.Vote;
 import dev.legate.core.proto.VoteTally;
 import dev.legate.core.review.merge.MergeBlocker;
+import java.io.IOException;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
+import org.eclipse.jgit.lib.ObjectId;
+import org.eclipse.jgit.lib.ObjectReader;
+import org.eclipse.jgit.revwalk.RevWalk;
 
 /**
  * Whether a review can merge, as far as this site knows. The target's owner decides.
  *
  * @param rule the combined protection of the target
  * @param conflictingPaths the files that conflict with the current tip of the target
+ * @param mergedTreeId the only tree for which the votes were counted; empty if the review conflicts
  * @param notices the rulesets' refusals that another method or message avoids
  */
 public record MergeCheck(
@@ -20,6 +26,7 @@ public record MergeCheck(
     List<String> conflictingPaths,
     List<CountedVote> votes,
     VoteTally tally,
+    Optional<ObjectId> mergedTreeId,
     List<String> notices) {
   /** A vote and its effect on the current revision. */
   public record CountedVote(Vote vote, Validity validity) {
@@ -59,6 +66,7 @@ public record MergeCheck(
         conflictingPaths,
         votes,
         tally,
+        mergedTreeId,
         notices);
   }
 
@@ -68,7 +76,14 @@ public record MergeCheck(
             messages.stream()
                 .map(message -> new MergeBlocker(MergeBlocker.Kind.RULESET, message))
                 .toList())
-        : new MergeCheck(rule, blockers, conflictingPaths, votes, tally, messages);
+        : new MergeCheck(rule, blockers, conflictingPaths, votes, tally, mergedTreeId, messages);
+  }
+
+  /** Returns whether {@code commitId} has the files that this check has verified. */
+  boolean isMergedTree(ObjectReader reader, ObjectId commitId) throws IOException {
+    try (RevWalk walk = new RevWalk(reader)) {
+      return mergedTreeId.equals(Optional.of(walk.parseTree(commitId)));
+    }
   }
 
   public boolean isMergeable() {

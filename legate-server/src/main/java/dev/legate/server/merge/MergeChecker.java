@@ -56,13 +56,24 @@ public final class MergeChecker {
       ObjectId targetId,
       RevisionChange shown,
       TargetAncestry ancestry,
+      List<ObjectId> parentMergeIds,
       boolean singleCommit,
       boolean codeOwners) {}
 
-  /** The outcome of merging in memory. It depends only on Git objects, so it never expires. */
+  private record ApprovalKey(TrialKey trial, RevisionChange approved, List<ObjectId> mergeIds) {}
+
+  /**
+   * The outcome of merging in memory. It depends only on Git objects, so it never expires.
+   *
+   * @param treeId the merged tree, which is not stored; empty after a conflict
+   */
   private record Trial(
-      Optional<MergeConflictException> conflict, OwnerRequirements owners, boolean behind) {
-    static final Trial EMPTY = new Trial(Optional.empty(), OwnerRequirements.NONE, false);
+      Optional<MergeConflictException> conflict,
+      Optional<ObjectId> treeId,
+      OwnerRequirements owners,
+      boolean behind) {
+    static final Trial EMPTY =
+        new Trial(Optional.empty(), Optional.empty(), OwnerRequirements.NONE, false);
 
     List<String> listConflictingPaths() {
       return conflict.map(MergeConflictException::getPaths).orElse(List.of());
@@ -86,6 +97,8 @@ public final class MergeChecker {
           .maximumWeight(CACHE_WEIGHT)
           .weigher((TrialKey _, Trial trial) -> trial.computeWeight())
           .build();
+  private final Cache<ApprovalKey, Boolean> approvalResults =
+      Caffeine.newBuilder().maximumSize(CACHE_WEIGHT).build();
 
   public MergeChecker(
       Federation federation,
@@ -108,17 +121,29 @@ public final class MergeChecker {
       throws IOException {
     ProtectionRule rule = MergeRules.getEffectiveRule(snapshot.project(), review);
     if (Reviews.isOpen(review) && review.getCurrentRevision().getImported().getCommitMissing()) {
-      return evaluateRules(snapshot, project, review, Trial.EMPTY, Optional.of(MISSING_COMMIT));
+      return evaluateRules(
+          snapshot,
+          project,
+          review,
+          countVotes(snapshot, project, review),
+          Trial.EMPTY,
+          Optional.of(MISSING_COMMIT));
     }
     Optional<ObjectId> targetId =
         snapshot.findBranchTip(review.getTargetBranch()).filter(_ -> Reviews.isOpen(review));
     Trial trial =
-        targetId.isEmpty() ? Trial.EMPTY : getTrial(snapshot, review, targetId.get(), rule);
+        targetId.isEmpty()
+            ? Trial.EMPTY
+            : getTrial(
+                snapshot,
+                review,
+                createTrialKey(snapshot, snapshot.reader(), review, targetId.get(), rule));
     Optional<MergeBlocker> dependency =
         targetId.isEmpty()
             ? Optional.empty()
             : findDependencyBlocker(snapshot, review, targetId.get());
-    return evaluateRules(snapshot, project, review, trial, dependency);
+    return evaluateRules(
+        snapshot, project, review, countVotes(snapshot, project, review), trial, dependency);
   }
 
   /** Checks {@code review} against {@code tipId}, a commit that merges the reviews below it. */
@@ -138,18 +163,25 @@ public final class MergeChecker {
       key = createTrialKey(snapshot, reader, review, tipId, rule);
     }
     Trial trial = runTrial(snapshot, quarantine, review, key);
-    return evaluateRules(snapshot, project, review, trial, Optional.empty());
+    List<CountedVote> votes =
+        voteCounter.countVotes(
+            snapshot,
+            project,
+            review,
+            (revision, approved) ->
+                isApprovedResult(snapshot, quarantine, review, key, trial, revision, approved));
+    return evaluateRules(snapshot, project, review, votes, trial, Optional.empty());
   }
 
   private MergeCheck evaluateRules(
       ReviewSnapshot snapshot,
       Project project,
       Review review,
+      List<CountedVote> votes,
       Trial trial,
       Optional<MergeBlocker> dependency)
       throws IOException {
     ProtectionRule rule = MergeRules.getEffectiveRule(snapshot.project(), review);
-    List<CountedVote> votes = voteCounter.countVotes(snapshot, project, review);
     List<ReviewUser> approvers = listVoters(votes, Verdict.APPROVE);
     VoteTally tally =
         VoteTally.newBuilder()
@@ -185,7 +217,8 @@ public final class MergeChecker {
           .ifPresent(refusal ->
               blockers.add(new MergeBlocker(Kind.SITE_DISCONNECTED, refusal.getMessage())));
     }
-    return new MergeCheck(rule, List.copyOf(blockers), conflictingPaths, votes, tally, List.of());
+    return new MergeCheck(
+        rule, List.copyOf(blockers), conflictingPaths, votes, tally, trial.treeId(), List.of());
   }
 
   /** Also has the blockers of the reviews below {@code review}, if it waits only for them. */
@@ -208,7 +241,55 @@ public final class MergeChecker {
   /** Returns the votes of {@code review} with their effect, which is cheaper than a whole check. */
   public List<CountedVote> countVotes(ReviewSnapshot snapshot, Project project, Review review)
       throws IOException {
-    return voteCounter.countVotes(snapshot, project, review);
+    return voteCounter.countVotes(
+        snapshot,
+        project,
+        review,
+        (revision, approved) -> isApprovedAtTip(snapshot, review, revision, approved));
+  }
+
+  /** Returns true for a review that cannot merge now. Its approvals are verified once it can. */
+  private boolean isApprovedAtTip(
+      ReviewSnapshot snapshot, Review review, Revision revision, RevisionChange approved)
+      throws IOException {
+    Optional<ObjectId> targetId = snapshot.findBranchTip(review.getTargetBranch());
+    if (!Reviews.isOpen(review)
+        || review.getCurrentRevision().getImported().getCommitMissing()
+        || targetId.isEmpty()
+        || findDependencyBlocker(snapshot, review, targetId.get()).isPresent()) {
+      return true;
+    }
+    ProtectionRule rule = MergeRules.getEffectiveRule(snapshot.project(), review);
+    TrialKey key = createTrialKey(snapshot, snapshot.reader(), review, targetId.get(), rule);
+    ApprovalKey approvalKey =
+        new ApprovalKey(key, approved, MergeBuilder.listParentMergeIds(snapshot, review, revision));
+    Boolean result = approvalResults.getIfPresent(approvalKey);
+    if (result == null) {
+      Trial trial = getTrial(snapshot, review, key);
+      try (WritableQuarantine scratch = snapshot.objects().newQuarantine()) {
+        result = isApprovedResult(snapshot, scratch, review, key, trial, revision, approved);
+      }
+      approvalResults.put(approvalKey, result);
+    }
+    return result;
+  }
+
+  private static boolean isApprovedResult(
+      ReviewSnapshot snapshot,
+      WritableQuarantine scratch,
+      Review review,
+      TrialKey key,
+      Trial trial,
+      Revision revision,
+      RevisionChange approved)
+      throws IOException {
+    if (trial.treeId().isEmpty() || approved.equals(key.shown())) {
+      return true;
+    }
+    try (MergeBuilder builder =
+        new MergeBuilder(snapshot, scratch.inserter(), review, key.targetId())) {
+      return builder.isApprovedContent(trial.treeId().get(), key.shown(), revision, approved);
+    }
   }
 
   /** Like {@link ReviewView#isVoteDismissed}, but ignores a dismissal that does not count. */
@@ -300,13 +381,27 @@ public final class MergeChecker {
     Review parent = snapshot.reviews().getReview(revision.getParentReview());
     boolean merged =
         Stream.concat(Stream.of(parent), snapshot.reviews().listDuplicates(parent).stream())
-            .anyMatch(other -> other.getState() == Review.State.MERGED);
-    if (merged
-        || CommitGraph.isAncestor(
-            snapshot.reader(), ObjectId.fromString(revision.getParentId()), targetId)) {
+            .anyMatch(other ->
+                other.getState() == Review.State.MERGED
+                    && other.getTargetBranch().equals(review.getTargetBranch()));
+    if (merged) {
       return Optional.empty();
     }
+    // A renamed target has the parent's merge too, and so does one into which its target merged.
+    List<ObjectId> parentIds =
+        new ArrayList<>(MergeBuilder.listParentMergeIds(snapshot, review, revision));
+    parentIds.add(ObjectId.fromString(revision.getParentId()));
+    for (ObjectId parentId : parentIds) {
+      if (CommitGraph.isAncestor(snapshot.reader(), parentId, targetId)) {
+        return Optional.empty();
+      }
+    }
     String remedy = Reviews.isOpen(parent) ? "must merge first" : "is closed; rebase without it";
+    if (parent.getState() == Review.State.MERGED) {
+      remedy =
+          "was merged into %s; rebase onto %s"
+              .formatted(parent.getTargetBranch(), review.getTargetBranch());
+    }
     return Optional.of(
         new MergeBlocker(
             Reviews.isOpen(parent) ? Kind.DEPENDENCY : Kind.STALE,
@@ -336,10 +431,7 @@ public final class MergeChecker {
                     .formatted(review.getTargetBranch(), lostId.name())));
   }
 
-  private Trial getTrial(
-      ReviewSnapshot snapshot, Review review, ObjectId targetId, ProtectionRule rule)
-      throws IOException {
-    TrialKey key = createTrialKey(snapshot, snapshot.reader(), review, targetId, rule);
+  private Trial getTrial(ReviewSnapshot snapshot, Review review, TrialKey key) throws IOException {
     Trial trial = trials.getIfPresent(key);
     if (trial == null) {
       try (WritableQuarantine scratch = snapshot.objects().newQuarantine()) {
@@ -365,6 +457,7 @@ public final class MergeChecker {
         isTip
             ? ranges.getAncestry(snapshot, review, revision, targetId)
             : snapshot.computeAncestry(reader, review, revision, targetId),
+        MergeBuilder.listParentMergeIds(snapshot, review, revision),
         Reviews.isSingleCommit(review),
         rule.getRequireCodeOwners());
   }
@@ -391,15 +484,20 @@ public final class MergeChecker {
       } catch (MergeConflictException e) {
         conflict = Optional.of(e);
       }
+      Optional<ObjectId> verifiedId =
+          conflict.isEmpty() ? Optional.ofNullable(treeId) : Optional.empty();
       if (!key.codeOwners()) {
-        return new Trial(conflict, OwnerRequirements.NONE, behind);
+        return new Trial(conflict, verifiedId, OwnerRequirements.NONE, behind);
       }
       Optional<CommitRange> range = ranges.findRange(snapshot, review, review.getCurrentRevision());
       if (range.isPresent()) {
         changedPaths.addAll(diffs.listChangedPaths(snapshot.reader(), range.get()));
       }
       return new Trial(
-          conflict, OwnerRequirements.find(reader, key.targetId(), treeId, changedPaths), behind);
+          conflict,
+          verifiedId,
+          OwnerRequirements.find(reader, key.targetId(), treeId, changedPaths),
+          behind);
     }
   }
 }

@@ -25,6 +25,7 @@ import dev.legate.core.proto.ReviewCommand;
 import dev.legate.core.proto.ScopeList;
 import dev.legate.core.ref.RefNames;
 import dev.legate.core.review.Reviews;
+import dev.legate.core.review.merge.MergeBlocker;
 import dev.legate.core.review.merge.MergeRules;
 import dev.legate.core.review.merge.ReviewLoans;
 import dev.legate.core.review.vote.DismissedVeto;
@@ -271,6 +272,16 @@ public final class MergeExecutor {
                 : builder.buildCommits(
                     options, users.createIdentity(request.getActor().getUserId()));
         try (ObjectReader reader = quarantine.newReader()) {
+          // The queue built its commit earlier, and a parent's merge can change the review since.
+          if (!check.isMergedTree(reader, newTip)) {
+            throw MergeRules.createRefusal(
+                review,
+                List.of(
+                    new MergeBlocker(
+                        queuedId.isPresent() ? MergeBlocker.Kind.QUEUE : MergeBlocker.Kind.CONFLICT,
+                        "commit %.7s does not have the reviewed content"
+                            .formatted(newTip.name()))));
+          }
           users
               .createRuleCheck(projectId, request.getActor())
               .requireMergeAllowed(snapshot.project(), reader, review, newTip);

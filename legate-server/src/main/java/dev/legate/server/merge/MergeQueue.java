@@ -147,8 +147,14 @@ public final class MergeQueue {
           builtEntries.isEmpty()
               ? snapshot.findBranchTip(entry.getTargetBranch()).orElseThrow()
               : ObjectId.fromString(builtEntries.getLast().getCommitId());
+      // The merge of a parent can change what the review brings to the same base.
+      boolean current =
+          entry.getBaseId().equals(baseId.name())
+              && (!builtEntries.isEmpty()
+                  || check.isMergedTree(
+                      snapshot.reader(), ObjectId.fromString(entry.getCommitId())));
       Optional<String> failure;
-      if (entry.getBaseId().equals(baseId.name())) {
+      if (current) {
         failure = queue.findFailure(entry, check.tally(), majorityClock.millis(), timeout);
       } else {
         failure = tryBuildEntry(entry, request.get(), baseId);
@@ -160,7 +166,7 @@ public final class MergeQueue {
       if (failure.isPresent() && builtEntries.isEmpty()) {
         return failEntry(entry, failure.get());
       }
-      if (entry.getBaseId().equals(baseId.name())) {
+      if (current) {
         builtEntries.add(entry);
       }
       return false;
@@ -174,7 +180,7 @@ public final class MergeQueue {
           MergeBuilder builder =
               new MergeBuilder(snapshot, quarantine.inserter(), review, baseId)) {
         ObjectId commitId =
-            builder.buildCommits(
+            builder.buildQueueCommits(
                 request.getOptions(), users.createIdentity(request.getUser().getId()));
         try (ObjectReader reader = quarantine.newReader()) {
           users

@@ -29,7 +29,7 @@ public record TreeMerger(ObjectReader reader, ObjectInserter inserter) {
       new PersonIdent("Legate", "", Instant.EPOCH, ZoneOffset.UTC);
 
   private interface VariantMerge {
-    ObjectId mergeTrees(DiffVariant variant) throws IOException, MergeConflictException;
+    ThreeWayMerge.Result mergeTrees(DiffVariant variant) throws IOException, MergeConflictException;
   }
 
   /**
@@ -42,11 +42,17 @@ public record TreeMerger(ObjectReader reader, ObjectInserter inserter) {
 
   /** Returns the tree that merging the commit {@code head} into {@code target} gives. */
   ObjectId mergeCommits(ObjectId target, ObjectId head) throws IOException, MergeConflictException {
-    return mergeWithBothVariants(variant -> mergeCommits(target, head, variant));
+    return mergeWithBothVariants(variant -> mergeAtCommonAncestor(target, head, variant)).treeId();
   }
 
   /** Returns the tree that the versions of Git with {@code variant} give. */
   ObjectId mergeCommits(ObjectId target, ObjectId head, DiffVariant variant)
+      throws IOException, MergeConflictException {
+    return mergeAtCommonAncestor(target, head, variant).treeId();
+  }
+
+  private ThreeWayMerge.Result mergeAtCommonAncestor(
+      ObjectId target, ObjectId head, DiffVariant variant)
       throws IOException, MergeConflictException {
     Operation operation = new Operation(target, variant);
     ObjectId base;
@@ -90,19 +96,48 @@ public record TreeMerger(ObjectReader reader, ObjectInserter inserter) {
   /** Merges {@code head} into {@code target} as if {@code bases} were their merge bases. */
   ObjectId mergeWithBases(ObjectId target, ObjectId head, List<ObjectId> bases)
       throws IOException, MergeConflictException {
-    return mergeWithBothVariants(variant -> {
-      Operation operation = new Operation(target, variant);
-      return requireClean(
-          operation.mergeTrees(mergeBases(bases, operation), target, head, 0),
-          "the review conflicts with its target");
-    });
+    return mergeWithBothVariants(
+            variant -> {
+              Operation operation = new Operation(target, variant);
+              return requireClean(
+                  operation.mergeTrees(mergeBases(bases, operation), target, head, 0),
+                  "the review conflicts with its target");
+            })
+        .treeId();
   }
 
   /** Returns the tree of {@code onto} with the change from {@code base} to {@code head} applied. */
   public ObjectId applyChange(ObjectId base, ObjectId head, ObjectId onto)
       throws IOException, MergeConflictException {
+    return mergeChange(base, head, onto).treeId();
+  }
+
+  /**
+   * Like {@link #applyChange}, but no attribute can bring in a line that the change does not add,
+   * or keep one that it removes. Use it to compare changes, where an uploader can choose the trees.
+   */
+  public ThreeWayMerge.Result applyExactChange(ObjectId base, ObjectId head, ObjectId onto)
+      throws IOException, MergeConflictException {
+    ThreeWayMerge.Result result = mergeChange(base, head, onto);
+    if (!result.inexactPaths().isEmpty()) {
+      throw new MergeConflictException(
+          "merge=union would keep removed lines, or repeat lines,", result.inexactPaths());
+    }
+    return result;
+  }
+
+  /** Returns the renames from {@code base} to {@code onto} of the files that the head changes. */
+  List<ThreeWayMerge.Rename> listFollowedRenames(ObjectId base, ObjectId head, ObjectId onto)
+      throws IOException, MergeConflictException {
+    return new Operation(onto, new DiffVariant(/* refinesShiftedEdits= */ true))
+        .mergeTrees(base, onto, head, 0)
+        .followedRenames();
+  }
+
+  private ThreeWayMerge.Result mergeChange(ObjectId base, ObjectId head, ObjectId onto)
+      throws IOException, MergeConflictException {
     if (readTreeId(base).equals(readTreeId(onto))) {
-      return readTreeId(head);
+      return new ThreeWayMerge.Result(readTreeId(head), List.of(), List.of(), List.of());
     }
     return mergeWithBothVariants(variant ->
         requireClean(
@@ -120,41 +155,45 @@ public record TreeMerger(ObjectReader reader, ObjectInserter inserter) {
     }
     try {
       return replayChange(original, requireNonNull(resolveBase(copy).base()))
+          .treeId()
           .equals(readTreeId(copy.head()));
     } catch (MergeConflictException _) {
       return false;
     }
   }
 
-  /** Returns the tree of {@code onto} with {@code change} applied, which must have a base. */
-  ObjectId replayChange(RevisionChange change, ObjectId onto)
+  /** Applies exactly {@code change}, which must have a base, to {@code onto}. */
+  ThreeWayMerge.Result replayChange(RevisionChange change, ObjectId onto)
       throws IOException, MergeConflictException {
-    return applyChange(requireNonNull(resolveBase(change).base()), change.head(), onto);
+    return applyExactChange(requireNonNull(resolveBase(change).base()), change.head(), onto);
   }
 
   /** Users run old and new versions of Git, so a result must be that of both. */
-  private static ObjectId mergeWithBothVariants(VariantMerge merge)
+  private static ThreeWayMerge.Result mergeWithBothVariants(VariantMerge merge)
       throws IOException, MergeConflictException {
     DiffVariant current = new DiffVariant(/* refinesShiftedEdits= */ true);
-    ObjectId treeId = merge.mergeTrees(current);
+    ThreeWayMerge.Result result = merge.mergeTrees(current);
     if (current.hasRefinedEdit()
-        && !merge.mergeTrees(new DiffVariant(/* refinesShiftedEdits= */ false)).equals(treeId)) {
+        && !merge
+            .mergeTrees(new DiffVariant(/* refinesShiftedEdits= */ false))
+            .treeId()
+            .equals(result.treeId())) {
       throw new MergeConflictException(
           "versions of Git merge repeated lines of the review differently; merge the target into the review with Git, or rebase it",
           List.of());
     }
-    return treeId;
+    return result;
   }
 
-  private static ObjectId requireClean(ThreeWayMerge.Result result, String conflictMessage)
-      throws MergeConflictException {
+  private static ThreeWayMerge.Result requireClean(
+      ThreeWayMerge.Result result, String conflictMessage) throws MergeConflictException {
     if (!result.conflictingPaths().isEmpty()) {
       throw new MergeConflictException(conflictMessage, result.conflictingPaths());
     }
-    return result.treeId();
+    return result;
   }
 
-  private ObjectId readTreeId(ObjectId commitOrTreeId) throws IOException {
+  ObjectId readTreeId(ObjectId commitOrTreeId) throws IOException {
     try (RevWalk walk = new RevWalk(reader)) {
       return walk.parseTree(commitOrTreeId);
     }

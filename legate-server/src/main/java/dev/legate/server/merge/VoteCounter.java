@@ -41,6 +41,11 @@ import org.eclipse.jgit.lib.ObjectReader;
 final class VoteCounter {
   private static final int CACHE_SIZE = 20_000;
 
+  /** Compares an approval of another change than the shown one with the result of the merge. */
+  interface MergeVerifier {
+    boolean isApproved(Revision revision, RevisionChange approved) throws IOException;
+  }
+
   private record ChangePair(RevisionChange approved, RevisionChange current) {}
 
   /** The review's parents affect a result, and change only with its revisions. */
@@ -59,11 +64,12 @@ final class VoteCounter {
     this.ranges = ranges;
   }
 
-  List<CountedVote> countVotes(ReviewSnapshot snapshot, Project project, Review review)
+  List<CountedVote> countVotes(
+      ReviewSnapshot snapshot, Project project, Review review, MergeVerifier verifier)
       throws IOException {
     List<CountedVote> votes = new ArrayList<>();
     for (Vote vote : review.getVotesList()) {
-      votes.add(new CountedVote(vote, classifyVote(snapshot, project, review, vote)));
+      votes.add(new CountedVote(vote, classifyVote(snapshot, project, review, vote, verifier)));
     }
     for (Vote veto : listRestoredVetoes(snapshot, project, review)) {
       votes.add(new CountedVote(veto, Validity.DISMISSAL_REVOKED));
@@ -100,7 +106,8 @@ final class VoteCounter {
     return voterId == 0 || users.hasPermission(project, voterId, Permission.WRITE);
   }
 
-  private Validity classifyVote(ReviewSnapshot snapshot, Project project, Review review, Vote vote)
+  private Validity classifyVote(
+      ReviewSnapshot snapshot, Project project, Review review, Vote vote, MergeVerifier verifier)
       throws IOException {
     if (!isAuthorized(project, vote)) {
       return Validity.NOT_AUTHORIZED;
@@ -123,7 +130,9 @@ final class VoteCounter {
             RevisionRanges.findEarlierChange(snapshot, review, approved, vote.getBaseId()),
             ranges.findChange(snapshot, review, current));
     if (approved.getNumber() != current.getNumber()) {
-      return pair.isPresent() && isSameChange(snapshot, review, pair.get())
+      return pair.isPresent()
+              && isSameChange(snapshot, review, pair.get())
+              && verifier.isApproved(approved, pair.get().approved())
           ? Validity.CARRIED_OVER
           : Validity.OUTDATED;
     }
@@ -135,7 +144,8 @@ final class VoteCounter {
         pair.get().approved().equals(pair.get().current())
             || review.getState() == Review.State.CLOSED
             || (ranges.findLostCommit(snapshot, review, pair.get().approved().bases()).isEmpty()
-                && isSameChange(snapshot, review, pair.get()));
+                && isSameChange(snapshot, review, pair.get())
+                && verifier.isApproved(approved, pair.get().approved()));
     return holds ? Validity.CURRENT : Validity.OUTDATED;
   }
 

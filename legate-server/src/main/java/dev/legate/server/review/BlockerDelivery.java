@@ -1,14 +1,17 @@
 package dev.legate.server.review;
 
+import dev.legate.cluster.concurrent.Parallel;
 import dev.legate.core.OutcomeUnknownException;
 import dev.legate.core.RefusedException;
 import dev.legate.core.lease.Scopes;
-import dev.legate.core.review.Reviews;
+import dev.legate.core.proto.Refusal.Code;
 import dev.legate.federation.Federation;
+import java.util.List;
 
 /**
- * Delays the answer to a write that blocks a merge until the site that would merge has it. A merge
- * to an unprotected branch does not collect the writes of other sites.
+ * Delays the answer to a write that blocks a merge until every site that could merge has it. A
+ * merge to an unprotected branch does not collect the writes of other sites, and a retarget or a
+ * handoff can give it to any of them.
  */
 final class BlockerDelivery {
   private final ReviewStore store;
@@ -20,30 +23,32 @@ final class BlockerDelivery {
   }
 
   /**
-   * Returns once the owner of the review's target has this site's writes to the review, or is
+   * Returns once each site that can write the project has this site's writes to the review, or is
    * disconnected. The write has taken effect here, so no failure is a refusal.
    *
    * @param description names the write in a message to its user
    */
-  void awaitTargetOwner(long projectId, int number, String description) {
-    String owner =
-        store.readResult(
-            projectId,
-            snapshot ->
-                snapshot
-                    .project()
-                    .leases()
-                    .getOwner(Reviews.getTargetRef(snapshot.reviews().getReview(number))));
-    if (owner.equals(federation.site()) || !federation.isConnected(owner)) {
-      return;
-    }
+  void awaitWriters(long projectId, int number, String description) {
+    List<String> sites =
+        store.readResult(projectId, snapshot -> federation.listWriters(snapshot.project())).stream()
+            .filter(site -> !site.equals(federation.site()) && federation.isConnected(site))
+            .toList();
+    Parallel.runAll(sites, site -> awaitSite(site, projectId, number, description));
+  }
+
+  private void awaitSite(String site, long projectId, int number, String description) {
     try {
-      federation.synchronize(owner, projectId, Scopes.ofReview(number));
+      federation.synchronize(site, projectId, Scopes.ofReview(number));
     } catch (RefusedException | OutcomeUnknownException e) {
-      if (federation.isConnected(owner)) {
+      // The primary, which relays between replicas, can notice a cut first.
+      boolean disconnected =
+          !federation.isConnected(site)
+              || (e instanceof RefusedException refused
+                  && refused.getCode() == Code.SITE_DISCONNECTED);
+      if (!disconnected) {
         throw new OutcomeUnknownException(
-            "%s is saved at %s, but %s, which merges review #%d, has not confirmed it yet"
-                .formatted(description, federation.site(), owner, number),
+            "%s is saved at %s, but %s, which can merge review #%d, has not confirmed it yet"
+                .formatted(description, federation.site(), site, number),
             e);
       }
     }

@@ -137,7 +137,7 @@ public final class CommentService {
                     .map(id -> snapshot.reviews().findComment(id).orElseThrow())
                     .toList());
     if (published.getFirst().getVerdict() == Verdict.REQUEST_CHANGES) {
-      delivery.awaitTargetOwner(access.projectId(), number, "your request for changes");
+      delivery.awaitWriters(access.projectId(), number, "your request for changes");
     }
     return published;
   }

@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.eclipse.jgit.lib.ObjectId;
 import org.eclipse.jgit.lib.ObjectReader;
@@ -56,6 +57,11 @@ record Contributions(
               ? earlier.toBuilder().clearOldBaseId().clearNewBaseId().build()
               : earlier);
     }
+    if (previous.hasFacts()
+        && !review.getSourceBranch().isEmpty()
+        && (includesFormerBase || !isBaseInTarget(previous))) {
+      pushes.addAll(0, listOmittedPushes(previous, commitIds));
+    }
     for (Contribution.Builder push : listNewPushes(previous, revision, commitIds).reversed()) {
       if (push.getOldHeadId().equals(previous.getHeadId())) {
         push.setOldBaseId(previous.getFacts().getBaseId());
@@ -80,6 +86,33 @@ record Contributions(
     facts.addAllContributorLogins(logins);
   }
 
+  private boolean isBaseInTarget(Revision revision) throws IOException {
+    for (String baseId : RevisionChange.splitBaseId(revision.getFacts().getBaseId())) {
+      if (!isInTarget(baseId)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /**
+   * Returns the pushes up to {@code previous} that it omits because its target had them, and that
+   * the present target lacks, oldest first.
+   */
+  private List<Contribution> listOmittedPushes(Revision previous, Set<ObjectId> commitIds)
+      throws IOException {
+    Set<Contribution> stored =
+        previous.getFacts().getContributionsList().stream()
+            .map(push -> createPush(push.getLogin(), push.getOldHeadId(), push.getNewHeadId()))
+            .map(Contribution.Builder::build)
+            .collect(Collectors.toSet());
+    return listNewPushes(Revision.getDefaultInstance(), previous, commitIds).reversed().stream()
+        .map(Contribution.Builder::build)
+        .filter(push -> !push.getLogin().equals(review.getAuthor().getLogin()))
+        .filter(push -> !stored.contains(push.toBuilder().clearMergeCommitId().build()))
+        .toList();
+  }
+
   /**
    * Returns the pushes since {@code previous}, newest first, also those while no review was open.
    */
@@ -92,6 +125,9 @@ record Contributions(
     String mergeId = "";
     Iterator<RefHistoryEntry> history =
         SourceHistory.streamPushes(reviews, review, revision).iterator();
+    if (!history.hasNext() && !previous.hasFacts()) {
+      return listUnknownPushes();
+    }
     while (history.hasNext()) {
       RefHistoryEntry update = history.next();
       if (!previous.hasFacts()) {
@@ -115,6 +151,19 @@ record Contributions(
               revision.getUploader().getLogin(), previous.getHeadId(), revision.getHeadId()));
     }
     return pushes;
+  }
+
+  /** Without the push of the head, every user who has pushed to the source can be its author. */
+  private List<Contribution.Builder> listUnknownPushes() {
+    return reviews
+        .project()
+        .refs()
+        .streamHistoryBackward(Reviews.getSourceRef(review))
+        .map(RefHistoryEntry::getUser)
+        .filter(login -> !login.isEmpty())
+        .distinct()
+        .map(login -> createPush(login, "", ""))
+        .toList();
   }
 
   /** Returns the merge of an earlier review whose head was {@code headId}. */
@@ -162,13 +211,16 @@ record Contributions(
         if (before.base() == null) {
           return true;
         }
-        unedited = merger.applyChange(before.base(), before.head(), unedited);
+        unedited = merger.applyExactChange(before.base(), before.head(), unedited).treeId();
       }
       if (unedited.equals(walk.parseTree(after.head()))) {
         return false;
       }
       ObjectId currentTree = walk.parseTree(ancestry.change().head());
-      return !merger.applyChange(after.head(), unedited, currentTree).equals(currentTree);
+      return !merger
+          .applyExactChange(after.head(), unedited, currentTree)
+          .treeId()
+          .equals(currentTree);
     } catch (MergeConflictException e) {
       // The user resolved a conflict, or later edits overlap the user's.
       return true;

@@ -64,7 +64,11 @@ public final class FactsPredictor {
 
   private static Optional<RevisionFacts> tryComputeFacts(
       RevisionAnalyzer analyzer, ReviewView reviews, Review review) {
-    Revision revision = review.getCurrentRevision();
+    // The revision will follow every push that this site has. The dry run's sequence number need
+    // not: a push of the owner can have overtaken its backlog.
+    Revision.Builder predicted = review.getCurrentRevision().toBuilder();
+    predicted.getCreatedBuilder().setSequence(Long.MAX_VALUE).setLogicalTime(Long.MAX_VALUE);
+    Revision revision = predicted.build();
     Revision previous = reviews.getPreviousRevision(review, revision);
     try {
       return previous.getNumber() == 0 || previous.hasFacts()

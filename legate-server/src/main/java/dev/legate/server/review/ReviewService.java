@@ -99,7 +99,7 @@ public final class ReviewService {
     }
     store.execute(access, command);
     if (edit.getDismissedSummaryId() != 0) {
-      delivery.awaitTargetOwner(access.projectId(), number, "the dismissal");
+      delivery.awaitWriters(access.projectId(), number, "the dismissal");
     }
     return store.readResult(access.projectId(), snapshot -> snapshot.reviews().getReview(number));
   }

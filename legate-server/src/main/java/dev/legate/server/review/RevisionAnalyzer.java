@@ -70,8 +70,14 @@ public final class RevisionAnalyzer {
       facts
           .setKind(classifyChange(previous, ancestry.change()))
           .setHasPostdatedCommit(hasPostdatedCommit(commits, revision.getCreated().getTimeMillis()))
-          // Whoever chooses another target proposes all commits that it lacks.
-          .addAllLostBaseIds(retargeted ? List.of() : lostIds);
+          // Whoever chooses another target proposes all commits that it lacks. Following the merge
+          // of the former target is no such choice.
+          .addAllLostBaseIds(
+              retargeted
+                      && !new ReviewBranches(reviews)
+                          .reachesTarget(review, previous, revision, (_, _) -> true)
+                  ? List.of()
+                  : lostIds);
     }
     new Contributions(reviews, merger, review, ancestry)
         .addContributions(facts, previous, revision, Set.copyOf(commits), !lostIds.isEmpty());

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.google.common.collect.Maps;
+import dev.legate.cli.client.RestClient;
 import dev.legate.testing.catalog.WebhookReceiver;
 import dev.legate.testing.cluster.TestCluster;
 import dev.legate.testing.cluster.TestSite;
@@ -56,6 +57,42 @@ class MergeQueueTest {
         second, "attention", "in the merge queue, the required status ci reports failure");
     reportStatus(fixture.primary, rebuiltId, "success");
     awaitEmptyQueue(rebuiltId);
+  }
+
+  @Test
+  void entryIsRebuiltWhenItsParentsSquashChangesItsDiff() {
+    int parent = enqueueReview(fixture.replica, "one", "squash");
+    String parentId = awaitQueueCommit(parent, "one");
+    fixture.git.run("switch", "--create", "bangalore/child");
+    fixture.git.run("rm", "one");
+    String headId = fixture.git.commitFile("two", "text", "Replace one");
+    int child =
+        fixture
+            .push(
+                fixture.replica, "-o", "review.create", "-o", "review.target=bangalore/one", "HEAD")
+            .getFirst();
+    reportStatus(fixture.replica, headId, "success");
+    RestClient api = fixture.replica.api(fixture.asha);
+    api.patch(fixture.formatPullPath(child, ""), Map.of("base", "main"));
+    api.put(fixture.formatReviewPath(child, "/auto-merge"), Map.of("merge_method", "squash"));
+    reportStatus(fixture.replica, awaitQueueCommit(child, "one", "two"), "success");
+
+    reportStatus(fixture.replica, parentId, "success");
+
+    String rebuiltId = awaitQueueCommit(child, "two");
+    reportStatus(fixture.replica, rebuiltId, "success");
+    awaitEmptyQueue(rebuiltId);
+  }
+
+  @Test
+  void buildOfAnUpToDateRebaseDoesNotBlockItsReview() {
+    int number = enqueueReview(fixture.replica, "one", "rebase");
+    String commitId = awaitQueueCommit(number, "one");
+
+    assertThat(commitId).isNotEqualTo(fixture.git.resolveRevision("HEAD"));
+    reportStatus(fixture.replica, commitId, "pending");
+    reportStatus(fixture.replica, commitId, "success");
+    awaitEmptyQueue(commitId);
   }
 
   @Test

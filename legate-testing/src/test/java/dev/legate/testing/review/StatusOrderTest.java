@@ -196,6 +196,31 @@ class StatusOrderTest {
         .isFalse();
   }
 
+  @Test
+  void reviewOfAPushThatOvertookTheBacklogHasItsContributor() {
+    createBacklog();
+    startSlowDrain();
+    String headId = fixture.git.commitFile("a.txt", "a\n", "Add a file");
+    fixture.git.run(
+        "push",
+        fixture.replica.remoteUrl(fixture.ben, fixture.project),
+        "HEAD:refs/heads/bangalore/small");
+    RestClient api = fixture.primary.api(fixture.asha);
+    await()
+        .atMost(TestCluster.TIMEOUT)
+        .until(() -> api.isAvailable(fixture.project.apiPath("/commits/" + headId)));
+
+    int number =
+        api.post(
+                fixture.project.apiPath("/pulls"),
+                Map.of("title", "Small", "head", "bangalore/small", "base", "main"))
+            .path("number")
+            .asInt();
+
+    assertThat(fixture.getReview(number, "/revisions").at("/0/contributors/0").asText())
+        .isEqualTo(fixture.ben.login());
+  }
+
   private String createCheckRun(String commitId) {
     String path = fixture.project.apiPath("/check-runs");
     JsonNode run =

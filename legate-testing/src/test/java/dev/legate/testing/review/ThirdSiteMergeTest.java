@@ -29,6 +29,13 @@ class ThirdSiteMergeTest {
     assertThat(fixture.getReview(number, "").required("mergeable").asBoolean()).isFalse();
     assertRefused(fixture.tryMerge(fixture.replica, number, Map.of()), 503, "austin");
 
+    // A request for changes waits for no disconnected site.
+    int vetoed = fixture.openReview(fixture.replica, "other", "b.txt", "b\n");
+    fixture
+        .replica
+        .api(fixture.ben)
+        .post(fixture.formatPullPath(vetoed, "/reviews"), Map.of("event", "REQUEST_CHANGES"));
+
     cluster.startSite(cluster.site("austin"));
     cluster.awaitConvergence();
 

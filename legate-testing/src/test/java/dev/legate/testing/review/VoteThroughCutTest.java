@@ -210,6 +210,23 @@ class VoteThroughCutTest {
   }
 
   @Test
+  void laterOwnerOfTheTargetHasVetoWhenItIsAcknowledged() {
+    fixture.push(fixture.primary, "HEAD:refs/heads/frankfurt/unprotected");
+    fixture.push(fixture.replica, "HEAD:refs/heads/bangalore/unprotected");
+    int number = openReview("change");
+    fixture.cluster.awaitConvergence();
+    RestClient ownerApi = fixture.primary.api(fixture.asha);
+    ownerApi.patch(fixture.formatPullPath(number, ""), Map.of("base", "bangalore/unprotected"));
+    fixture.cluster.awaitConvergence();
+    fixture.cluster.setRoundTripTime(Duration.ofSeconds(1));
+
+    voteAtReplica(fixture.ben, number, "REQUEST_CHANGES", "No");
+    ownerApi.patch(fixture.formatPullPath(number, ""), Map.of("base", "frankfurt/unprotected"));
+
+    assertVetoed(number);
+  }
+
+  @Test
   void labelsReviewersAndDismissalWorkOnPrimarysReviewDuringCut() {
     int number = openReview("change");
     String labelsPath = fixture.project.apiPath("/issues/" + number + "/labels");

@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.eclipse.jgit.lib.Constants;
 import org.eclipse.jgit.lib.ObjectId;
@@ -20,6 +21,7 @@ import org.eclipse.jgit.util.RawParseUtils;
  * Merges the modes and the contents of one file.
  *
  * @param depth see {@link ThreeWayMerge#ThreeWayMerge}
+ * @param inexactUnionHandler gets the path of each union that fails {@link TextMerge#isUnionExact}
  */
 record FileMerger(
     ObjectReader reader,
@@ -27,7 +29,8 @@ record FileMerger(
     Attributes attributes,
     DiffVariant variant,
     MergeBudget budget,
-    int depth) {
+    int depth,
+    Consumer<String> inexactUnionHandler) {
   private static final int MAX_TEXT_BYTES = 16 << 20;
   private static final int MAX_LINE_COUNT = 500_000;
 
@@ -89,6 +92,9 @@ record FileMerger(
             variant,
             budget);
     if (!text.hasConflict() || driver.equals("union")) {
+      if (!text.isUnionExact()) {
+        inexactUnionHandler.accept(path);
+      }
       return new Result(insertFile(mode, text.formatText(Optional.empty())), true);
     }
     return depth == 0

@@ -28,6 +28,7 @@ final class TextMerge {
   private final DiffVariant variant;
   private final MergeBudget budget;
   private final List<Chunk> chunks = new ArrayList<>();
+  private boolean unionExact = true;
 
   TextMerge(Versions<List<String>> lines, DiffVariant variant, MergeBudget budget) {
     this.variant = variant;
@@ -43,6 +44,14 @@ final class TextMerge {
 
   boolean hasConflict() {
     return chunks.stream().anyMatch(chunk -> chunk.resolution() == Resolution.CONFLICT);
+  }
+
+  /**
+   * Returns whether the union of the conflicts has only the two sides' edits. Otherwise it keeps a
+   * line that one side removed, or repeats the lines between two conflicts.
+   */
+  boolean isUnionExact() {
+    return unionExact;
   }
 
   /** Returns the merged text, with our lines and then theirs for each conflict. */
@@ -67,6 +76,7 @@ final class TextMerge {
   /** Consumes the next edit and all that overlap or adjoin it in the base. */
   private void addNextChunk(EditQueue ours, EditQueue theirs) {
     int end = Math.min(ours.getNextStart(), theirs.getNextStart());
+    int start = end;
     int ourStart = end + ours.lineOffset;
     int theirStart = end + theirs.lineOffset;
     List<Edit> ourEdits = new ArrayList<>();
@@ -81,10 +91,18 @@ final class TextMerge {
     if (ourEdits.isEmpty()) {
       chunks.add(new Chunk(Resolution.THEIRS, range));
     } else if (!theirEdits.isEmpty() && !getOurText(range).equals(getTheirText(range))) {
+      unionExact &=
+          countRemovedLines(ourEdits) == end - start
+              && countRemovedLines(theirEdits) == end - start
+              && !joinsPreviousConflict(chunks, range);
       chunks.add(new Chunk(Resolution.CONFLICT, range));
     } else if (!replaceSameLines(ourEdits, theirEdits)) {
       chunks.add(new Chunk(Resolution.OURS, range));
     }
+  }
+
+  private static int countRemovedLines(List<Edit> edits) {
+    return edits.stream().mapToInt(Edit::getLengthA).sum();
   }
 
   /** An edit that both sides made gets no chunk, so the conflicts around it can be joined. */
@@ -117,12 +135,14 @@ final class TextMerge {
     return narrowed;
   }
 
+  private static boolean joinsPreviousConflict(List<Chunk> chunks, Edit range) {
+    return !chunks.isEmpty()
+        && chunks.getLast().resolution() == Resolution.CONFLICT
+        && range.getBeginA() - chunks.getLast().range().getEndA() <= MAX_JOINED_GAP_LINE_COUNT;
+  }
+
   private static void appendConflict(List<Chunk> chunks, Edit range) {
-    boolean joinsPrevious =
-        !chunks.isEmpty()
-            && chunks.getLast().resolution() == Resolution.CONFLICT
-            && range.getBeginA() - chunks.getLast().range().getEndA() <= MAX_JOINED_GAP_LINE_COUNT;
-    Edit first = joinsPrevious ? chunks.removeLast().range() : range;
+    Edit first = joinsPreviousConflict(chunks, range) ? chunks.removeLast().range() : range;
     chunks.add(
         new Chunk(
             Resolution.CONFLICT,

@@ -19,13 +19,27 @@ import org.eclipse.jgit.lib.TreeFormatter;
 
 /** One merge of three trees. See journal/exact-merges.md for why JGit's merger is not used. */
 public final class ThreeWayMerge {
-  /** With conflicts, {@code treeId} is usable only as a virtual base. */
-  public record Result(ObjectId treeId, List<String> conflictingPaths) {}
+  /**
+   * With conflicts, {@code treeId} is usable only as a virtual base.
+   *
+   * @param inexactPaths the files in which {@code merge=union} gave lines that are neither side's
+   *     edit
+   * @param followedRenames our renames of the files that they changed
+   */
+  public record Result(
+      ObjectId treeId,
+      List<String> conflictingPaths,
+      List<String> inexactPaths,
+      List<Rename> followedRenames) {}
+
+  /** Each path holds each byte as one character. */
+  public record Rename(String source, String destination) {}
 
   private final ObjectReader reader;
   private final ObjectInserter inserter;
   private final MergeBudget budget;
   private final Set<String> conflictingPaths = new TreeSet<>();
+  private final Set<String> inexactPaths = new TreeSet<>();
   private final Attributes attributes;
   private final FileResolver files;
 
@@ -47,7 +61,7 @@ public final class ThreeWayMerge {
     this.attributes = new Attributes(reader, attributesTree, budget);
     this.files =
         new FileResolver(
-            new FileMerger(reader, inserter, attributes, variant, budget, depth),
+            new FileMerger(reader, inserter, attributes, variant, budget, depth, inexactPaths::add),
             path -> conflictingPaths.add(path.fullName));
   }
 
@@ -72,7 +86,12 @@ public final class ThreeWayMerge {
     TreeEntry tree = resolveDirectory(root);
     return new Result(
         tree.isPresent() ? tree.id() : inserter.insert(new TreeFormatter()),
-        conflictingPaths.stream().map(TreeEditor::fromRawPath).toList());
+        conflictingPaths.stream().map(TreeEditor::fromRawPath).toList(),
+        inexactPaths.stream().map(TreeEditor::fromRawPath).toList(),
+        ourRenames.files().entrySet().stream()
+            .filter(rename -> !rename.getKey().files.theirs().equals(rename.getKey().files.base()))
+            .map(rename -> new Rename(rename.getKey().fullName, rename.getValue().fullName))
+            .toList());
   }
 
   private Renames detectRenames(SideChanges changes) throws IOException {

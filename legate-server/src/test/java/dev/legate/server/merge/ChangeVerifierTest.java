@@ -1,0 +1,247 @@
+package dev.legate.server.merge;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
+import com.google.common.collect.Multisets;
+import dev.legate.server.ScratchRepository;
+import dev.legate.server.ScratchRepository.TestFile;
+import dev.legate.server.review.CommitGraph;
+import dev.legate.server.review.RevisionChange;
+import dev.legate.server.review.TargetAncestry;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import org.eclipse.jgit.lib.ObjectId;
+import org.eclipse.jgit.treewalk.TreeWalk;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Compares the verifier with a model that knows which lines and files each commit changed. */
+class ChangeVerifierTest {
+  private static final int SEED_COUNT = 600;
+  private static final int FILE_COUNT = 2;
+  private static final int SETTING_COUNT = 3;
+
+  /** One editable passage of a file, between constant lines. */
+  private record Setting(int fileIndex, int index) {}
+
+  private record Commit(
+      ObjectId id, List<String> paths, Map<Setting, String> texts, String attributes) {}
+
+  private record Edit(Setting setting, String oldLine, String newLine) {}
+
+  @AutoClose private final ScratchRepository repository;
+  private final TreeMerger merger;
+  private final ChangeVerifier verifier;
+  private SplittableRandom random = new SplittableRandom(0);
+  private int nameCount;
+
+  ChangeVerifierTest(@TempDir Path directory) throws IOException {
+    repository = new ScratchRepository(directory);
+    merger = new TreeMerger(repository.reader(), repository.inserter());
+    verifier =
+        new ChangeVerifier(
+            merger,
+            (head, target) ->
+                new TargetAncestry(
+                    new RevisionChange(
+                        CommitGraph.listMergeBases(repository.reader(), head, target), head),
+                    List.of(),
+                    List.of()),
+            List.of());
+  }
+
+  @Test
+  void acceptedMergeHasExactlyTheApprovedEditsInTheApprovedFiles() throws IOException {
+    int acceptedCount = 0;
+    int refusedCount = 0;
+    for (int seed = 0; seed < SEED_COUNT; seed++) {
+      random = new SplittableRandom(seed);
+      List<Commit> history = appendCommits(createRoot(), 3, SETTING_COUNT);
+      Commit target = history.getLast();
+      // A base that the target lacks is a dropped parent, or the tip of a former target.
+      Commit base = selectOne(appendCommits(selectOne(history), 2, SETTING_COUNT));
+      List<Edit> edits = List.of(createEdit(base, 0), createEdit(base, 1));
+      Commit head = applyEdits(base, edits);
+      Commit newBase = selectOne(appendCommits(selectOne(history), 1, SETTING_COUNT));
+      if (random.nextInt(3) == 0) {
+        newBase = applyEdits(newBase, edits.subList(0, 1));
+      }
+      RevisionChange approved = new RevisionChange(List.of(base.id()), head.id());
+      Optional<RevisionChange> shown =
+          random.nextInt(3) == 0 ? Optional.of(approved) : rebaseChange(approved, newBase);
+      Optional<RevisionChange> merged = shown.isEmpty() ? shown : rebaseChange(shown.get(), target);
+      if (merged.isEmpty()) {
+        continue;
+      }
+      ObjectId treeId = merger.readTreeId(merged.get().head());
+      if (!isAccepted(approved, shown.orElseThrow(), target, treeId)) {
+        refusedCount++;
+        continue;
+      }
+      acceptedCount++;
+      Multiset<String> expected = readLines(merger.readTreeId(target.id()));
+      for (Edit edit : edits) {
+        int fileIndex = edit.setting().fileIndex();
+        assertThat(history.stream().map(commit -> commit.paths().get(fileIndex)))
+            .as("seed %d: the target's names of the edited file", seed)
+            .contains(base.paths().get(fileIndex));
+        String prefix = target.paths().get(fileIndex) + ":";
+        expected.remove(prefix + edit.oldLine());
+        expected.add(prefix + edit.newLine());
+      }
+      Multiset<String> actual = readLines(treeId);
+      assertThat(Multisets.difference(actual, expected)).as("seed %d: extra", seed).isEmpty();
+      assertThat(Multisets.difference(expected, actual)).as("seed %d: missing", seed).isEmpty();
+    }
+    assertThat(acceptedCount).isGreaterThan(SEED_COUNT / 10);
+    assertThat(refusedCount).isGreaterThan(SEED_COUNT / 10);
+  }
+
+  @Test
+  void plainRebaseKeepsItsApprovalOverTheTargetsEditsRenamesAndAttributes() throws IOException {
+    for (int seed = 0; seed < SEED_COUNT / 3; seed++) {
+      random = new SplittableRandom(seed);
+      // Only the review edits the last setting of each file.
+      List<Commit> history = appendCommits(createRoot(), 5, SETTING_COUNT - 1);
+      Commit target = history.getLast();
+      int baseIndex = random.nextInt(history.size());
+      Commit base = history.get(baseIndex);
+      Commit head = applyEdits(base, List.of(createEdit(base, SETTING_COUNT - 1)));
+      RevisionChange approved = new RevisionChange(List.of(base.id()), head.id());
+      RevisionChange shown =
+          rebaseChange(approved, selectOne(history.subList(baseIndex, history.size())))
+              .orElseThrow();
+      ObjectId treeId = merger.readTreeId(rebaseChange(shown, target).orElseThrow().head());
+
+      assertThat(merger.isReplay(approved, shown) && isAccepted(approved, shown, target, treeId))
+          .as("seed %d", seed)
+          .isTrue();
+    }
+  }
+
+  private boolean isAccepted(
+      RevisionChange approved, RevisionChange shown, Commit target, ObjectId treeId)
+      throws IOException {
+    return verifier.isResultOf(shown, target.id(), treeId)
+        && verifier.isApproved(approved, shown, target.id(), treeId);
+  }
+
+  /** Returns what {@code git cherry-pick} gives, or empty after a conflict. */
+  private Optional<RevisionChange> rebaseChange(RevisionChange change, Commit onto)
+      throws IOException {
+    try {
+      ObjectId treeId = merger.applyChange(change.bases().getFirst(), change.head(), onto.id());
+      return Optional.of(
+          new RevisionChange(
+              List.of(onto.id()), repository.insertCommit(readFiles(treeId), onto.id())));
+    } catch (MergeConflictException _) {
+      return Optional.empty();
+    }
+  }
+
+  private Commit createRoot() throws IOException {
+    List<String> paths = new ArrayList<>();
+    Map<Setting, String> texts = new HashMap<>();
+    for (int fileIndex = 0; fileIndex < FILE_COUNT; fileIndex++) {
+      paths.add(createName("file"));
+      for (int index = 0; index < SETTING_COUNT; index++) {
+        texts.put(new Setting(fileIndex, index), createName("initial"));
+      }
+    }
+    return insertCommit(paths, texts, "");
+  }
+
+  /** Returns {@code start} and its descendants, which edit the first {@code settingCount}. */
+  private List<Commit> appendCommits(Commit start, int commitCount, int settingCount)
+      throws IOException {
+    List<Commit> commits = new ArrayList<>(List.of(start));
+    while (commits.size() <= commitCount) {
+      Commit parent = commits.getLast();
+      List<String> paths = new ArrayList<>(parent.paths());
+      Map<Setting, String> texts = new HashMap<>(parent.texts());
+      String attributes = parent.attributes();
+      Setting setting = new Setting(random.nextInt(FILE_COUNT), random.nextInt(settingCount));
+      switch (random.nextInt(4)) {
+        case 0 -> paths.set(setting.fileIndex(), createName("moved"));
+        case 1 -> attributes = "* merge=union\n";
+        case 2 -> texts.put(setting, createName("replaced"));
+        default -> texts.merge(setting, createName("added"), (text, line) -> line + "\n" + text);
+      }
+      commits.add(insertCommit(paths, texts, attributes, parent.id()));
+    }
+    return commits;
+  }
+
+  /** Replaces the last line of a setting. */
+  private Edit createEdit(Commit base, int settingIndex) {
+    Setting setting = new Setting(random.nextInt(FILE_COUNT), settingIndex);
+    String oldLine = base.texts().getOrDefault(setting, "").lines().toList().getLast();
+    return new Edit(setting, oldLine, createName("approved"));
+  }
+
+  private Commit applyEdits(Commit parent, List<Edit> edits) throws IOException {
+    Map<Setting, String> texts = new HashMap<>(parent.texts());
+    for (Edit edit : edits) {
+      texts.computeIfPresent(
+          edit.setting(), (_, text) -> text.replace(edit.oldLine(), edit.newLine()));
+    }
+    return insertCommit(parent.paths(), texts, parent.attributes(), parent.id());
+  }
+
+  private Commit insertCommit(
+      List<String> paths, Map<Setting, String> texts, String attributes, ObjectId... parents)
+      throws IOException {
+    Map<String, TestFile> files = new TreeMap<>(Map.of(".gitattributes", new TestFile(attributes)));
+    for (int fileIndex = 0; fileIndex < FILE_COUNT; fileIndex++) {
+      StringBuilder content = new StringBuilder();
+      for (int index = 0; index < SETTING_COUNT; index++) {
+        content.append(texts.get(new Setting(fileIndex, index))).append('\n');
+        for (int lineIndex = 0; lineIndex < 6; lineIndex++) {
+          content.append("constant line %d.%d.%d\n".formatted(fileIndex, index, lineIndex));
+        }
+      }
+      files.put(paths.get(fileIndex), new TestFile(content.toString()));
+    }
+    return new Commit(repository.insertCommit(files, parents), paths, texts, attributes);
+  }
+
+  private Map<String, TestFile> readFiles(ObjectId treeId) throws IOException {
+    Map<String, TestFile> files = new TreeMap<>();
+    try (TreeWalk walk = new TreeWalk(repository.reader())) {
+      walk.addTree(treeId);
+      while (walk.next()) {
+        byte[] content = repository.reader().open(walk.getObjectId(0)).getBytes();
+        files.put(walk.getPathString(), new TestFile(new String(content, ISO_8859_1)));
+      }
+    }
+    return files;
+  }
+
+  /** Returns each line as {@code PATH:TEXT}. */
+  private Multiset<String> readLines(ObjectId treeId) throws IOException {
+    Multiset<String> lines = HashMultiset.create();
+    readFiles(treeId)
+        .forEach(
+            (path, file) -> file.content().lines().forEach(line -> lines.add(path + ":" + line)));
+    return lines;
+  }
+
+  private String createName(String prefix) {
+    return "%s-%06d".formatted(prefix, nameCount++);
+  }
+
+  private Commit selectOne(List<Commit> commits) {
+    return commits.get(random.nextInt(commits.size()));
+  }
+}
