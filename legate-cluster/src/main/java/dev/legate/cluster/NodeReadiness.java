@@ -103,6 +103,6 @@ final class NodeReadiness {
     return !placement.getCreating()
         && (placement.getTargetMembersCount() > 0
             || !placement.getMembersList().contains(context.nodeName())
-            || shard.isServing());
+            || (shard.isServing() && shard.hasJoinedGroup()));
   }
 }

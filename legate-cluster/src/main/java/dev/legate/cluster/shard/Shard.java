@@ -186,6 +186,19 @@ public final class Shard {
         && isSettledMember(context.topology().getPlacement(id), context.nodeName());
   }
 
+  /**
+   * Returns whether the shard could continue with this node and one other member. A restarted copy
+   * of an idle shard serves reads earlier, while it cannot vote and the leader may still exclude
+   * it.
+   */
+  public boolean hasJoinedGroup() {
+    return findCopy()
+        .flatMap(ShardCopy::findGroup)
+        .map(ConsensusGroup::getStatus)
+        .filter(status -> status.getRecovered() && !status.getLeader().isEmpty())
+        .isPresent();
+  }
+
   /** Like {@link #isServing}, after measuring the lag of the local copy. */
   public boolean confirmServing() {
     if (isServing()) {
