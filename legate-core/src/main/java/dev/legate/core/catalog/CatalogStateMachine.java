@@ -4,6 +4,7 @@ import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Sets;
 import dev.legate.core.ChangeContext;
 import dev.legate.core.CommandContext;
+import dev.legate.core.LocalEntries;
 import dev.legate.core.ProjectView;
 import dev.legate.core.RefusedException;
 import dev.legate.core.proto.CatalogChange;
@@ -11,6 +12,7 @@ import dev.legate.core.proto.CatalogCommand;
 import dev.legate.core.proto.CatalogCommand.KindCase;
 import dev.legate.core.proto.Project;
 import dev.legate.core.proto.Refusal.Code;
+import dev.legate.core.proto.SignIn;
 import java.util.List;
 
 /** Evaluates catalog commands and applies catalog changes at every site. */
@@ -37,6 +39,9 @@ public final class CatalogStateMachine {
     CredentialHandler credentials = new CredentialHandler(transaction);
     if (!command.getProvisional() || !CREDENTIAL_KINDS.contains(command.getKindCase())) {
       context.requirePrimary("the catalog");
+    }
+    if (command.hasSignIn()) {
+      requireLatestSignIn(context.view(), command.getSignIn());
     }
     // A command for a credential then meets none that is provisional.
     if (context.view().isPrimary() && CREDENTIAL_KINDS.contains(command.getKindCase())) {
@@ -77,6 +82,12 @@ public final class CatalogStateMachine {
         command.getExpectedList(),
         storedTargets,
         ConcurrentEdits.readTargets(transaction.catalog(), command));
+  }
+
+  private static void requireLatestSignIn(ProjectView view, SignIn signIn) {
+    if (LocalEntries.readCounter(view.local(), signIn.getCounterKey()) != signIn.getTimeMillis()) {
+      throw new RefusedException(Code.CONFLICT, "a later sign-in has reported the user's groups");
+    }
   }
 
   /** Adds a project that keeps its ID and its creation time. */

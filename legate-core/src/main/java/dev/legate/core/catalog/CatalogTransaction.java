@@ -39,7 +39,10 @@ record CatalogTransaction(CommandContext context, CatalogView catalog) {
   }
 
   void remove(CatalogChange.Builder entity) {
-    put(entity.setRemoved(true));
+    put(
+        entity
+            .setRemoved(true)
+            .setSignInMillis(context.command().getCatalog().getSignIn().getTimeMillis()));
   }
 
   /** Passes one step's share of {@code entities} to {@code action}, and returns the next one. */

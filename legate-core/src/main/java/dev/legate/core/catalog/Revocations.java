@@ -94,7 +94,7 @@ public final class Revocations {
           .filter(_ -> grant.getRoleValue() < previous.getNumber());
     }
     if (change.hasMembership()) {
-      return findMembershipLoss(catalog, change.getMembership(), change.getRemoved());
+      return findMembershipLoss(catalog, change);
     }
     if (change.hasToken() && change.getRemoved()) {
       AccessToken token = change.getToken();
@@ -125,15 +125,20 @@ public final class Revocations {
         .filter(_ -> account.getMemberRoleValue() < previous.getMemberRoleValue());
   }
 
-  private static Optional<Loss> findMembershipLoss(
-      CatalogView catalog, Membership member, boolean removed) {
+  private static Optional<Loss> findMembershipLoss(CatalogView catalog, CatalogChange change) {
+    Membership member = change.getMembership();
+    boolean removed = change.getRemoved();
     boolean wasOwner =
         catalog
             .findMembership(member.getUserId(), member.getOrganizationId(), member.getTeamId())
             .filter(Membership::getAdmin)
             .isPresent();
     Revocation details =
-        Revocation.newBuilder().setTeamId(member.getTeamId()).setDemotion(!removed).build();
+        Revocation.newBuilder()
+            .setTeamId(member.getTeamId())
+            .setDemotion(!removed)
+            .setSignInMillis(change.getSignInMillis())
+            .build();
     return Optional.of(
             new Loss(member.getUserId(), member.getOrganizationId(), "membership_reduced", details))
         .filter(_ -> removed || (wasOwner && !member.getAdmin()));

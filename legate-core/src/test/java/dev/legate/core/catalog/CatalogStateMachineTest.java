@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.legate.core.FormatVersion;
+import dev.legate.core.LocalEntries;
 import dev.legate.core.ProjectView;
 import dev.legate.core.RefusedException;
 import dev.legate.core.ShardStateMachine;
@@ -69,6 +70,30 @@ class CatalogStateMachineTest {
   @ValueSource(strings = {"", "..", "a.GIT", "a b", "-a"})
   void refusesMalformedProjectName(String name) {
     assertRefused(Code.INVALID, () -> createProject(adminId, name));
+  }
+
+  @Test
+  void appliesOnlyTheLatestSignInAndRecordsItsTimeInTheRevocation() {
+    long userId = createUser("asha");
+    Membership member =
+        Membership.newBuilder().setUserId(userId).setOrganizationId(createOrganization()).build();
+    execute(CatalogCommand.newBuilder().setPutMembership(member));
+    Command.Builder write = Command.newBuilder();
+    write.getLocalWriteBuilder().addMutations(LocalEntries.replaceCounter("latest", 0, 2000));
+    requireAccepted(machine.apply(store, write.build()).result());
+    CatalogCommand.Builder departure = CatalogCommand.newBuilder().setDeleteMembership(member);
+
+    departure.getSignInBuilder().setCounterKey("latest").setTimeMillis(1000);
+    assertRefused(Code.CONFLICT, () -> execute(departure));
+    assertThat(catalog.listRevocationsAfter(userId, 0)).isEmpty();
+
+    departure.getSignInBuilder().setTimeMillis(2000);
+    Command current =
+        Command.newBuilder().setFormatVersion(FormatVersion.CURRENT).setCatalog(departure).build();
+    requireAccepted(machine.apply(store, current).result());
+    assertThat(catalog.listRevocationsAfter(userId, 0))
+        .map(Revocation::getSignInMillis)
+        .containsExactly(2000L);
   }
 
   @Test

@@ -7,6 +7,7 @@ import dev.legate.core.proto.CatalogCommand;
 import dev.legate.core.proto.Grant;
 import dev.legate.core.proto.ProjectRecord;
 import dev.legate.core.proto.Revocation;
+import dev.legate.core.proto.SignIn;
 import dev.legate.core.stream.LoggedRecord;
 import java.util.LinkedHashSet;
 import java.util.Optional;
@@ -21,11 +22,12 @@ record RetainedGrants(Catalog catalog, long userId, long organizationId) {
     return listProjectIds(catalog.syncProjectView(), userId, organizationId).isEmpty();
   }
 
-  void removeGrants() {
+  void removeGrants(SignIn signIn) {
     for (long projectId : listProjectIds(catalog.syncProjectView(), userId, organizationId)) {
       catalog.execute(
           Actor.getDefaultInstance(),
           CatalogCommand.newBuilder()
+              .setSignIn(signIn)
               .setPutGrant(Grant.newBuilder().setProjectId(projectId).setGranteeId(userId)),
           /* requestId= */ "");
     }

@@ -14,11 +14,14 @@ import dev.legate.core.proto.Actor;
 import dev.legate.core.proto.CatalogCommand;
 import dev.legate.core.proto.LocalMutation;
 import dev.legate.core.proto.Membership;
+import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.proto.Revocation;
+import dev.legate.core.proto.SignIn;
 import dev.legate.core.proto.Team;
 import dev.legate.federation.Federation;
 import dev.legate.federation.SiteMethod;
 import dev.legate.server.auth.proto.GroupReport;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -50,6 +53,26 @@ public final class TeamMirror {
 
   /** Beside each of those times: the catalog version when the primary received the report. */
   private static final String VERSION_SUFFIX = "/version";
+
+  /** The counters under {@code key}. */
+  private record LatestReport(String key, long timeMillis, long version) {
+    boolean supersedes(GroupReport report) {
+      return isSuperseded(report, timeMillis, version);
+    }
+
+    /** A repeat keeps the version, or the next sign-in would not follow its first arrival. */
+    List<LocalMutation> planReplacement(GroupReport report, long currentVersion) {
+      return report.getTimeMillis() == timeMillis && report.getPrecedingVersion() <= version
+          ? List.of()
+          : List.of(
+              LocalEntries.replaceCounter(key, timeMillis, report.getTimeMillis()),
+              LocalEntries.replaceCounter(key + VERSION_SUFFIX, version, currentVersion));
+    }
+
+    SignIn describeSignIn(GroupReport report) {
+      return SignIn.newBuilder().setCounterKey(key).setTimeMillis(report.getTimeMillis()).build();
+    }
+  }
 
   private final Catalog catalog;
   private final Federation federation;
@@ -123,48 +146,68 @@ public final class TeamMirror {
     }
   }
 
+  /** A sign-in and the periodic delivery can send one report at once, and both must complete it. */
   private Empty applyReport(GroupReport report) {
     // A restored catalog may lack the membership that this report ends.
     federation.requireReadable();
-    LocalView local = catalog.syncLocal();
+    while (true) {
+      LocalView local = catalog.syncLocal();
+      List<LatestReport> counters = readLatestReports(local, report);
+      try {
+        applyUnlessSuperseded(report, local, counters.getFirst(), counters.getLast());
+        return Empty.getDefaultInstance();
+      } catch (RefusedException e) {
+        if (e.getCode() != Code.CONFLICT
+            || counters.equals(readLatestReports(catalog.syncLocal(), report))) {
+          throw e;
+        }
+      }
+    }
+  }
+
+  private void applyUnlessSuperseded(
+      GroupReport report, LocalView local, LatestReport latest, LatestReport latestComplete) {
     GroupReport pending =
         local
             .find(PENDING_PREFIX + report.getUserId())
             .map(value -> Messages.parse(GroupReport.parser(), value))
             .orElse(GroupReport.getDefaultInstance());
     if (isSuperseded(report, pending.getTimeMillis(), pending.getCatalogVersion())) {
-      return Empty.getDefaultInstance();
+      return;
     }
+    boolean changesTeams = !latest.supersedes(report);
+    boolean endsGrants = !report.getClaimOmitted() && !latestComplete.supersedes(report);
+    long version = catalog.syncView().getVersion();
     // Concurrent reports conflict on the counters, so both are written in one command.
-    List<LocalMutation> latest = planLatestReport(local, LATEST_PREFIX, report);
-    List<LocalMutation> latestComplete =
-        report.getClaimOmitted()
-            ? List.of()
-            : planLatestReport(local, LATEST_COMPLETE_PREFIX, report);
-    if (!latest.isEmpty() || !latestComplete.isEmpty()) {
-      catalog.writeLocal(Stream.concat(latest.stream(), latestComplete.stream()).toList());
+    List<LocalMutation> mutations = new ArrayList<>();
+    if (changesTeams) {
+      mutations.addAll(latest.planReplacement(report, version));
     }
-    if (!latest.isEmpty()) {
-      listOutdatedTeams(catalog.syncView(), report).forEach(team -> updateMembership(team, report));
+    if (endsGrants) {
+      mutations.addAll(latestComplete.planReplacement(report, version));
     }
-    if (!latestComplete.isEmpty()) {
-      listConfirmedDepartures(catalog.syncView(), report).forEach(RetainedGrants::removeGrants);
+    if (!mutations.isEmpty()) {
+      catalog.writeLocal(mutations);
     }
-    return Empty.getDefaultInstance();
+    if (changesTeams) {
+      listOutdatedTeams(catalog.syncView(), report)
+          .forEach(team -> updateMembership(team, report, latest.describeSignIn(report)));
+    }
+    if (endsGrants) {
+      listConfirmedDepartures(catalog.syncView(), report)
+          .forEach(grants -> grants.removeGrants(latestComplete.describeSignIn(report)));
+    }
   }
 
-  /** Returns no mutation if the user's report under {@code prefix} supersedes {@code report}. */
-  private List<LocalMutation> planLatestReport(LocalView local, String prefix, GroupReport report) {
-    String timeKey = prefix + report.getUserId();
-    String versionKey = timeKey + VERSION_SUFFIX;
-    long appliedMillis = LocalEntries.readCounter(local, timeKey);
-    long appliedVersion = LocalEntries.readCounter(local, versionKey);
-    return isSuperseded(report, appliedMillis, appliedVersion)
-        ? List.of()
-        : List.of(
-            LocalEntries.replaceCounter(timeKey, appliedMillis, report.getTimeMillis()),
-            LocalEntries.replaceCounter(
-                versionKey, appliedVersion, catalog.syncView().getVersion()));
+  private static List<LatestReport> readLatestReports(LocalView local, GroupReport report) {
+    return Stream.of(LATEST_PREFIX, LATEST_COMPLETE_PREFIX)
+        .map(prefix -> prefix + report.getUserId())
+        .map(key ->
+            new LatestReport(
+                key,
+                LocalEntries.readCounter(local, key),
+                LocalEntries.readCounter(local, key + VERSION_SUFFIX)))
+        .toList();
   }
 
   private static String formatPendingKey(GroupReport report) {
@@ -189,19 +232,18 @@ public final class TeamMirror {
         .toList();
   }
 
-  private void updateMembership(Team team, GroupReport report) {
+  private void updateMembership(Team team, GroupReport report, SignIn signIn) {
     Membership.Builder membership =
         Membership.newBuilder()
             .setUserId(report.getUserId())
             .setOrganizationId(team.getOrganizationId())
             .setTeamId(team.getId());
-    catalog.execute(
-        Actor.getDefaultInstance(),
+    CatalogCommand.Builder command =
         isInGroup(team, report)
             ? CatalogCommand.newBuilder().setPutMembership(membership)
             : describeDeparture(catalog.syncView(), membership)
-                .setKeepGrants(report.getClaimOmitted()),
-        /* requestId= */ "");
+                .setKeepGrants(report.getClaimOmitted());
+    catalog.execute(Actor.getDefaultInstance(), command.setSignIn(signIn), /* requestId= */ "");
   }
 
   /** Additions come first: a user who changes teams must not leave the organization in between. */
@@ -223,13 +265,15 @@ public final class TeamMirror {
     return !followsOther && otherMillis > report.getTimeMillis();
   }
 
-  /** A report must not undo a removal of the user that its site did not have. */
+  /** A report undoes no removal that its site did not have, except one by an earlier sign-in. */
   private static boolean isRemovedSince(CatalogView view, Team team, GroupReport report) {
     return view.listRevocationsAfter(report.getUserId(), report.getCatalogVersion()).stream()
         .anyMatch(revocation ->
             revocation.getResourceId() == team.getOrganizationId()
                 && (revocation.getTeamId() == 0 || revocation.getTeamId() == team.getId())
-                && !revocation.getDemotion());
+                && !revocation.getDemotion()
+                && (revocation.getSignInMillis() == 0
+                    || revocation.getSignInMillis() > report.getTimeMillis()));
   }
 
   private static Stream<Team> streamMirroredTeams(CatalogView view) {

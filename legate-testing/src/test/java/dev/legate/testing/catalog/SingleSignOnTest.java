@@ -406,6 +406,46 @@ class SingleSignOnTest {
     assertThat(listTeamMembers("ahead")).containsExactly("ahead");
   }
 
+  /** Both the attempt that the cut has delayed and its repeat reach the primary. */
+  @Test
+  void repeatedReportDoesNotSupersedeTheNextSignIn() throws Exception {
+    joinMirroredTeam("twice");
+    cluster.awaitConvergence();
+    cluster.cutLink();
+    try {
+      signIn(Map.of("sub", "twice", "groups", List.of("other"), "clock_offset_millis", 55_000));
+    } finally {
+      cluster.recoverFromFaults();
+    }
+    await()
+        .during(Duration.ofSeconds(5))
+        .atMost(TestCluster.TIMEOUT)
+        .untilAsserted(() -> assertThat(listTeamMembers("twice")).isEmpty());
+    cluster.awaitConvergence();
+
+    signInWithGroups(cluster.replica(), "twice", List.of("twice"));
+
+    assertThat(listTeamMembers("twice")).containsExactly("twice");
+  }
+
+  @Test
+  void undoesRemovalByAnEarlierSignInOfTheSameCut() throws Exception {
+    joinMirroredTeam("back");
+    cluster.awaitConvergence();
+    cluster.cutLinkAndAwaitDetection();
+    try {
+      signInWithGroups(cluster.primary(), "back", List.of("other"));
+      assertThat(listTeamMembers("back")).isEmpty();
+      signInWithGroups(cluster.replica(), "back", List.of("back"));
+    } finally {
+      cluster.recoverFromFaults();
+    }
+
+    await()
+        .atMost(Duration.ofSeconds(30))
+        .untilAsserted(() -> assertThat(listTeamMembers("back")).containsExactly("back"));
+  }
+
   @Test
   void linksAProvisionedUserWhoseSessionEndsWithItsDeactivation() throws Exception {
     String path =
