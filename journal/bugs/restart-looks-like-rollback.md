@@ -11,4 +11,7 @@ node's start. A peer that read the witness and asked for the report in between f
 
 **Wrong guesses.** The failure in CI was first blamed on a wiped node's missing copy, and this one on a lost call of `confirm-disks`.
 
-**Fix.** The node reports itself as confirmed before it writes the witness. No test holds a node at that point, so only chance would catch a regression.
+**Fix.** The node reports itself as confirmed before it writes the witness. A promotion and a rejoin had the same race, in the new incarnation's directory.
+
+**Test.** `WitnessTest.peersTrustANodeThatIsStillWritingItsFirstPositions` and `newIncarnationStaysCurrentWhileANodeIsWritingItsFirstPositions` block that write with a FIFO, and mount the
+witness on the peers meanwhile. Both fail with the former order.

@@ -65,6 +65,7 @@ final class TestSite implements AutoCloseable {
   private final CertificateAuthority authority;
   private final Map<String, NodeSettings> settings = new LinkedHashMap<>();
   private final Map<String, StorageConfig> storageConfigs = new HashMap<>();
+  private final Map<String, ClusterConfig> configsByNode = new HashMap<>();
   private final Map<String, RunningNode> running = new ConcurrentHashMap<>();
   private final List<NodeAddress> founders;
 
@@ -183,6 +184,11 @@ final class TestSite implements AutoCloseable {
             seeds));
   }
 
+  /** Takes effect at the next start of {@code node}. */
+  void setConfig(String node, ClusterConfig nodeConfig) {
+    configsByNode.put(node, nodeConfig);
+  }
+
   NodeSettings getSettings(String node) {
     return settings.get(node);
   }
@@ -235,7 +241,12 @@ final class TestSite implements AutoCloseable {
     ClusterNode cluster;
     try {
       cluster =
-          ClusterNode.open(settings.get(node), config, store, Scheduler.withSystemClock(), meters);
+          ClusterNode.open(
+              settings.get(node),
+              configsByNode.getOrDefault(node, config),
+              store,
+              Scheduler.withSystemClock(),
+              meters);
     } catch (IOException | RuntimeException e) {
       store.close();
       throw e;

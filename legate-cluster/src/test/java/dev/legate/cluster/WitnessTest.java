@@ -4,11 +4,17 @@ import static dev.legate.cluster.TestSite.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.legate.cluster.proto.ShardPositions;
+import dev.legate.cluster.proto.ShardPositions.Position;
+import dev.legate.cluster.topology.SiteTopology;
 import dev.legate.cluster.witness.DiskIdentities;
+import dev.legate.cluster.witness.DiskStatus;
 import dev.legate.cluster.witness.DiskStatus.State;
 import dev.legate.cluster.witness.SiteWitness;
 import dev.legate.core.RefusedException;
 import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -41,6 +47,130 @@ class WitnessTest {
       // The others confirm the disks, possibly before the wiped node has opened its copy.
       site.awaitReady("c");
       assertThat(site.read("c", PROJECT_ID, "key")).isEqualTo("value");
+    }
+  }
+
+  @Test
+  void peersTrustANodeThatIsStillWritingItsFirstPositions() throws IOException {
+    try (TestSite site = createSite(NODES)) {
+      site.stop(NODES);
+      blockFirstWrite(/* ordinal= */ 0);
+      startWithWitnessOnFirstNode(site);
+
+      checkPeersDuringFirstWrite(site, /* ordinal= */ 0);
+    }
+  }
+
+  @Test
+  void newIncarnationStaysCurrentWhileANodeIsWritingItsFirstPositions() throws IOException {
+    try (TestSite site = createSite(NODES)) {
+      getWitness(site, "a").markOutdated("rolled back");
+      site.stop(NODES);
+      startWithWitnessOnFirstNode(site);
+      site.awaitReady(NODES);
+      int ordinal =
+          getWitness(site, "a")
+              .beginIncarnation(
+                  /* above= */ 0,
+                  taken -> {
+                    blockFirstWrite(taken);
+                    return List.of();
+                  });
+
+      checkPeersDuringFirstWrite(site, ordinal);
+    }
+  }
+
+  @Test
+  void holderThatKeptRunningHidesNoEntriesThatItLacks() throws IOException {
+    try (TestSite site = createSite(NODES)) {
+      site.stop("a", "b");
+      // As if a and b had continued while c was paused, and were then rolled back.
+      writeUnreachedPosition("a", /* ordinal= */ 0);
+      writeUnreachedPosition("b", /* ordinal= */ 0);
+      site.start("a", "b");
+
+      awaitState(site, State.OUTDATED, NODES);
+    }
+  }
+
+  @Test
+  void holderThatKeptRunningRepairsAnEmptyDiskBesideARestart() throws IOException {
+    try (TestSite site = createSite(NODES)) {
+      site.write("a", PROJECT_ID, "key", "value");
+      site.stop("a", "b");
+      site.wipeDisk("a");
+      site.start("a", "b");
+
+      awaitState(site, State.CURRENT, NODES);
+    }
+  }
+
+  @Test
+  void rollbackOfTheCatalogsVotersIsFoundBesideARunningFollower() throws IOException {
+    try (TestSite site = createSite("a", "b", "c", "d")) {
+      String[] voters =
+          SiteTopology.read(site.getNode("a").syncCatalog())
+              .getShards(SiteCluster.METADATA_SHARD_ID)
+              .getMembersList()
+              .toArray(String[]::new);
+      stopAndSave(site, voters);
+      site.start(voters);
+      awaitState(site, State.CURRENT, voters);
+      stopAndRollBack(site, voters);
+      site.start(voters);
+
+      awaitState(site, State.OUTDATED, voters);
+    }
+  }
+
+  @Test
+  void emptyWitnessAllocatesNoOrdinalUntilAnOperatorAdoptsIt() throws IOException {
+    try (TestSite site = createSite("a")) {
+      SiteWitness siteWitness = getWitness(site, "a");
+      siteWitness.markOutdated("rolled back");
+      var _ = unmountWitness();
+
+      assertThatThrownBy(() -> siteWitness.beginIncarnation(0, _ -> List.of()))
+          .hasMessageContaining("confirm-disks");
+      assertThat(witness).isEmptyDirectory();
+
+      siteWitness.confirmDisks();
+      assertThat(siteWitness.getDiskStatus().state()).isEqualTo(State.OUTDATED);
+      assertThat(siteWitness.beginIncarnation(0, _ -> List.of())).isOne();
+    }
+  }
+
+  @Test
+  void nodeThatCannotWriteTheWitnessStillReadsItsSeal() throws IOException {
+    try (TestSite site = createSite("a")) {
+      site.stop("a");
+      // A directory that is not empty can be neither opened for writing nor deleted.
+      Files.createDirectories(witness.resolve("frankfurt/incarnation-0/.a.positions.tmp/entry"));
+      site.start("a");
+      waitUntil(() -> getWitness(site, "a").findFailure().isPresent());
+
+      admitOrdinal(1);
+
+      awaitState(site, State.OUTDATED, "a");
+    }
+  }
+
+  @Test
+  void restoredDisksAreReplacedOnlyByAnAdmissionAfterTheirRestore() throws IOException {
+    try (TestSite site = createSite("a")) {
+      site.stop("a");
+      admitOrdinal(1);
+      site.restoreSite(site.salvage("a"), "a");
+      waitUntil(
+          () -> DiskIdentities.read(site.getNode("a").syncCatalog()).hasAdmittedOrdinalAtRestore());
+      assertThat(getWitness(site, "a").getDiskStatus()).isEqualTo(DiskStatus.RESTORED);
+      site.stop("a");
+
+      admitOrdinal(2);
+      site.start("a");
+
+      waitUntil(() -> getWitness(site, "a").getDiskStatus().reason().contains("incarnation 2"));
     }
   }
 
@@ -197,6 +327,56 @@ class WitnessTest {
     awaitState(site, State.CURRENT, nodes);
     waitUntil(() -> DiskIdentities.read(site.getNode(nodes[0]).syncCatalog()).getWitnessed());
     return site;
+  }
+
+  private void startWithWitnessOnFirstNode(TestSite site) throws IOException {
+    for (String node : site.listOtherNodes("a")) {
+      site.setConfig(node, TestSite.createConfig(directory.resolve("late-mount")));
+    }
+    site.start(NODES);
+  }
+
+  /** Opening a FIFO for writing blocks until it has a reader. */
+  private void blockFirstWrite(int ordinal) {
+    try {
+      Process process = new ProcessBuilder("mkfifo", resolveFifo(ordinal).toString()).start();
+      assertThat(process.onExit().join().exitValue()).isZero();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Lets b and c read positions of a that are beyond every node's start, while a's write hangs. */
+  private void checkPeersDuringFirstWrite(TestSite site, int ordinal) throws IOException {
+    waitUntil(() -> Files.notExists(site.getDataDirectory("a").resolve("unconfirmed-positions")));
+    writeUnreachedPosition("a", ordinal);
+    Files.createSymbolicLink(directory.resolve("late-mount"), witness);
+
+    awaitState(site, State.CURRENT, "b", "c");
+
+    try (var _ = new RandomAccessFile(resolveFifo(ordinal).toFile(), "rw")) {
+      Files.deleteIfExists(resolveFifo(ordinal));
+    }
+    awaitState(site, State.CURRENT, NODES);
+  }
+
+  private Path resolveFifo(int ordinal) {
+    return witness.resolve("frankfurt/incarnation-%d/.a.positions.tmp".formatted(ordinal));
+  }
+
+  private void admitOrdinal(int ordinal) throws IOException {
+    Path incarnation = Files.createDirectory(witness.resolve("frankfurt/incarnation-" + ordinal));
+    Files.createFile(incarnation.resolve("admitted"));
+  }
+
+  private void writeUnreachedPosition(String node, int ordinal) throws IOException {
+    Position position = Position.newBuilder().setTerm(1_000_000).setIndex(1_000_000).build();
+    Files.write(
+        witness.resolve("frankfurt/incarnation-%d/%s.positions".formatted(ordinal, node)),
+        ShardPositions.newBuilder()
+            .putShards(SiteCluster.METADATA_SHARD_ID, position)
+            .build()
+            .toByteArray());
   }
 
   /** Leaves an empty directory, as an unmounted file system does. */

@@ -86,11 +86,16 @@ final class RestoreCommand implements Callable<Integer> {
   private List<Integer> restoreShards(Backup backup, NodeConfig config, WitnessDirectory witness)
       throws IOException {
     try (NodeStore store = ConfigOption.openStore(config)) {
-      return BackupRestorer.restore(
-          backup,
-          config.toNodeSettings(),
-          store,
-          catalog -> requireConfirmations(catalog, config, witness));
+      List<Integer> shardIds =
+          BackupRestorer.restore(
+              backup,
+              config.toNodeSettings(),
+              store,
+              catalog -> requireConfirmations(catalog, config, witness));
+      if (isNewWitness) {
+        witness.initialize(/* ordinal= */ 0);
+      }
+      return shardIds;
     } catch (IOException | CommandException e) {
       // Leaves the directory as it was, so that the command can be repeated.
       for (Path path : Disk.listUserFiles(config.dataDirectory())) {

@@ -182,7 +182,14 @@ public final class SiteCommand {
       description =
           "State that this site's disks were not rolled back, if all of its nodes have restarted and its witness is unavailable.")
   void confirmDisks(@Mixin ClientOptions options) throws InterruptedException {
+    JsonNode before = options.createClient().get(SitePoller.STATUS_PATH);
     options.createClient().post("/api/legate/v1/disks/confirmation", null);
+    if (before.path("disks").asText().equals("outdated")) {
+      options.printResult(
+          before,
+          "The new witness is adopted. The disks stay outdated; rejoin or promote the site.");
+      return;
+    }
     JsonNode status =
         new SitePoller(options)
             .pollUntil(

@@ -15,6 +15,7 @@ import dev.legate.cluster.proto.Topology;
 import dev.legate.cluster.topology.PlacementPlanner;
 import dev.legate.cluster.topology.SiteTopology;
 import dev.legate.cluster.witness.DiskIdentities;
+import dev.legate.cluster.witness.DiskStatus;
 import dev.legate.core.ProjectView;
 import dev.legate.storage.NodeStore;
 import java.io.IOException;
@@ -63,7 +64,9 @@ public final class BackupRestorer {
             .addCommands(
                 DiskIdentities.createUpdate(
                     identity,
-                    identity.toBuilder().setOutdatedReason("it was restored from a backup")))
+                    identity.toBuilder()
+                        .setOutdatedReason(DiskStatus.RESTORED.reason())
+                        .clearAdmittedOrdinalAtRestore()))
             .build();
     node.beginLineage(
         SiteCluster.METADATA_SHARD_ID,

@@ -44,6 +44,9 @@ public interface ConsensusGroup extends AutoCloseable {
   /** Returns what this member is waiting for before it votes, or empty once it has recovered. */
   Optional<String> describeRecovery();
 
+  /** Returns the end of the newest log that this member found among the members before it voted. */
+  Optional<LogPosition> findRecoveryFloor();
+
   /** Returns whether the log cannot bring this member up to date. */
   boolean needsSnapshot();
 

@@ -317,6 +317,11 @@ final class RaftGroup implements ConsensusGroup, MemberRunner.Listener {
   }
 
   @Override
+  public Optional<LogPosition> findRecoveryFloor() {
+    return guard.findEntryFloor();
+  }
+
+  @Override
   public boolean needsSnapshot() {
     return findFailure().filter(SnapshotRequiredException.class::isInstance).isPresent();
   }

@@ -142,6 +142,11 @@ final class RecoveryGuard {
     return current == null ? OptionalLong.empty() : OptionalLong.of(current.term());
   }
 
+  /** Returns a position at or after each entry that was committed before this member started. */
+  Optional<LogPosition> findEntryFloor() {
+    return Optional.ofNullable(floor).map(Floor::lastEntry);
+  }
+
   /** Applies to a vote for another member and to this member's own candidacy alike. */
   boolean permitsVote(long term, LogPosition candidateLastEntry) {
     // This member may already have voted in the floor's term.

@@ -15,6 +15,7 @@ import dev.legate.cluster.raft.GroupDirectory;
 import dev.legate.cluster.raft.Quorums;
 import dev.legate.cluster.topology.Placements;
 import dev.legate.core.number.UniqueIds;
+import dev.legate.storage.LogPosition;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.TimeGauge;
 import java.io.IOException;
@@ -154,6 +155,18 @@ public final class ShardRegistry implements AutoCloseable {
             listServingIds().stream(),
             shards.values().stream().filter(Shard::hasServingReadCopy).map(Shard::id))
         .toList();
+  }
+
+  /** Returns each known {@link ConsensusGroup#findRecoveryFloor}, by shard ID. */
+  public Map<Integer, LogPosition> listRecoveryFloors() {
+    Map<Integer, LogPosition> floors = new TreeMap<>();
+    shards.forEach((id, shard) ->
+        shard
+            .findCopy()
+            .flatMap(ShardCopy::findGroup)
+            .flatMap(ConsensusGroup::findRecoveryFloor)
+            .ifPresent(floor -> floors.put(id, floor)));
+    return floors;
   }
 
   /** Returns why each local copy that does not serve requests is waiting, by shard ID. */

@@ -3,6 +3,7 @@ package dev.legate.cluster.witness;
 import com.google.protobuf.BoolValue;
 import dev.legate.cluster.NodeAddress;
 import dev.legate.cluster.SiteCluster;
+import dev.legate.cluster.concurrent.Deadline;
 import dev.legate.cluster.concurrent.Parallel;
 import dev.legate.cluster.proto.DiskIdentity;
 import dev.legate.cluster.proto.DiskReport;
@@ -11,6 +12,7 @@ import dev.legate.cluster.proto.Topology;
 import dev.legate.cluster.rpc.RpcException;
 import dev.legate.cluster.rpc.RpcMethod;
 import dev.legate.cluster.shard.NodeContext;
+import dev.legate.cluster.shard.ShardRegistry;
 import dev.legate.cluster.topology.SiteTopology;
 import dev.legate.cluster.witness.DiskStatus.State;
 import dev.legate.core.RefusedException;
@@ -28,6 +30,9 @@ final class DiskConfirmation {
   private static final Logger logger = LoggerFactory.getLogger(DiskConfirmation.class);
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(1);
 
+  /** After this, a shard that does not recover makes the disks {@link State#UNCONFIRMED}. */
+  private static final Duration RECOVERY_TIMEOUT = Duration.ofSeconds(30);
+
   /** The request says whether an operator has confirmed the disks. */
   private static final RpcMethod<BoolValue, DiskReport> GET_REPORT =
       RpcMethod.unary(
@@ -35,12 +40,14 @@ final class DiskConfirmation {
           BoolValue.getDefaultInstance(),
           DiskReport.getDefaultInstance());
 
-  private record Evidence(int admittedOrdinal, ShardPositions positions) {}
+  private record Evidence(int admittedOrdinal, Map<String, ShardPositions> positionsByNode) {}
 
   private final SiteCluster cluster;
+  private final ShardRegistry shards;
   private final WitnessClient client;
   private final PositionRecorder recorder;
   private final @Nullable StartPositions startPositions;
+  private final Deadline recoveryDeadline = Deadline.after(RECOVERY_TIMEOUT);
   private volatile DiskStatus status = DiskStatus.CHECKING;
   private volatile boolean confirmedByOperator;
 
@@ -51,9 +58,14 @@ final class DiskConfirmation {
   private volatile boolean confirmed;
 
   DiskConfirmation(
-      SiteCluster cluster, NodeContext context, WitnessClient client, PositionRecorder recorder)
+      SiteCluster cluster,
+      NodeContext context,
+      ShardRegistry shards,
+      WitnessClient client,
+      PositionRecorder recorder)
       throws IOException {
     this.cluster = cluster;
+    this.shards = shards;
     this.client = client;
     this.recorder = recorder;
     startPositions =
@@ -78,6 +90,11 @@ final class DiskConfirmation {
 
   DiskStatus check(DiskIdentity identity) throws IOException {
     DiskStatus result = client.isConfigured() ? compareWithWitness(identity) : DiskStatus.CURRENT;
+    if (result.state() == State.CHECKING
+        && !result.equals(DiskStatus.CHECKING)
+        && (recoveryDeadline.isExpired() || confirmedByOperator)) {
+      result = new DiskStatus(State.UNCONFIRMED, result.reason());
+    }
     if (result.state() == State.UNCONFIRMED && confirmedByOperator) {
       logger.warn("An operator has confirmed the disks, although {}", result.reason());
       result = DiskStatus.CURRENT;
@@ -101,7 +118,7 @@ final class DiskConfirmation {
   /** Makes every copy from before this start differ from the witness, before any user's write. */
   private void recordStart(DiskIdentity identity) {
     try {
-      var _ = recorder.recordPositions(identity);
+      recorder.recordPositions(identity);
     } catch (RefusedException e) {
       logger.debug("The witness did not record this start", e);
     }
@@ -115,11 +132,11 @@ final class DiskConfirmation {
       return createCheck().isConfirmedByOtherNodes()
           ? DiskStatus.CURRENT
           : new DiskStatus(
-              State.UNCONFIRMED, "all of its nodes have restarted, and " + e.getMessage());
+              State.UNCONFIRMED, "most nodes of a shard have restarted, and " + e.getMessage());
     }
     return evidence.admittedOrdinal() > identity.getOrdinal()
         ? new DiskStatus(State.OUTDATED, describeSeal(evidence.admittedOrdinal()))
-        : createCheck().compare(evidence.positions());
+        : createCheck().compare(evidence.positionsByNode());
   }
 
   private static Evidence readEvidence(WitnessDirectory witness, DiskIdentity identity)
@@ -133,7 +150,12 @@ final class DiskConfirmation {
 
   private DiskCheck createCheck() {
     Topology topology = SiteTopology.read(cluster.syncCatalog());
-    return new DiskCheck(cluster.nodeName(), topology, fetchReports(/* isConfirmation= */ false));
+    Map<String, DiskReport> reports = fetchReports(/* isConfirmation= */ false);
+    ShardPositions.Builder floors = ShardPositions.newBuilder();
+    shards
+        .listRecoveryFloors()
+        .forEach((id, floor) -> floors.putShards(id, Positions.encode(floor)));
+    return new DiskCheck(cluster.nodeName(), topology, reports, floors.build());
   }
 
   private Map<String, DiskReport> fetchReports(boolean isConfirmation) {

@@ -7,6 +7,10 @@ package dev.legate.cluster.witness;
  *     is {@link State#CURRENT}
  */
 public record DiskStatus(State state, String reason) {
+  /** Until an incarnation begins on these disks, or is admitted on others. */
+  public static final DiskStatus RESTORED =
+      new DiskStatus(State.OUTDATED, "it was restored from a backup");
+
   static final DiskStatus CURRENT = new DiskStatus(State.CURRENT, "");
   static final DiskStatus CHECKING =
       new DiskStatus(

@@ -24,21 +24,21 @@ final class PositionRecorder {
     this.client = client;
   }
 
-  /** Returns the ordinal below which the witness has sealed all incarnations. */
-  int recordPositions(DiskIdentity identity) {
+  void recordPositions(DiskIdentity identity) {
     ShardPositions applied = readAppliedPositions();
     int ordinal = identity.getOrdinal();
-    return client.query(witness -> {
+    client.update(witness -> {
       if (!identity.getWitnessed()) {
         witness.initialize(ordinal);
       }
-      ShardPositions positions = Positions.merge(writtenPositions, applied);
+      // A new incarnation may continue from before the positions of the former one.
+      ShardPositions positions =
+          ordinal == writtenOrdinal ? Positions.merge(writtenPositions, applied) : applied;
       if (ordinal != writtenOrdinal || !positions.equals(writtenPositions)) {
         witness.writePositions(ordinal, context.nodeName(), positions);
         writtenOrdinal = ordinal;
         writtenPositions = positions;
       }
-      return witness.readAdmittedOrdinal();
     });
   }
 

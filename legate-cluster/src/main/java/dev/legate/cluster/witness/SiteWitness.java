@@ -61,7 +61,7 @@ public final class SiteWitness implements AutoCloseable {
             Optional.ofNullable(context.config().witnessDirectory())
                 .map(path -> new WitnessDirectory(path, context.settings().site())));
     recorder = new PositionRecorder(context, shards, client);
-    confirmation = new DiskConfirmation(cluster, context, client, recorder);
+    confirmation = new DiskConfirmation(cluster, context, shards, client, recorder);
     worker = context.scheduler().createWorker("witness", MIN_INTERVAL, this::advance);
     ticker = context.scheduler().createTask("witness-tick", MAX_INTERVAL, worker::signal);
     cluster.addRecordListener((_, _, _) -> worker.signal());
@@ -145,7 +145,9 @@ public final class SiteWitness implements AutoCloseable {
           cluster.site() + " is still locating the projects of its salvaged backup; try again");
     }
     int ordinal =
-        client.query(witness -> witness.allocateOrdinal(Math.max(above, identity.getOrdinal())));
+        client.query(witness ->
+            witness.allocateOrdinal(
+                Math.max(above, identity.getOrdinal()), /* mayBeNew= */ !identity.getWitnessed()));
     storeOrdinal(identity, ordinal, otherMutations);
     cluster.syncCatalog();
     logger.info("Site {} has taken the ordinal {}", cluster.site(), ordinal);
@@ -199,15 +201,20 @@ public final class SiteWitness implements AutoCloseable {
 
   /**
    * Accepts an operator's statement that the disks of the running nodes are current, and starts
-   * using a witness that lacks this site's files. Refuses if anything proves the opposite.
+   * using a witness that lacks this site's files. Outdated disks stay so, and only adopt a new
+   * witness, from which they can then take an incarnation.
    */
   public void confirmDisks() {
     DiskIdentity identity = DiskIdentities.read(cluster.syncCatalog());
     if (!identity.getOutdatedReason().isEmpty()) {
-      throw new RefusedException(
-          Refusal.Code.CONFLICT,
-          "the disks of %s are not current: %s"
-              .formatted(cluster.site(), identity.getOutdatedReason()));
+      if (!isConfigured() || client.query(WitnessDirectory::isInitialized)) {
+        throw new RefusedException(
+            Refusal.Code.CONFLICT,
+            "the disks of %s are not current: %s"
+                .formatted(cluster.site(), identity.getOutdatedReason()));
+      }
+      client.update(witness -> witness.initialize(identity.getOrdinal()));
+      return;
     }
     confirmation.confirmOnAllNodes();
     try {
@@ -224,17 +231,42 @@ public final class SiteWitness implements AutoCloseable {
       return true;
     }
     if (isConfigured() && readIdentity().getOutdatedReason().isEmpty()) {
-      int admittedOrdinal;
-      try {
-        admittedOrdinal = recorder.recordPositions(readIdentity());
-        setFailure("");
-      } catch (RefusedException e) {
-        setFailure(e.getRefusal().getMessage());
-        return false;
+      // A full or read-only witness still has the seal, and a write that hangs blocks later reads.
+      OptionalInt admittedOrdinal = findAdmittedOrdinal();
+      admittedOrdinal.ifPresent(this::followSeal);
+      if (admittedOrdinal.isPresent() || !readIdentity().getWitnessed()) {
+        recordPositions();
       }
-      followWitness(admittedOrdinal);
     }
     return false;
+  }
+
+  private OptionalInt findAdmittedOrdinal() {
+    try {
+      return OptionalInt.of(client.query(WitnessDirectory::readAdmittedOrdinal));
+    } catch (RefusedException e) {
+      setFailure(e.getRefusal().getMessage());
+      return OptionalInt.empty();
+    }
+  }
+
+  private void recordPositions() {
+    DiskIdentity identity = readIdentity();
+    try {
+      recorder.recordPositions(identity);
+      setFailure("");
+    } catch (RefusedException e) {
+      setFailure(e.getRefusal().getMessage());
+      return;
+    }
+    if (!identity.getWitnessed()) {
+      tryUpdate(identity, identity.toBuilder().setWitnessed(true));
+    }
+  }
+
+  /** A refusal means that another node has changed the identity first. */
+  private void tryUpdate(DiskIdentity expected, DiskIdentity.Builder updated) {
+    var _ = cluster.submit(DiskIdentities.createUpdate(expected, updated));
   }
 
   private void checkDisks() throws IOException {
@@ -244,25 +276,33 @@ public final class SiteWitness implements AutoCloseable {
       if (result.state() == State.OUTDATED) {
         markOutdated(identity, result.reason());
       }
+    } else if (identity.getOutdatedReason().equals(DiskStatus.RESTORED.reason())) {
+      findAdmittedOrdinal().ifPresent(admitted -> followSealAfterRestore(identity, admitted));
     }
     if (getDiskStatus().state() != State.CHECKING) {
       firstResult.countDown();
     }
   }
 
-  private void followWitness(int admittedOrdinal) {
-    if (readIdentity().getWitnessed() && readIdentity().getOrdinal() >= admittedOrdinal) {
+  /** Restored disks can serve reads, until other disks continue the site. */
+  private void followSealAfterRestore(DiskIdentity identity, int admittedOrdinal) {
+    if (!identity.hasAdmittedOrdinalAtRestore()) {
+      tryUpdate(identity, identity.toBuilder().setAdmittedOrdinalAtRestore(admittedOrdinal));
+    } else if (admittedOrdinal > identity.getAdmittedOrdinalAtRestore()) {
+      tryUpdate(
+          identity,
+          identity.toBuilder().setOutdatedReason(DiskConfirmation.describeSeal(admittedOrdinal)));
+    }
+  }
+
+  private void followSeal(int admittedOrdinal) {
+    if (readIdentity().getOrdinal() >= admittedOrdinal) {
       return;
     }
     // This node's copy may lack the commit in which the site took that ordinal.
     DiskIdentity identity = DiskIdentities.read(cluster.syncCatalog());
     if (identity.getOrdinal() < admittedOrdinal) {
       markOutdated(identity, DiskConfirmation.describeSeal(admittedOrdinal));
-    } else if (!identity.getWitnessed()) {
-      // A refusal means that another node has changed the identity first.
-      var _ =
-          cluster.submit(
-              DiskIdentities.createUpdate(identity, identity.toBuilder().setWitnessed(true)));
     }
   }
 

@@ -9,7 +9,10 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -54,13 +57,17 @@ public final class WitnessDirectory {
   }
 
   /** Marks {@code ordinal} as taken, also in a witness that is new to this site. */
-  void initialize(int ordinal) throws IOException {
+  public void initialize(int ordinal) throws IOException {
     requireWritable();
     DurableFiles.createDirectories(resolveIncarnation(ordinal));
   }
 
   /** Returns an ordinal above {@code above} and above all that any earlier call has returned. */
-  int allocateOrdinal(int above) throws IOException {
+  int allocateOrdinal(int above, boolean mayBeNew) throws IOException {
+    if (!mayBeNew && !isInitialized()) {
+      throw new IOException(
+          "it has no files of this site; mount it, or run `legate site confirm-disks` at this site if it is lost");
+    }
     initialize(above);
     for (int ordinal = Collections.max(listOrdinals()) + 1; ; ordinal++) {
       try {
@@ -85,9 +92,14 @@ public final class WitnessDirectory {
 
   /** Returns the highest ordinal that has sealed the lower ones, or 0. */
   int readAdmittedOrdinal() throws IOException {
-    return listOrdinals().stream()
-        .filter(ordinal -> Files.exists(resolveIncarnation(ordinal).resolve(ADMITTED_FILE)))
-        .reduce(0, Math::max);
+    for (int ordinal : listOrdinals().stream().sorted(Comparator.reverseOrder()).toList()) {
+      Path directory = resolveIncarnation(ordinal);
+      // Files.exists takes an I/O error for absence, and NFS caches a failed lookup.
+      if (MoreFiles.listFiles(directory).contains(directory.resolve(ADMITTED_FILE))) {
+        return ordinal;
+      }
+    }
+    return 0;
   }
 
   void writePositions(int ordinal, String node, ShardPositions positions) throws IOException {
@@ -95,15 +107,17 @@ public final class WitnessDirectory {
         resolveIncarnation(ordinal).resolve(node + POSITIONS_SUFFIX), positions.toByteArray());
   }
 
-  /** Returns the highest position of each shard that any node of the incarnation has written. */
-  ShardPositions readPositions(int ordinal) throws IOException {
-    ShardPositions highest = ShardPositions.getDefaultInstance();
+  /** Returns the positions that the nodes of the incarnation have written, by node name. */
+  Map<String, ShardPositions> readPositions(int ordinal) throws IOException {
+    Map<String, ShardPositions> positionsByNode = new HashMap<>();
     for (Path file : MoreFiles.listFiles(resolveIncarnation(ordinal))) {
       if (file.toString().endsWith(POSITIONS_SUFFIX)) {
-        highest = Positions.merge(highest, ShardPositions.parseFrom(Files.readAllBytes(file)));
+        positionsByNode.put(
+            MoreFiles.getNameWithoutExtension(file),
+            ShardPositions.parseFrom(Files.readAllBytes(file)));
       }
     }
-    return highest;
+    return positionsByNode;
   }
 
   void writeKey(String keyId, byte[] key) throws IOException {
