@@ -268,6 +268,11 @@ public final class FederationNode implements Federation, AutoCloseable {
     site.requireReadable();
   }
 
+  /** See {@link LocalSite#requireComplete}. */
+  public void requireComplete() {
+    site.requireComplete();
+  }
+
   @Override
   public boolean servesProject(long projectId) {
     switchoverDriver.expediteProject(projectId);

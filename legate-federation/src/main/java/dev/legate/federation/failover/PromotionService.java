@@ -89,6 +89,7 @@ public final class PromotionService {
   private final SiteTransport transport;
   private final StreamScheduler streams;
   private final Copies copies;
+  private final OperatorCheck operatorCheck;
   private final Deadline firstCallDeadline;
 
   public PromotionService(
@@ -107,6 +108,7 @@ public final class PromotionService {
     this.streams = streams;
     this.copies = copies;
     firstCallDeadline = Deadline.after(config.linkTimeout());
+    operatorCheck = new OperatorCheck(site, cluster, links, transport);
     transport.register(DESCRIBE, Callers.ANY_SITE, (caller, _, _) -> site.syncReport(caller));
     transport.register(
         FENCE, Callers.ANY_SITE, (candidate, _, request) -> fenceProjects(candidate, request));
@@ -150,6 +152,9 @@ public final class PromotionService {
         throw new RefusedException(
             Code.NOT_FOUND, "the lost site %s is not another site of %s".formatted(lost, others));
       }
+    }
+    if (!self.getAdmitted()) {
+      operatorCheck.requireUnrevoked(actor);
     }
     boolean renews = options.renewsNumbers() && !site.identity().hasPromotion();
     // Only a promotion takes the remaining projects from the lost site of a switchover.

@@ -290,9 +290,10 @@ public final class LocalSite {
   }
 
   private boolean isSealedHere(Map.Entry<String, SiteReport> peer) {
-    return topology
+    Topology current = topology;
+    return current
         .findMember(peer.getKey())
-        .filter(member -> SealReports.isEnded(member, peer.getValue()))
+        .filter(member -> SealReports.isEnded(current.term(), member, peer.getValue()))
         .isPresent();
   }
 
@@ -364,7 +365,8 @@ public final class LocalSite {
     return switch (disks.state()) {
       case CURRENT -> !isAwaitingAdmission(catalog);
       case OUTDATED ->
-          catalog.isPrimary()
+          disks.equals(DiskStatus.RESTORED)
+              && catalog.isPrimary()
               && loadTopology(catalog).listPeers().isEmpty()
               && reportsByPeer.isEmpty();
       case CHECKING, UNCONFIRMED -> false;
@@ -374,6 +376,21 @@ public final class LocalSite {
   private static boolean isAwaitingAdmission(ProjectView catalog) {
     SiteIdentity identity = Identities.read(catalog);
     return Identities.hasOperation(identity) && !catalog.isAdmitted(identity.getFirstIncarnation());
+  }
+
+  /** Refuses unless the disks are current, and have received all that their incarnation lacked. */
+  public void requireComplete() {
+    ProjectView catalog = cluster.syncCatalog();
+    requireWritable();
+    SiteIdentity identity = Identities.read(catalog);
+    // A replica that is being promoted continues its streams, and has all that it acknowledged.
+    if (Identities.hasOperation(identity)
+        && identity.getFirstIncarnation() == identity.getIncarnation()) {
+      throw new RefusedException(
+          Code.UNAVAILABLE,
+          "%s can lack projects until its %s is complete; see `legate site status`"
+              .formatted(name(), identity.hasRejoin() ? "rejoin" : "promotion"));
+    }
   }
 
   /** Refuses unless this site may append to its stream of the catalog. */

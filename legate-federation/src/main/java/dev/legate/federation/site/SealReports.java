@@ -1,6 +1,7 @@
 package dev.legate.federation.site;
 
 import dev.legate.core.proto.SiteState;
+import dev.legate.core.proto.Term;
 import dev.legate.core.site.Incarnations;
 import dev.legate.core.site.Terms;
 import dev.legate.federation.proto.SiteReport;
@@ -17,10 +18,18 @@ public final class SealReports {
     }
     if (!judge.hasReceiver()) {
       // A restored primary was promoted without a site that had joined after its backup.
-      return subject.getAdmitted()
-          && Terms.PROMOTION_ORDER.compare(judge.getTerm(), subject.getTerm()) > 0;
+      return followsEarlierPromotion(subject, judge.getTerm());
     }
-    return isEnded(judge.getReceiver(), subject);
+    return isEnded(judge.getTerm(), judge.getReceiver(), subject);
+  }
+
+  /**
+   * Like {@link #isEnded(SiteState, SiteReport)}, for a {@code member} of a catalog with {@code
+   * term}. Its seal also ends the incarnations that only an earlier primary has admitted.
+   */
+  public static boolean isEnded(Term term, SiteState member, SiteReport subject) {
+    return isEnded(member, subject)
+        || (member.getRetired() && followsEarlierPromotion(subject, term));
   }
 
   /** Returns whether {@code member} describes the end of the incarnation of {@code subject}. */
@@ -29,5 +38,9 @@ public final class SealReports {
             > subject.getIncarnation()
         || (member.getRetired()
             && !Incarnations.isAfter(subject.getFirstIncarnation(), member.getIncarnation()));
+  }
+
+  private static boolean followsEarlierPromotion(SiteReport subject, Term term) {
+    return subject.getAdmitted() && Terms.PROMOTION_ORDER.compare(term, subject.getTerm()) > 0;
   }
 }

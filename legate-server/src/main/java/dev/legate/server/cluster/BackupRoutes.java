@@ -33,11 +33,13 @@ final class BackupRoutes {
 
   private final ClusterNode cluster;
   private final BackupSource source;
+  private final Runnable completenessCheck;
   private final Runnable beforeBackup;
 
-  BackupRoutes(ClusterNode cluster, Runnable beforeBackup) {
+  BackupRoutes(ClusterNode cluster, Runnable completenessCheck, Runnable beforeBackup) {
     this.cluster = cluster;
     source = cluster.createBackupSource();
+    this.completenessCheck = completenessCheck;
     this.beforeBackup = beforeBackup;
   }
 
@@ -49,6 +51,7 @@ final class BackupRoutes {
   }
 
   private void planBackup(RequestContext request) throws IOException {
+    completenessCheck.run();
     beforeBackup.run();
     request.respond(source.planBackup());
   }
@@ -60,6 +63,8 @@ final class BackupRoutes {
 
   private void sendState(RequestContext request) throws IOException {
     int shardId = readShardId(request);
+    // A whole rejoin can pass between a backup's first plan and its last.
+    completenessCheck.run();
     logger.info("{} is backing up shard {}", request.principal().login(), shardId);
     var known = new KnownChunks(request.readBodyBytes());
     sendContent(request, source.openState(shardId, request.pathParam("node"), known));

@@ -74,11 +74,16 @@ public final class ClusterRoutes {
   private final NodeAdministration nodes;
   private final BackupRoutes backupRoutes;
 
-  /** {@code beforeBackup} stores lazily generated state that a restore must preserve. */
-  public ClusterRoutes(ClusterNode cluster, Runnable beforeBackup) {
+  /**
+   * Creates the routes.
+   *
+   * @param completenessCheck refuses while a backup of the site would lack acknowledged writes
+   * @param beforeBackup stores lazily generated state that a restore must preserve
+   */
+  public ClusterRoutes(ClusterNode cluster, Runnable completenessCheck, Runnable beforeBackup) {
     this.cluster = cluster;
     nodes = cluster.administration();
-    backupRoutes = new BackupRoutes(cluster, beforeBackup);
+    backupRoutes = new BackupRoutes(cluster, completenessCheck, beforeBackup);
   }
 
   public void register(Routes routes) {

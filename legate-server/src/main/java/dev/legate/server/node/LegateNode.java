@@ -247,7 +247,9 @@ public final class LegateNode implements AutoCloseable {
                         gerrit,
                         meters)));
     ssh.ifPresent(module -> module.registerRoutes(routes));
-    new ClusterRoutes(cluster, () -> ssh.ifPresent(SshModule::ensureHostKey)).register(routes);
+    new ClusterRoutes(
+            cluster, federation::requireComplete, () -> ssh.ifPresent(SshModule::ensureHostKey))
+        .register(routes);
     LastBackup.registerGauge(cluster, meters);
     catalog.registerRoutes(routes);
     RepositoryRoutes.register(routes, cluster, federation, catalog, diffs, lfs.service());

@@ -177,7 +177,7 @@ record SimulatedOperator(Installation installation, Predicate<SimulatedNetwork.R
         && SealReports.hasSealed(report, site.getReport(peer))
         && site.topology()
             .findMember(peer.name())
-            .filter(member -> SealReports.isEnded(member, report))
+            .filter(member -> SealReports.isEnded(site.topology().term(), member, report))
             .isEmpty()
         && isDelivered.test(new SimulatedNetwork.Route(peer, site));
   }

@@ -168,6 +168,16 @@ class RejoinRelayTest {
   }
 
   @Test
+  @Order(3)
+  void backupIsRefusedWhileAProjectHasNotArrived() {
+    var result =
+        site.runCli(cluster.admin(), "backup", "create", directory.resolve("backup").toString());
+
+    assertThat(result.isSuccessful()).as("success of the backup").isFalse();
+    assertThat(result.stderr()).contains("until its rejoin is complete");
+  }
+
+  @Test
   @Order(4)
   void cutRefusesOnlyTheProjectThatHasNotArrived() {
     cluster.cutLinkAndAwaitDetection();
