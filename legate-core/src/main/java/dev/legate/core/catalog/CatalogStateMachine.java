@@ -43,13 +43,9 @@ public final class CatalogStateMachine {
     if (command.hasSignIn()) {
       requireLatestSignIn(context.view(), command.getSignIn());
     }
-    // A command for a credential then meets none that is provisional.
-    if (context.view().isPrimary() && CREDENTIAL_KINDS.contains(command.getKindCase())) {
-      credentials.adoptProvisionalCredentials();
-    }
     List<CatalogChange> storedTargets = ConcurrentEdits.readTargets(transaction.catalog(), command);
     switch (command.getKindCase()) {
-      case ADOPT_CREDENTIALS -> credentials.adoptProvisionalCredentials();
+      case ADOPT_CREDENTIALS -> new CredentialAdoption(transaction).adoptAll();
       case CREATE_FIRST_ADMIN -> accounts.createFirstAdmin(command.getCreateFirstAdmin());
       case CREATE_USER -> accounts.createUser(command.getCreateUser());
       case CREATE_ORGANIZATION -> accounts.createOrganization(command.getCreateOrganization());

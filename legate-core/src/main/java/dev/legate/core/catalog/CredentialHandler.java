@@ -2,12 +2,9 @@ package dev.legate.core.catalog;
 
 import static dev.legate.core.catalog.CatalogTransaction.requireAbsent;
 
-import com.google.common.collect.ArrayListMultimap;
-import com.google.common.collect.ImmutableSet;
-import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Lists;
-import com.google.common.graph.Traverser;
 import dev.legate.core.RefusedException;
+import dev.legate.core.kv.Key;
 import dev.legate.core.proto.AccessToken;
 import dev.legate.core.proto.Account;
 import dev.legate.core.proto.CatalogChange;
@@ -18,7 +15,6 @@ import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.proto.SshKey;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 
 /** Evaluates the commands for tokens and SSH keys. A replica's results are provisional. */
 final class CredentialHandler {
@@ -27,18 +23,21 @@ final class CredentialHandler {
   private final CatalogTransaction transaction;
   private final CatalogView catalog;
   private final ProvisionalCredentials provisional;
+  private final CredentialAdoption adoption;
   private final boolean isPrimary;
 
   CredentialHandler(CatalogTransaction transaction) {
     this.transaction = transaction;
     this.catalog = transaction.catalog();
     this.provisional = new ProvisionalCredentials(transaction);
+    this.adoption = new CredentialAdoption(transaction);
     this.isPrimary = transaction.context().view().isPrimary();
   }
 
   void createToken(AccessToken token) {
     Account user = catalog.requireAccount(token.getUserId(), Account.Type.USER);
     CatalogNames.checkText("note", token.getNote());
+    requireAdopted(user.getId());
     requireIssuer(user.getId(), token.getIssuerId());
     requireAbsent(catalog.findToken(token.getHash()), "the token");
     checkCredentialCount(user.getLogin(), catalog.listTokens(user.getId()).size(), "tokens");
@@ -54,10 +53,12 @@ final class CredentialHandler {
   }
 
   void deleteToken(CredentialId id) {
+    adoptForHolder(id.getUserId());
     removeCredential(id.getUserId(), catalog.requireToken(id.getUserId(), id.getId()).getId());
   }
 
   void deleteAllTokens(long userId) {
+    adoptForHolder(userId);
     removeCredentials(userId, Lists.transform(catalog.listTokens(userId), AccessToken::getId));
   }
 
@@ -72,6 +73,12 @@ final class CredentialHandler {
             ? CatalogNames.formatFullName(catalog.requireProject(key.getUserId()))
             : catalog.requireAccount(key.getUserId(), Account.Type.USER).getLogin();
     CatalogNames.checkText("title", key.getTitle());
+    requireAdopted(key.getUserId());
+    // A withdrawn key keeps its fingerprint until the withdrawal is final.
+    catalog
+        .credentials()
+        .findWithdrawnKey(key.getFingerprint())
+        .ifPresent(withdrawn -> requireAdopted(withdrawn.getUserId()));
     requireIssuer(key.getUserId(), key.getIssuerId());
     Optional<SshKey> previous = catalog.findSshKey(key.getFingerprint());
     if (previous.isPresent() && isRenewal(previous.get(), key)) {
@@ -102,19 +109,25 @@ final class CredentialHandler {
   }
 
   void deleteSshKey(CredentialId id) {
+    adoptForHolder(id.getUserId());
     removeCredential(id.getUserId(), catalog.requireSshKey(id.getUserId(), id.getId()).getId());
   }
 
-  /** Makes the replicas' withdrawals final, and then adopts or drops what they have issued. */
-  void adoptProvisionalCredentials() {
-    for (CredentialId id : provisional.listWithdrawn()) {
-      provisional.listIssued(id.getUserId()).stream()
-          .filter(credential -> ProvisionalView.getId(credential).equals(id))
-          .forEach(provisional::removeIssued);
-      provisional.removeWithdrawn(id);
-      removeCredential(id.getUserId(), id.getId());
+  /** Other holders' provisional rows concern no command for a credential of {@code holderId}. */
+  private void adoptForHolder(long holderId) {
+    if (isPrimary) {
+      adoption.adoptForHolder(holderId);
     }
-    provisional.adoptIssued();
+  }
+
+  private void requireAdopted(long holderId) {
+    adoptForHolder(holderId);
+    if (isPrimary && catalog.credentials().hasProvisionalRows(Key.of(holderId))) {
+      throw new RefusedException(
+          Code.UNAVAILABLE,
+          "the primary is still adopting the credentials that a replica issued for holderId=%d; try again"
+              .formatted(holderId));
+    }
   }
 
   private boolean belongsToDeletedProject(SshKey key) {
@@ -136,27 +149,22 @@ final class CredentialHandler {
 
   /** Removes tokens or keys, and all that were created with them, directly or indirectly. */
   private void removeCredentials(long userId, List<Long> ids) {
-    List<AccessToken> tokens = catalog.listTokens(userId);
-    List<SshKey> keys = catalog.listSshKeys(userId);
-    ListMultimap<Long, Long> idsByIssuer = ArrayListMultimap.create();
-    tokens.forEach(token -> idsByIssuer.put(token.getIssuerId(), token.getId()));
-    keys.forEach(key -> idsByIssuer.put(key.getIssuerId(), key.getId()));
-    Set<Long> removedIds =
-        ImmutableSet.copyOf(Traverser.<Long>forGraph(idsByIssuer::get).breadthFirst(ids));
     if (!isPrimary) {
-      provisional.withdrawCredentials(userId, removedIds);
+      provisional.withdrawCredentials(
+          userId,
+          new CredentialTree(catalog.listTokens(userId), catalog.listSshKeys(userId))
+              .addDescendantIds(ids));
       return;
     }
-    // A provisional credential ends with its issuer, without a change of its own.
     CredentialView credentials = catalog.credentials();
-    tokens.stream()
-        .filter(token -> removedIds.contains(token.getId()))
-        .filter(token -> credentials.isAdopted(userId, token.getId()))
-        .forEach(token -> transaction.remove(CatalogChange.newBuilder().setToken(token)));
-    keys.stream()
-        .filter(key -> removedIds.contains(key.getId()))
-        .filter(key -> credentials.isAdopted(userId, key.getId()))
-        .forEach(key -> transaction.remove(CatalogChange.newBuilder().setSshKey(key)));
+    // A revocation does not wait for the later steps of an adoption.
+    List<Long> provisionalIds =
+        ids.stream().filter(id -> !credentials.isAdopted(userId, id)).toList();
+    if (!provisionalIds.isEmpty()) {
+      provisional.withdrawCredentials(userId, provisionalIds);
+      transaction.context().result().getCatalogBuilder().setRevocation(true);
+    }
+    CredentialTree.ofAdopted(credentials, userId).removeWithDescendants(transaction, ids);
   }
 
   /** The caller authenticated from a copy of the catalog that may predate the issuer's removal. */

@@ -7,6 +7,7 @@ import dev.legate.core.proto.AccessToken;
 import dev.legate.core.proto.Actor;
 import dev.legate.core.proto.Authorization;
 import dev.legate.core.proto.ProvisionalCredential;
+import dev.legate.core.proto.Revocation;
 import dev.legate.core.proto.SshKey;
 import java.util.List;
 import java.util.Optional;
@@ -14,6 +15,9 @@ import java.util.stream.Stream;
 
 /** Reads the tokens and SSH keys that are in force: adopted or provisional, and not withdrawn. */
 final class CredentialView {
+  /** A provisional credential ends once this many revocations follow it, unchecked. */
+  private static final int MAX_LATER_REVOCATION_COUNT = 20_000;
+
   private final Tables tables;
   private final ProvisionalView provisional;
 
@@ -31,8 +35,7 @@ final class CredentialView {
 
   List<AccessToken> listTokens(long userId) {
     return Stream.concat(
-            tables.stream(CatalogTables.TOKENS_BY_USER, Key.of(userId)).filter(this::isInForce),
-            selectTokens(provisional.streamByUser(userId)))
+            streamAdoptedTokens(userId), selectTokens(provisional.streamByUser(userId)))
         .toList();
   }
 
@@ -44,10 +47,23 @@ final class CredentialView {
   }
 
   List<SshKey> listSshKeys(long userId) {
-    return Stream.concat(
-            tables.stream(CatalogTables.KEYS_BY_USER, Key.of(userId)).filter(this::isInForce),
-            selectKeys(provisional.streamByUser(userId)))
+    return Stream.concat(streamAdoptedKeys(userId), selectKeys(provisional.streamByUser(userId)))
         .toList();
+  }
+
+  Stream<AccessToken> streamAdoptedTokens(long userId) {
+    return tables.stream(CatalogTables.TOKENS_BY_USER, Key.of(userId)).filter(this::isInForce);
+  }
+
+  Stream<SshKey> streamAdoptedKeys(long userId) {
+    return tables.stream(CatalogTables.KEYS_BY_USER, Key.of(userId)).filter(this::isInForce);
+  }
+
+  /** Finds an adopted key whose withdrawal is not final yet. */
+  Optional<SshKey> findWithdrawnKey(String fingerprint) {
+    return tables
+        .find(CatalogTables.KEYS_BY_FINGERPRINT, Key.of(fingerprint))
+        .filter(key -> !isInForce(key));
   }
 
   /** Returns whether the user or project {@code holderId} has a token or a key with {@code id}. */
@@ -64,8 +80,13 @@ final class CredentialView {
   }
 
   boolean hasProvisionalRows() {
-    return tables.findFirst(ProvisionalView.ISSUED, Key.EMPTY, ScanOrder.ASCENDING).isPresent()
-        || tables.findFirst(ProvisionalView.WITHDRAWN, Key.EMPTY, ScanOrder.ASCENDING).isPresent();
+    return hasProvisionalRows(Key.EMPTY);
+  }
+
+  /** {@code prefix} is empty, or the ID of a holder. */
+  boolean hasProvisionalRows(Key prefix) {
+    return tables.findFirst(ProvisionalView.ISSUED, prefix, ScanOrder.ASCENDING).isPresent()
+        || tables.findFirst(ProvisionalView.WITHDRAWN, prefix, ScanOrder.ASCENDING).isPresent();
   }
 
   /**
@@ -99,12 +120,26 @@ final class CredentialView {
     return !provisional.isWithdrawn(key.getUserId(), key.getId());
   }
 
+  /** Returns how many revocations {@link #isInForce} examines for {@code credential}. */
+  int countLaterRevocations(ProvisionalCredential credential) {
+    return listLaterRevocations(credential, ProvisionalView.getId(credential).getUserId()).size()
+        + listLaterRevocations(credential, credential.getIssuer().getUserId()).size();
+  }
+
   private boolean hasLaterRevocation(ProvisionalCredential credential, long userId, String reason) {
+    List<Revocation> revocations = listLaterRevocations(credential, userId);
+    return revocations.size() == MAX_LATER_REVOCATION_COUNT
+        || revocations.stream().anyMatch(revocation -> revocation.getReason().equals(reason));
+  }
+
+  private List<Revocation> listLaterRevocations(ProvisionalCredential credential, long userId) {
     Key prefix = Key.of(userId);
-    return tables
-        .streamRange(
-            CatalogTables.REVOCATIONS, prefix.add(credential.getCatalogVersion() + 1), prefix)
-        .anyMatch(revocation -> revocation.getReason().equals(reason));
+    return tables.listRange(
+        CatalogTables.REVOCATIONS,
+        prefix.add(credential.getCatalogVersion() + 1),
+        prefix,
+        ScanOrder.ASCENDING,
+        MAX_LATER_REVOCATION_COUNT);
   }
 
   private Stream<AccessToken> selectTokens(Stream<ProvisionalCredential> credentials) {

@@ -3,24 +3,20 @@ package dev.legate.core.catalog;
 import dev.legate.core.ChangeContext;
 import dev.legate.core.ProjectView;
 import dev.legate.core.kv.Key;
-import dev.legate.core.kv.Tables;
-import dev.legate.core.proto.CatalogChange;
 import dev.legate.core.proto.Change;
 import dev.legate.core.proto.CredentialId;
 import dev.legate.core.proto.ProvisionalChange;
 import dev.legate.core.proto.ProvisionalCredential;
+import java.util.Collection;
 import java.util.List;
-import java.util.Set;
 
 /** Emits and applies the changes of the rows that {@link ProvisionalView} reads. */
 public final class ProvisionalCredentials {
   private final CatalogTransaction transaction;
-  private final Tables tables;
   private final CredentialView credentials;
 
   ProvisionalCredentials(CatalogTransaction transaction) {
     this.transaction = transaction;
-    this.tables = transaction.context().view().tables();
     this.credentials = transaction.catalog().credentials();
   }
 
@@ -67,7 +63,7 @@ public final class ProvisionalCredentials {
   }
 
   /** Refuses an adopted credential, whose deletion must end its use at every site. */
-  void withdrawCredentials(long userId, Set<Long> ids) {
+  void withdrawCredentials(long userId, Collection<Long> ids) {
     if (ids.stream().anyMatch(id -> credentials.isAdopted(userId, id))) {
       transaction.context().requirePrimary("the catalog");
     }
@@ -76,42 +72,12 @@ public final class ProvisionalCredentials {
     }
   }
 
-  List<CredentialId> listWithdrawn() {
-    return tables.list(ProvisionalView.WITHDRAWN, Key.EMPTY);
-  }
-
-  List<ProvisionalCredential> listIssued(long userId) {
-    return tables.list(ProvisionalView.ISSUED, Key.of(userId));
-  }
-
   void removeWithdrawn(CredentialId id) {
     emitChange(ProvisionalChange.newBuilder().setWithdrawn(id).setRemoved(true));
   }
 
   void removeIssued(ProvisionalCredential credential) {
     emitChange(ProvisionalChange.newBuilder().setIssued(credential).setRemoved(true));
-  }
-
-  /** Drops what lost its SSH key to another credential first, so that what it issued goes too. */
-  void adoptIssued() {
-    for (ProvisionalCredential credential : tables.list(ProvisionalView.ISSUED, Key.EMPTY)) {
-      if (credential.hasSshKey()
-          && credentials
-              .findSshKey(credential.getSshKey().getFingerprint())
-              .filter(key -> key.getId() == credential.getSshKey().getId())
-              .isEmpty()) {
-        removeIssued(credential);
-      }
-    }
-    for (ProvisionalCredential credential : tables.list(ProvisionalView.ISSUED, Key.EMPTY)) {
-      removeIssued(credential);
-      if (credentials.isInForce(credential)) {
-        transaction.put(
-            credential.hasToken()
-                ? CatalogChange.newBuilder().setToken(credential.getToken())
-                : CatalogChange.newBuilder().setSshKey(credential.getSshKey()));
-      }
-    }
   }
 
   private void emitChange(ProvisionalChange.Builder change) {

@@ -9,6 +9,7 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.legate.core.FormatVersion;
 import dev.legate.core.ProjectView;
 import dev.legate.core.ShardStateMachine;
+import dev.legate.core.kv.LimitedReader;
 import dev.legate.core.kv.MemoryStore;
 import dev.legate.core.kv.WriteBuffer;
 import dev.legate.core.proto.AccessToken;
@@ -154,9 +155,62 @@ class ProvisionalCredentialsTest {
     assertThatThrownBy(() -> deleteToken(bangalore, issuerId)).hasMessageContaining("frankfurt");
   }
 
-  private void converge() {
+  @Test
+  void backlogOfWithdrawalsBlocksNoRevocationAndIsAdoptedInStepsOfBoundedCost() {
+    long otherId =
+        execute(frankfurt, 0, it -> it.setCreateUser(Account.newBuilder().setLogin("ben")));
+    long adoptedId = createToken(frankfurt, issuerId, "adopted");
+    frankfurt.deliverTo(bangalore);
+    for (int round = 0; round < 3; round++) {
+      long runnerId = createToken(bangalore, issuerId, "runner" + round);
+      for (int index = 0; index < 700; index++) {
+        createToken(bangalore, runnerId, "job" + round + "/" + index);
+      }
+      deleteToken(bangalore, runnerId);
+    }
+    long leakedId = createToken(bangalore, issuerId, "leaked");
+    createToken(bangalore, leakedId, "child");
+    createToken(bangalore, issuerId, "kept");
+    bangalore.deliverTo(frankfurt);
+
+    execute(frankfurt, 0, it -> it.getCreateTokenBuilder().setUserId(otherId).setHash("other"));
+    assertThatThrownBy(() -> createToken(frankfurt, leakedId, "early"))
+        .hasMessageContaining("still adopting");
+    deleteToken(frankfurt, leakedId);
+    assertThat(frankfurt.catalog().findToken("child")).isEmpty();
+    LimitedReader reader = new LimitedReader(frankfurt.store());
+    execute(new Site("frankfurt", new WriteBuffer(reader)), 0, it -> it.setAdoptCredentials(true));
+    assertThat(reader.getRowCount()).isLessThan(10_000);
+    deleteToken(frankfurt, adoptedId);
+
+    converge();
+    assertThat(frankfurt.catalog().listTokens(userId))
+        .map(AccessToken::getHash)
+        .containsExactly("issuer", "kept");
+    assertThat(frankfurt.catalog().findToken("other")).isPresent();
+  }
+
+  @Test
+  void withdrawnKeyOfAnotherUserCanBeAddedAtOnce() {
+    long otherId =
+        execute(frankfurt, 0, it -> it.setCreateUser(Account.newBuilder().setLogin("ben")));
+    long keyId = addKey(bangalore, issuerId, "key");
     bangalore.deliverTo(frankfurt);
     execute(frankfurt, 0, it -> it.setAdoptCredentials(true));
+    execute(bangalore, 0, it -> it.setDeleteSshKey(ProvisionalView.createId(userId, keyId)));
+    bangalore.deliverTo(frankfurt);
+
+    execute(frankfurt, 0, it -> it.getAddSshKeyBuilder().setUserId(otherId).setFingerprint("key"));
+
+    converge();
+    assertThat(frankfurt.catalog().findSshKey("key")).map(SshKey::getUserId).contains(otherId);
+  }
+
+  private void converge() {
+    bangalore.deliverTo(frankfurt);
+    for (int step = 0; step < 3; step++) {
+      execute(frankfurt, 0, it -> it.setAdoptCredentials(true));
+    }
     frankfurt.deliverTo(bangalore);
     assertThat(List.of(frankfurt, bangalore))
         .noneMatch(site -> site.catalog().hasProvisionalCredentials());
