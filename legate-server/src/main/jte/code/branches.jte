@@ -86,7 +86,7 @@
                 <button class="button primary">Rename branch</button>
               `)
               <p class="muted small">
-                Its open reviews (${ref.reviews().size()}) and those that target it (${ref.incomingReviews().size()}) take the new name, and keep their votes.
+                Its open reviews (${ref.reviews().size()}) and those that target it (${ref.incomingNumbers().size()}) take the new name, and keep their votes.
                 Webhooks report a deletion and a creation. Clones keep the old name, and a push from one creates it again. The new name can belong to another site, or be protected.
               </p>
             </div>
@@ -99,8 +99,8 @@
                 <input type="hidden" name="sha" value="${ref.lastUpdate().getNewId()}">
                 <input type="hidden" name="shown_reviews" value="${ref.formatReviewNumbers()}">
                 <p class="grow">Delete <span class="ref">${ref.name()}</span>${ref.reviews().isEmpty() ? "" : " and close its reviews"}?
-                  @if(!ref.incomingReviews().isEmpty())
-                    It is the target of ${formatCount(ref.incomingReviews().size(), "open review")}, such as <a href="${Urls.toReview(project, ref.incomingReviews().getFirst().getNumber())}">#${ref.incomingReviews().getFirst().getNumber()}</a>.
+                  @if(!ref.incomingNumbers().isEmpty())
+                    It is the target of ${formatCount(ref.incomingNumbers().size(), "open review")}, such as <a href="${Urls.toReview(project, ref.incomingNumbers().getFirst())}">#${ref.incomingNumbers().getFirst()}</a>.
                     Unless this branch was merged, you must choose another target there.
                   @endif
                 </p>

@@ -1,6 +1,5 @@
 @import static dev.legate.server.web.page.Formats.abbreviateId
 @import dev.legate.core.proto.Project
-@import dev.legate.core.proto.Review
 @import dev.legate.server.browse.CommitInfo
 @import dev.legate.server.web.diff.DiffView
 @import dev.legate.server.web.page.Page
@@ -9,7 +8,7 @@
 @import org.eclipse.jgit.lib.ObjectId
 @param Page page
 @param CommitInfo commit
-@param List<Review> reviews
+@param List<Integer> reviewNumbers
 @param DiffView diff
 !{Project project = page.access().project();}
 @template.layout.project(page = page, title = commit.subject(), tab = "code", width = "wide", content = @`
@@ -32,8 +31,8 @@
           @endif
         </span>
       </p>
-      @for(Review review : reviews)
-        <a class="badge accent" href="${Urls.toReview(project, review.getNumber())}">review #${review.getNumber()}</a>
+      @for(int number : reviewNumbers)
+        <a class="badge accent" href="${Urls.toReview(project, number)}">review #${number}</a>
       @endfor
       @for(ObjectId parentId : commit.parentIds())
         <a class="ref" href="${Urls.toCommit(project, parentId)}">parent ${abbreviateId(parentId.name())}</a>

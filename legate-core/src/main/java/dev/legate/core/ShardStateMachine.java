@@ -72,7 +72,8 @@ public final class ShardStateMachine {
             || command.hasReview()
             || command.hasImportReviews()
             || command.hasCatalog()
-            || command.hasProtect();
+            || command.hasProtect()
+            || command.hasClaimBranch();
     WriteBuffer transaction = new WriteBuffer(limited ? new LimitedReader(buffer) : buffer);
     try {
       Outcome outcome = endLoans(transaction, command, evaluate(transaction, command));

@@ -26,10 +26,12 @@ import dev.legate.core.review.vote.LegacyVotes;
 import dev.legate.core.review.vote.RegisterRows;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -41,6 +43,9 @@ public final class ReviewView {
   private static final Comparator<Comment> COMMENT_ORDER =
       Comparator.comparing(Comment::getCreated, StampOrder.ASCENDING)
           .thenComparingLong(Comment::getId);
+
+  /** Loading this many reviews costs less than listing the numbers of the open ones. */
+  private static final int MAX_UNFILTERED_COUNT = 16;
 
   private final ProjectView project;
   private final Tables tables;
@@ -112,6 +117,15 @@ public final class ReviewView {
     return listIndexed(ReviewIndex.openByTarget(branch));
   }
 
+  /** Like {@link #listOpenByTarget}, but holds one review at a time. */
+  public Stream<Review> streamOpenByTarget(String branch) {
+    return listOpenNumbersByTarget(branch).stream().map(this::getReview);
+  }
+
+  public List<Integer> listOpenNumbersByTarget(String branch) {
+    return listIndexedNumbers(ReviewIndex.openByTarget(branch));
+  }
+
   /** Returns whether {@code branch} is the target of a review that accepts a direct merge. */
   public boolean isActiveTarget(String branch) {
     return Stream.of(ReviewIndex.OPEN_BY_TARGET, ReviewIndex.DELETED_BY_TARGET)
@@ -153,9 +167,29 @@ public final class ReviewView {
     return listIndexed(ReviewIndex.byChangeId(changeId));
   }
 
-  /** Returns the reviews that have a revision whose head is {@code commitId}. */
+  /**
+   * Returns the reviews that have a revision whose head is {@code commitId}. They can exceed the
+   * heap, so the list reads a review from this view at each access.
+   */
   public List<Review> listByHead(String commitId) {
-    return listIndexed(ReviewIndex.byHead(commitId));
+    return Lists.transform(listNumbersByHead(commitId), this::getReview);
+  }
+
+  public List<Integer> listNumbersByHead(String commitId) {
+    return listIndexedNumbers(ReviewIndex.byHead(commitId));
+  }
+
+  /** Streams the merged reviews among {@link #listByHead}, and loads few of the open ones. */
+  public Stream<Review> streamMergedByHead(String commitId) {
+    List<Integer> numbers = listNumbersByHead(commitId);
+    Set<Integer> openNumbers =
+        numbers.size() <= MAX_UNFILTERED_COUNT
+            ? Set.of()
+            : new HashSet<>(listIndexedNumbers(ReviewIndex.byCreationTime(StateFilter.OPEN)));
+    return numbers.stream()
+        .filter(number -> !openNumbers.contains(number))
+        .map(this::getReview)
+        .filter(review -> review.getState() == Review.State.MERGED);
   }
 
   /** Returns the other reviews to the same target that the same upload identifies. */
@@ -483,6 +517,10 @@ public final class ReviewView {
 
   private List<Review> loadReviews(List<Long> numbers) {
     return numbers.stream().map(number -> getReview(number.intValue())).toList();
+  }
+
+  private List<Integer> listIndexedNumbers(Key prefix) {
+    return Lists.transform(tables.list(ReviewTables.INDEX, prefix), Long::intValue);
   }
 
   private void scanIndex(Key prefix, ScanOrder order, Predicate<Review> visitor) {

@@ -98,9 +98,8 @@ public final class MissedStatuses {
   /** Flags the merges that lacked {@code rescued}, whose site is retired and cannot flag them. */
   public static void flagRescuedStatus(CommandContext context, CommitStatus rescued) {
     new ReviewView(context.view())
-        .listByHead(rescued.getCommitId()).stream()
-            .filter(review -> review.getState() == Review.State.MERGED)
-            .forEach(review -> flagStatuses(context, review, rescued::equals));
+        .streamMergedByHead(rescued.getCommitId())
+        .forEach(review -> flagStatuses(context, review, rescued::equals));
   }
 
   private static void flagMerge(CommandContext context, Review review) {

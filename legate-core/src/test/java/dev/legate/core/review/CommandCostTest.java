@@ -17,16 +17,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.legate.core.CommandCosts;
 import dev.legate.core.LfsLocks;
+import dev.legate.core.ProjectView;
 import dev.legate.core.TestFailovers;
 import dev.legate.core.TestSite;
 import dev.legate.core.TwoSiteFixture;
 import dev.legate.core.alias.ClaimPlan;
 import dev.legate.core.alias.PendingClaims;
 import dev.legate.core.imports.TestImports;
+import dev.legate.core.kv.LimitedReader;
 import dev.legate.core.mergequeue.MergeQueueView;
 import dev.legate.core.proto.BranchAlias;
 import dev.legate.core.proto.Command;
 import dev.legate.core.proto.Command.KindCase;
+import dev.legate.core.proto.CommandResult;
 import dev.legate.core.proto.CommitStatus.State;
 import dev.legate.core.proto.Delegation;
 import dev.legate.core.proto.MergeQueueEntry;
@@ -107,6 +110,61 @@ class CommandCostTest extends TwoSiteFixture {
         Command.newBuilder()
             .setTrimLog(TrimLog.newBuilder().setPayloadsBeforeMillis(Long.MAX_VALUE)));
     assertThat(frankfurt.view().log().state().getPayloadTrimmedPosition()).isBetween(1L, 50L);
+  }
+
+  @Test
+  void claimOfTheTargetOfTooManyLargeReviewsIsRefusedAndAbandoned() {
+    bangalore.accept(Scenario.buildProvisionalPush(bangalore, "integration"));
+    BranchAlias alias = PendingClaims.listOwn(bangalore.view()).getFirst();
+    for (int index = 0; index < 350; index++) {
+      Command.Builder upload =
+          buildUpload(
+              createCommit(10 + index, "I" + index).toBuilder()
+                  .setBody("€".repeat(65_000))
+                  .build());
+      upload
+          .getPushBuilder()
+          .getUpdatesBuilder(0)
+          .setName("refs/for/bangalore/integration")
+          .getReviewUploadBuilder()
+          .setTargetBranch("bangalore/integration");
+      bangalore.accept(upload);
+    }
+    bangalore.deliverTo(frankfurt);
+    frankfurt.accept(ClaimPlan.toCession(bangalore.name, List.of(alias)));
+    frankfurt.deliverTo(bangalore);
+
+    CommandResult result = bangalore.apply(ClaimPlan.toClaim(alias, /* abandon= */ false));
+
+    assertThat(result.getRefusal().getMessage()).contains("of stored data");
+    assertThat(ClaimPlan.isPermanentRefusal(result)).isTrue();
+    bangalore.accept(ClaimPlan.toClaim(alias, /* abandon= */ true));
+    assertThat(PendingClaims.listOwn(bangalore.view())).isEmpty();
+    assertThat(bangalore.view().refs().find(alias.getStoredRef())).isPresent();
+  }
+
+  @Test
+  void searchForTheMergeOfAHeadLoadsNoneOfItsManyOpenReviews() {
+    for (int index = 0; index < 100; index++) {
+      Command.Builder push = buildBranchPush(frankfurt, BRANCH + index, HEAD);
+      push.getPushBuilder()
+          .getUpdatesBuilder(0)
+          .getReviewUploadBuilder()
+          .getEditBuilder()
+          .setDescription("x".repeat(60_000));
+      frankfurt.accept(push);
+    }
+    int number = new ReviewView(frankfurt.view()).listNumbers().getLast();
+    frankfurt.accept(buildVote(BEN, number, Verdict.APPROVE));
+    frankfurt.accept(buildMerge(frankfurt, number, _ -> {}));
+    LimitedReader reader = new LimitedReader(frankfurt.store);
+    ReviewView reviews =
+        new ReviewView(new ProjectView(reader, frankfurt.name, TestSite.PROJECT_ID));
+
+    assertThat(reviews.streamMergedByHead(formatId(HEAD)))
+        .map(Review::getNumber)
+        .containsExactly(number);
+    assertThat(reader.getByteCount()).isLessThan(2 * 60_000);
   }
 
   @Test

@@ -295,7 +295,8 @@ record ChangeRenderer(
                     change
                         .withArrayProperty("dependsOn")
                         .add(renderDependency(access, parent, revision))));
-    reviews.listOpenByTarget(review.getTargetBranch()).stream()
+    reviews
+        .streamOpenByTarget(review.getTargetBranch())
         .filter(child -> child.getCurrentRevision().getParentId().equals(current.getHeadId()))
         .forEach(child ->
             change

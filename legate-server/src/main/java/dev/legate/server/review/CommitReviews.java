@@ -59,8 +59,7 @@ public final class CommitReviews {
 
   private List<Integer> searchReviews() throws IOException {
     ReviewView reviews = snapshot.reviews();
-    Set<Integer> numbers =
-        new TreeSet<>(Lists.transform(reviews.listByHead(commit.name()), Review::getNumber));
+    Set<Integer> numbers = new TreeSet<>(reviews.listNumbersByHead(commit.name()));
     for (int number : listCandidateNumbers()) {
       if (deadline.isExpired()) {
         throw new RefusedException(

@@ -49,7 +49,7 @@ record RevisionGuard(ReviewView reviews, ObjectReader reader, DiffService diffs,
         }
         if (commit.getId().equals(headId)) {
           uploadedNumbers.add(review.getNumber());
-        } else if (commit.getOutdated() || reviews.listByHead(commit.getId()).contains(review)) {
+        } else if (commit.getOutdated() || reviews.hasRevisionWithHead(review, commit.getId())) {
           outdatedCommits.add(new OutdatedCommit(commit.getId(), review.getNumber()));
         } else if (Reviews.isOpen(review)) {
           requireCurrentAncestors(review, commit.getId(), outdatedAncestors);

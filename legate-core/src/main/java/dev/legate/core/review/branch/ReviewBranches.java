@@ -66,8 +66,8 @@ public record ReviewBranches(ReviewView view) {
                 .flatMap(name -> view.listIndexed(ReviewIndex.bySource(name)).stream()),
             Stream.of(revision.getTargetTipId(), target.tipId())
                 .flatMap(id -> view.listByHead(id).stream()))
-        .distinct()
         .filter(parent -> isSourceOf(target, parent) && !precedesRevision(parent, review, revision))
+        .distinct()
         .toList();
   }
 
@@ -85,10 +85,9 @@ public record ReviewBranches(ReviewView view) {
 
   /** Returns the latest review that merged the tip of {@code branch}, in any of its periods. */
   Optional<Review> findMergeOfTip(Branch branch) {
-    return view.listByHead(branch.tipId()).stream()
+    return view.streamMergedByHead(branch.tipId())
         .filter(review ->
-            review.getState() == Review.State.MERGED
-                && Reviews.getHeadId(review).equals(branch.tipId())
+            Reviews.getHeadId(review).equals(branch.tipId())
                 && Reviews.followsBranch(review)
                 && branch.hasIdentity(getSource(review, review.getCurrentRevision()).identity()))
         .max(Comparator.comparing(Review::getClosed, StampOrder.ASCENDING));

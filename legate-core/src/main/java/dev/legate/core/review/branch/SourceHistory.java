@@ -50,7 +50,7 @@ public final class SourceHistory extends AbstractIterator<RefHistoryEntry> {
                 || !precedesStamp(push, revision.getCreated()));
   }
 
-  static boolean precedesStamp(RefHistoryEntry update, WriteStamp stamp) {
+  public static boolean precedesStamp(RefHistoryEntry update, WriteStamp stamp) {
     return update.getSite().equals(stamp.getSite())
         ? update.getSequence() <= stamp.getSequence()
         : RefView.getLogicalTime(update) <= stamp.getLogicalTime();
@@ -85,8 +85,7 @@ public final class SourceHistory extends AbstractIterator<RefHistoryEntry> {
     if (entries.hasNext()) {
       RefHistoryEntry deletion = entries.next();
       if (RefView.getLogicalTime(deletion) > review.getCreated().getLogicalTime()
-          || reviews.listByHead(deletion.getOldId()).stream()
-              .anyMatch(other -> other.getNumber() == review.getNumber())) {
+          || reviews.hasRevisionWithHead(review, deletion.getOldId())) {
         return creation.toBuilder().setOldId(deletion.getOldId()).build();
       }
     }

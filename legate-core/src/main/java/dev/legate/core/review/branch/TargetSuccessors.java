@@ -58,7 +58,7 @@ public record TargetSuccessors(ReviewView view) {
   /** Returns the open reviews of the target {@code branch} for which it has a successor. */
   public List<Review> listOutdatedReviews(String branch) {
     return mayHaveSuccessor(branch)
-        ? view.listOpenByTarget(branch).stream()
+        ? view.streamOpenByTarget(branch)
             .filter(review -> findSuccessor(review).isPresent())
             .toList()
         : List.of();

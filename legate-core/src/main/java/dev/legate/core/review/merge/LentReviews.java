@@ -6,6 +6,7 @@ import dev.legate.core.kv.MutableTables;
 import dev.legate.core.lease.LeaseView;
 import dev.legate.core.lease.Scopes;
 import dev.legate.core.proto.Review;
+import dev.legate.core.ref.RefNames;
 import dev.legate.core.ref.RefView;
 import dev.legate.core.review.ReviewIndex;
 import dev.legate.core.review.ReviewTables;
@@ -42,7 +43,11 @@ public final class LentReviews {
                 .flatMap(new ReviewView(view)::findReview)
                 .filter(Reviews::followsBranch)
                 .stream(),
-            listReviews(view).stream().filter(review -> Reviews.getSourceRef(review).equals(scope)))
+            // A rename lends all reviews of a target, and must not list them for each.
+            RefNames.isBranch(scope)
+                ? listReviews(view).stream()
+                    .filter(review -> Reviews.getSourceRef(review).equals(scope))
+                : Stream.empty())
         .forEach(review -> {
           tables.tracker().addWrite(ReviewTables.REVIEWS, Key.of(review.getNumber()));
           LeaseView.declareWrite(tables, Reviews.getSourceRef(review));

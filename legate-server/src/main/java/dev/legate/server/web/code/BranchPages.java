@@ -52,14 +52,14 @@ public final class BranchPages {
       boolean isProtected,
       boolean isProvisional,
       List<Review> reviews,
-      List<Review> incomingReviews,
+      List<Integer> incomingNumbers,
       Optional<String> commitId,
       Optional<Instant> commitTime,
       Optional<Divergence> divergence) {
     /** Returns the numbers of the reviews that a deletion affects, separated by commas. */
     public String formatReviewNumbers() {
-      return Stream.concat(reviews.stream(), incomingReviews.stream())
-          .map(review -> Integer.toString(review.getNumber()))
+      return Stream.concat(reviews.stream().map(Review::getNumber), incomingNumbers.stream())
+          .map(String::valueOf)
           .collect(Collectors.joining(","));
     }
   }
@@ -225,7 +225,7 @@ public final class BranchPages {
             ? new ReviewView(view).listOpenBySource(storedName)
             : List.of(),
         storedRef.startsWith(Constants.R_HEADS) && !view.isProtected(storedRef)
-            ? new ReviewView(view).listOpenByTarget(storedName)
+            ? new ReviewView(view).listOpenNumbersByTarget(storedName)
             : List.of(),
         commit.map(info -> info.id().name()),
         commit.map(info -> info.committer().time()),

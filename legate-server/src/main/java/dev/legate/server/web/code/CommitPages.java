@@ -3,7 +3,6 @@ package dev.legate.server.web.code;
 import dev.legate.core.ProjectView;
 import dev.legate.core.alias.AliasView;
 import dev.legate.core.proto.Project;
-import dev.legate.core.proto.Review;
 import dev.legate.core.review.ReviewView;
 import dev.legate.server.browse.BrowseService;
 import dev.legate.server.browse.CommitInfo;
@@ -115,9 +114,9 @@ public final class CommitPages {
     CommitInfo commit = getCommit(repository, request.pathParam("revision"));
     DiffView diff =
         createDiffView(request, repository, new CommitRange(commit.firstParentId(), commit.id()));
-    List<Review> reviews = new ReviewView(view).listByHead(commit.id().name());
+    List<Integer> numbers = new ReviewView(view).listNumbersByHead(commit.id().name());
     pages.render(
-        request, "code/commit", Map.of("commit", commit, "diff", diff, "reviews", reviews));
+        request, "code/commit", Map.of("commit", commit, "diff", diff, "reviewNumbers", numbers));
   }
 
   private void showComparisonForm(RequestContext request, ProjectView view, Repository repository) {
