@@ -30,7 +30,7 @@ public record ClaimPlan(List<BranchAlias> ready, Map<String, List<BranchAlias>> 
     for (BranchAlias alias : PendingClaims.listOwn(view)) {
       // The oldest branch of a name goes first. Ordering "x" and "x/y" too could deadlock two
       // sites.
-      if (names.add(alias.getName())) {
+      if (!isBeingRescued(view, alias) && names.add(alias.getName())) {
         findNextOwner(view, alias)
             .map(owner -> plan.waitingByOwner.computeIfAbsent(owner, _ -> new ArrayList<>()))
             .orElse(plan.ready)
@@ -38,6 +38,17 @@ public record ClaimPlan(List<BranchAlias> ready, Map<String, List<BranchAlias>> 
       }
     }
     return plan;
+  }
+
+  /** A rescue takes several commands, and its later orphans name the branch as it was stored. */
+  private static boolean isBeingRescued(ProjectView view, BranchAlias alias) {
+    return view.findSite(alias.getSite())
+            .filter(site -> !ProjectView.isStoring(site) && site.getJoiningIncarnation() != 0)
+            .isPresent()
+        && view.refs()
+            .streamHistoryBackward(alias.getStoredRef())
+            .limit(1)
+            .anyMatch(last -> last.getOriginalTimeMillis() != 0);
   }
 
   /** Returns the site from which {@code alias} needs a lease, unless its claim is ready. */

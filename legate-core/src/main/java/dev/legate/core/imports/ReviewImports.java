@@ -4,6 +4,7 @@ import dev.legate.core.ChangeContext;
 import dev.legate.core.CommandContext;
 import dev.legate.core.RefusedException;
 import dev.legate.core.kv.Key;
+import dev.legate.core.proto.Grant;
 import dev.legate.core.proto.ImportState;
 import dev.legate.core.proto.ImportedReview;
 import dev.legate.core.proto.ImportedReviewList;
@@ -33,7 +34,7 @@ public final class ReviewImports {
   /** Imports an orphan's review. It keeps its IDs, which the replies of later orphans name. */
   public static void rescueReview(RescueContext rescue, ImportedReview review) {
     String description = "import of review #" + review.getReview().getNumber();
-    if (!rescue.isWritePermitted()) {
+    if (!rescue.isWritePermitted() || !rescue.hasRole(Grant.Role.ADMIN)) {
       rescue.listUnappliedEdit(description);
       return;
     }

@@ -13,9 +13,16 @@ import dev.legate.core.proto.Membership;
 import dev.legate.core.proto.ProvisionalCredential;
 import dev.legate.core.proto.RescueNotice;
 import java.util.Optional;
+import java.util.regex.Pattern;
 
 /** Describes a catalog change well enough for an administrator to repeat it. */
 final class CatalogEdits {
+  /** The fields of a project or an account that a revocation or the server itself sets. */
+  private static final Pattern ACCESS_FIELDS =
+      Pattern.compile(
+          "owner_.*|visibility|lifecycle|purged|transfer_.*|site_admin|suspended|member_role"
+              + "|home_site|session_epoch|.*_version|.*_at_millis");
+
   private CatalogEdits() {}
 
   /** The description names no secret. {@code catalog} is the copy that has {@code change}. */
@@ -65,6 +72,30 @@ final class CatalogEdits {
       case RESCUE_NOTICE -> describeNotice(change);
       case ENTITY_NOT_SET -> Optional.of("a catalog change of an unknown kind");
     };
+  }
+
+  /** Describes {@code entity} if it differs from the primary's in a field that no rescue sets. */
+  static Optional<String> describeOtherFields(CatalogView primary, CatalogChange entity) {
+    Optional<CatalogChange.Builder> stored =
+        entity.hasProject()
+            ? primary
+                .findProject(entity.getProject().getId())
+                .map(CatalogChange.newBuilder()::setProject)
+            : primary
+                .findAccount(entity.getAccount().getId())
+                .map(CatalogChange.newBuilder()::setAccount);
+    return stored
+        .filter(row -> !clearAccessFields(row).equals(clearAccessFields(entity.toBuilder())))
+        .flatMap(_ -> describeEdit(primary, entity));
+  }
+
+  private static Message clearAccessFields(CatalogChange.Builder entity) {
+    Message.Builder fields =
+        entity.hasProject() ? entity.getProjectBuilder() : entity.getAccountBuilder();
+    fields.getDescriptorForType().getFields().stream()
+        .filter(field -> ACCESS_FIELDS.matcher(field.getName()).matches())
+        .forEach(fields::clearField);
+    return fields.build();
   }
 
   static Optional<String> describeCredential(CatalogView catalog, ProvisionalCredential issued) {

@@ -65,7 +65,9 @@ final class LostRevocations {
                 changed.getLifecycle() == Lifecycle.ARCHIVING
                     || changed.getLifecycle() == Lifecycle.DELETING;
             yield Stream.concat(
-                describeRows(changed.getId(), version, row -> row.getResourceId() != 0),
+                describeRows(changed.getId(), version, row -> row.getResourceId() != 0)
+                    .map(lost ->
+                        lost.getKind() == Kind.TRANSFER ? narrowTransfer(lost, changed) : lost),
                 closes ? describeClosing(changed.getId()) : Stream.empty());
           }
           case RULESET -> describeNewRuleset(change);
@@ -129,6 +131,14 @@ final class LostRevocations {
               createForProject(Kind.VISIBILITY, subjectId));
       default -> throw new IllegalStateException("Unknown revocation: reason=" + row.getReason());
     };
+  }
+
+  /** Limits {@code lost} to the transfer to {@code changed}. A later one has its own author. */
+  private LostRevocation.Builder narrowTransfer(LostRevocation.Builder lost, Project changed) {
+    long lastOwnerId = lost.getEntity().getProject().getOwnerId();
+    return lost.setEntity(CatalogChange.newBuilder().setProject(changed))
+        .setOwnerCreatedAtMillis(CatalogEntities.getCreationMillis(catalog, changed.getOwnerId()))
+        .setLaterOwnerId(lastOwnerId == changed.getOwnerId() ? 0 : lastOwnerId);
   }
 
   private Stream<LostRevocation.Builder> describeUser(Account last, boolean suspended) {

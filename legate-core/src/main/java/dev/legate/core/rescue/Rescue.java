@@ -3,12 +3,9 @@ package dev.legate.core.rescue;
 import dev.legate.core.CommandContext;
 import dev.legate.core.ProjectView;
 import dev.legate.core.SiteSettings;
-import dev.legate.core.catalog.Authorizations;
-import dev.legate.core.catalog.CatalogNames;
 import dev.legate.core.catalog.CatalogView;
 import dev.legate.core.imports.ReviewImports;
 import dev.legate.core.kv.MutableTables;
-import dev.legate.core.proto.Account;
 import dev.legate.core.proto.Change;
 import dev.legate.core.proto.Command;
 import dev.legate.core.proto.Grant;
@@ -17,14 +14,11 @@ import dev.legate.core.proto.Orphan;
 import dev.legate.core.proto.OrphanBatch;
 import dev.legate.core.proto.OrphanSetting;
 import dev.legate.core.proto.RefChange;
-import dev.legate.core.proto.Revocation;
 import dev.legate.core.proto.SiteSetting;
 import dev.legate.core.ref.RefNames;
 import dev.legate.core.review.rescue.ReviewRescue;
 import dev.legate.core.stream.EarlyRecords;
 import java.util.List;
-import java.util.Set;
-import java.util.stream.Stream;
 
 /** Rewrites an orphan as a record of the primary that conflicts with nothing in its history. */
 public final class Rescue {
@@ -62,7 +56,7 @@ public final class Rescue {
     RescueMarkers.emit(context, orphan.getId(), /* copyId= */ 0);
     orphan.getSettingsList().forEach(setting -> rescueSetting(rescue, setting));
     orphan.getAddedRulesList().forEach(rule -> ProtectionRescue.replayRule(rescue, rule));
-    orphan.getRevocationsList().forEach(new RevocationReplay(rescue)::replayRevocation);
+    new RevocationReplay(rescue).replayRevocations(orphan.getRevocationsList());
     orphan.getNewProjectsList().forEach(project -> ProjectRescue.recreateProject(rescue, project));
     orphan.getUnappliedEditsList().forEach(rescue::listUnappliedEdit);
     for (LfsObject object : orphan.getLfsObjectsList()) {
@@ -87,51 +81,19 @@ public final class Rescue {
 
   /** A setting must not pass to another entity that has since got the same ID. */
   private static void rescueSetting(RescueContext rescue, OrphanSetting late) {
-    long creationMillis =
-        CatalogEntities.getCreationMillis(
-            new CatalogView(rescue.context().view()), SiteSettings.getEntityId(late.getSetting()));
-    if (creationMillis == 0 || creationMillis == late.getEntityCreatedAtMillis()) {
+    ProjectView view = rescue.context().view();
+    long entityId = SiteSettings.getEntityId(late.getSetting());
+    long creationMillis = CatalogEntities.getCreationMillis(new CatalogView(view), entityId);
+    // A purge cannot be undone. Its author has often revoked the leaked credential as well.
+    boolean isPermitted =
+        !late.getSetting().getKey().startsWith("purge/")
+            || new OrphanAuthority(view, rescue.orphan()).getAccountRole(entityId)
+                == Grant.Role.ADMIN;
+    if (creationMillis == 0 || (creationMillis == late.getEntityCreatedAtMillis() && isPermitted)) {
       rescueSetting(rescue.context(), late.getSetting());
     } else {
       rescue.listUnappliedEdit("setting " + late.getSetting().getKey());
     }
-  }
-
-  /**
-   * Returns whether the author of {@code orphan} may write to the project, by the primary's {@code
-   * catalog}. A record does not name its credential, so any that the author has lost since counts.
-   */
-  public static boolean isWritePermitted(ProjectView catalog, long projectId, Orphan orphan) {
-    CatalogView view = new CatalogView(catalog);
-    SiteSettings settings = new SiteSettings(catalog);
-    long userId = orphan.getActor().getUserId();
-    if (userId == 0
-        || view.listSshKeys(projectId).stream().anyMatch(key -> key.getId() == userId)) {
-      return true;
-    }
-    Account user =
-        view.findAccount(userId)
-            .filter(
-                account -> CatalogNames.listLogins(account).contains(orphan.getActor().getLogin()))
-            .orElse(null);
-    // The orphan's site has checked the accounts and grants that only its history has.
-    boolean recreated = orphan.getWholeHistory() && ProjectRescue.isRecreated(catalog, projectId);
-    if (user == null) {
-      return recreated;
-    }
-    return !user.getSuspended()
-        && Stream.of(catalog.site(), orphan.getSite())
-            .noneMatch(site -> settings.isSetAtSite(site, "suspension/" + userId))
-        && view.listRevocationsAfter(userId, orphan.getCatalogVersion()).stream()
-            .map(Revocation::getReason)
-            .noneMatch(Set.of("token_revoked", "key_removed")::contains)
-        && (recreated
-            || user.getSiteAdmin()
-            || view.findProject(projectId)
-                .filter(project ->
-                    new Authorizations(view).getProjectRole(userId, project).getNumber()
-                        >= Grant.Role.WRITE_VALUE)
-                .isPresent());
   }
 
   /** Returns the branches that {@code batch} may create. */

@@ -5,6 +5,7 @@ import dev.legate.core.ProjectView;
 import dev.legate.core.ShardView;
 import dev.legate.core.kv.Key;
 import dev.legate.core.kv.MutableTables;
+import dev.legate.core.proto.Grant;
 import dev.legate.core.proto.Orphan;
 import dev.legate.core.proto.RefChange;
 import dev.legate.core.proto.RescueNotice;
@@ -44,6 +45,11 @@ public final class RescueContext {
    */
   public boolean isWritePermitted() {
     return orphan.getWritePermitted() && (orphan.getWholeHistory() || !context.view().isClosed());
+  }
+
+  /** Returns whether the orphan's author has at least {@code role} in the project now. */
+  public boolean hasRole(Grant.Role role) {
+    return orphan.getAuthorRoleValue() >= role.getNumber();
   }
 
   /**

@@ -37,12 +37,25 @@ final class RevocationReplay {
     this.catalog = new CatalogView(context.view());
   }
 
-  void replayRevocation(LostRevocation lost) {
-    if (lost.getCreationMillisMap().entrySet().stream()
-        .anyMatch(entry ->
-            CatalogEntities.getCreationMillis(catalog, entry.getKey()) != entry.getValue())) {
-      return;
-    }
+  void replayRevocations(List<LostRevocation> revocations) {
+    // The request that revoked the access can also have edited the project or account.
+    revocations.stream()
+        .filter(this::namesSameEntities)
+        .map(LostRevocation::getEntity)
+        .filter(entity -> entity.hasProject() || entity.hasAccount())
+        .limit(1)
+        .flatMap(entity -> CatalogEdits.describeOtherFields(catalog, entity).stream())
+        .forEach(rescue::listUnappliedEdit);
+    revocations.stream().filter(this::namesSameEntities).forEach(this::replayRevocation);
+  }
+
+  private boolean namesSameEntities(LostRevocation lost) {
+    return lost.getCreationMillisMap().entrySet().stream()
+        .allMatch(entry ->
+            CatalogEntities.getCreationMillis(catalog, entry.getKey()) == entry.getValue());
+  }
+
+  private void replayRevocation(LostRevocation lost) {
     CatalogChange entity = lost.getEntity();
     switch (lost.getKind()) {
       case REMOVAL -> removeEntity(entity);
@@ -223,10 +236,16 @@ final class RevocationReplay {
     boolean hasOwner =
         CatalogEntities.getCreationMillis(catalog, last.getOwnerId())
             == lost.getOwnerCreatedAtMillis();
-    if (current.getPurged() || (hasOwner && current.getOwnerId() == last.getOwnerId())) {
+    if (current.getPurged()
+        || (hasOwner && current.getOwnerId() == last.getOwnerId())
+        || current.getOwnerId() == lost.getLaterOwnerId()) {
       return;
     }
-    if (wasTransferredSinceFork(current, lost)) {
+    // Unlike the other revocations, a transfer also grants access.
+    OrphanAuthority authority = new OrphanAuthority(context.view(), rescue.orphan());
+    if (wasTransferredSinceFork(current, lost)
+        || !authority.mayTransfer(current.getId())
+        || (hasOwner && !authority.mayCreateProjects(last.getOwnerId()))) {
       rescue.listUnappliedEdit(
           "transfer of %s to %s"
               .formatted(CatalogNames.formatFullName(current), last.getOwnerLogin()));

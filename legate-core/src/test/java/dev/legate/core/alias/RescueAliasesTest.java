@@ -8,6 +8,7 @@ import dev.legate.core.proto.Actor;
 import dev.legate.core.proto.Command;
 import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.rescue.TestRescues;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class RescueAliasesTest extends AliasFixture {
@@ -90,6 +91,24 @@ class RescueAliasesTest extends AliasFixture {
     TestFailovers.rejoinSite(bangalore, frankfurt);
 
     assertThat(getVisibleId(bangalore, ASHA, "x")).isEqualTo(TestSite.formatId(2));
+  }
+
+  @Test
+  void claimOfAReplayedBranchWaitsForTheAdmissionOfItsSite() {
+    push(bangalore, ASHA, "x", 2);
+    push(bangalore, ASHA, "x", 3);
+    TestFailovers.sealSite(bangalore, frankfurt);
+    Command.Builder firstBatch = TestRescues.buildRescue(bangalore.view(), frankfurt.view());
+    firstBatch.getRescueOrphansBuilder().removeOrphans(1);
+
+    frankfurt.accept(firstBatch);
+
+    assertThat(PendingClaims.listOwn(frankfurt.view())).hasSize(1);
+    assertThat(ClaimPlan.create(frankfurt.view()).ready()).isEmpty();
+    TestFailovers.admitSite(bangalore, frankfurt);
+    assertThat(getVisibleId(frankfurt, ASHA, "x")).isEqualTo(TestSite.formatId(3));
+    assertThat(Stream.of(frankfurt, bangalore).map(site -> ClaimPlan.create(site.view())))
+        .anyMatch(plan -> !plan.ready().isEmpty() || !plan.waitingByOwner().isEmpty());
   }
 
   private void sealBangalore() {

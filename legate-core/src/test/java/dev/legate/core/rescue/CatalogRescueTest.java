@@ -391,12 +391,12 @@ class CatalogRescueTest {
     rescueCatalog();
 
     push.getActorBuilder().setUserId(newcomerId).setLogin("newcomer");
-    assertThat(Rescue.isWritePermitted(kept.view, id, push.build())).isTrue();
+    assertThat(isWritePermitted(kept.view, id, push.build())).isTrue();
     push.getActorBuilder().setUserId(userId).setLogin("ben");
-    assertThat(Rescue.isWritePermitted(kept.view, id, push.build())).isTrue();
-    assertThat(Rescue.isWritePermitted(kept.view, projectId, push.build())).isFalse();
+    assertThat(isWritePermitted(kept.view, id, push.build())).isTrue();
+    assertThat(isWritePermitted(kept.view, projectId, push.build())).isFalse();
     kept.executeText("update_account {id: %d suspended: true}", userId);
-    assertThat(Rescue.isWritePermitted(kept.view, id, push.build())).isFalse();
+    assertThat(isWritePermitted(kept.view, id, push.build())).isFalse();
   }
 
   @Test
@@ -504,7 +504,7 @@ class CatalogRescueTest {
             .setActor(Actor.newBuilder().setUserId(userId).setLogin("ben"))
             .setCatalogVersion(common.catalog.getVersion())
             .build();
-    assertThat(Rescue.isWritePermitted(kept.view, projectId, push)).isTrue();
+    assertThat(isWritePermitted(kept.view, projectId, push)).isTrue();
 
     for (Consumer<History> revocation :
         List.<Consumer<History>>of(
@@ -514,7 +514,7 @@ class CatalogRescueTest {
             history -> history.executeText("delete_token {user_id: %d id: %d}", userId, tokenId))) {
       History history = new History(new WriteBuffer(common.store));
       revocation.accept(history);
-      assertThat(Rescue.isWritePermitted(history.view, projectId, push)).isFalse();
+      assertThat(isWritePermitted(history.view, projectId, push)).isFalse();
     }
   }
 
@@ -604,6 +604,96 @@ class CatalogRescueTest {
 
     assertThat(kept.catalog.requireAccount(userId).getSuspended()).isTrue();
     assertThat(kept.catalog.getGrantedRole(toolId, userId)).isEqualTo(Role.NONE);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void listsTheTransferOfAUserWhoIsNoAdministratorNow(boolean byRows) {
+    putGrant(common, userId, Role.ADMIN);
+    transferProjectAs(userId, userId);
+    putGrant(kept, userId, Role.WRITE);
+    if (byRows) {
+      TestRescues.dropLog(lost.store, CATALOG_ID);
+    }
+
+    rescueCatalog();
+
+    assertThat(getKeptOwnerId()).isEqualTo(organizationId);
+    assertThat(TestRescues.listUnappliedEdits(kept.store))
+        .contains("transfer of bank/ledger to ben");
+  }
+
+  @Test
+  void permittedTransferDoesNotCarryALaterOneOfARemovedUser() {
+    putGrant(common, userId, Role.ADMIN);
+    transferProjectAs(adminId, adminId);
+    transferProjectAs(userId, userId);
+    putGrant(kept, userId, Role.NONE);
+
+    rescueCatalog();
+
+    assertThat(getKeptOwnerId()).isEqualTo(adminId);
+    assertThat(getKeptRole(userId)).isEqualTo(Role.NONE);
+  }
+
+  @Test
+  void listsATransferToAnOrganizationThatItsAuthorHasLeft() {
+    long otherId =
+        common.executeText(
+            "create_organization {organization {login: 'shop'} admin_id: %d}", adminId);
+    String membership = "{user_id: %d organization_id: %d}".formatted(userId, otherId);
+    common.executeText("put_membership %s", membership);
+    putGrant(common, userId, Role.ADMIN);
+    transferProjectAs(userId, otherId);
+    kept.executeText("delete_membership %s", membership);
+
+    rescueCatalog();
+
+    assertThat(getKeptOwnerId()).isEqualTo(organizationId);
+  }
+
+  @Test
+  void listsThePurgeOfARemovedAdministrator() {
+    putGrant(common, userId, Role.ADMIN);
+    String key = "purge/" + projectId + "/a";
+    lost.executeCommand(
+        createCommandOf(userId)
+            .setWriteSetting(LocalEntries.putValue(key, ByteString.copyFromUtf8("requested"))));
+    putGrant(kept, userId, Role.NONE);
+
+    rescueCatalog();
+
+    assertThat(listKeptSettings("purge/")).isEmpty();
+    assertThat(TestRescues.listUnappliedEdits(kept.store)).containsExactly("setting " + key);
+  }
+
+  @Test
+  void listsTheEditThatCameWithARevocation() {
+    common.executeText("update_project {id: %d visibility: INTERNAL}", projectId);
+    lost.executeText("update_project {id: %d visibility: PRIVATE description: 'New'}", projectId);
+    lost.executeText("update_account {id: %d suspended: true}", userId);
+
+    rescueCatalog();
+
+    assertThat(TestRescues.listUnappliedEdits(kept.store))
+        .singleElement()
+        .asString()
+        .contains("description=New");
+  }
+
+  private void transferProjectAs(long actorId, long ownerId) {
+    Command.Builder command = createCommandOf(actorId);
+    command.getCatalogBuilder().getUpdateProjectBuilder().setId(projectId).setOwnerId(ownerId);
+    lost.executeCommand(command);
+  }
+
+  private Command.Builder createCommandOf(long actorId) {
+    String login = common.catalog.requireAccount(actorId).getLogin();
+    return Command.newBuilder().setActor(Actor.newBuilder().setUserId(actorId).setLogin(login));
+  }
+
+  private static boolean isWritePermitted(ProjectView catalog, long projectId, Orphan orphan) {
+    return new OrphanAuthority(catalog, orphan).getRole(projectId).getNumber() >= Role.WRITE_VALUE;
   }
 
   private List<String> listKeptSettings(String prefix) {

@@ -10,6 +10,7 @@ import dev.legate.core.kv.MemoryStore;
 import dev.legate.core.kv.Table;
 import dev.legate.core.kv.WriteBuffer;
 import dev.legate.core.proto.Command;
+import dev.legate.core.proto.Grant;
 import dev.legate.core.proto.OrphanBatch;
 import dev.legate.core.proto.RescueNotice;
 import java.util.List;
@@ -27,7 +28,9 @@ public final class TestRescues {
             (stream, head) -> Fork.hasRecord(primary, stream, head));
     OrphanBatch.Builder batch = OrphanBatch.newBuilder();
     new Orphans(copy, fork, _ -> true)
-        .forEachOrphan(orphan -> batch.addOrphans(orphan.toBuilder().setWritePermitted(true)));
+        .forEachOrphan(orphan ->
+            batch.addOrphans(
+                orphan.toBuilder().setWritePermitted(true).setAuthorRole(Grant.Role.ADMIN)));
     return Command.newBuilder().setRescueOrphans(batch);
   }
 

@@ -15,29 +15,41 @@ import static dev.legate.core.review.ReviewCommands.buildVote;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.legate.core.TestSite;
 import dev.legate.core.TwoSiteFixture;
+import dev.legate.core.proto.Actor;
 import dev.legate.core.proto.Command;
 import dev.legate.core.proto.CommandResult;
 import dev.legate.core.proto.Comment;
 import dev.legate.core.proto.CommitStatus;
+import dev.legate.core.proto.Contribution;
+import dev.legate.core.proto.Grant.Role;
 import dev.legate.core.proto.NewComment;
 import dev.legate.core.proto.RefState;
+import dev.legate.core.proto.Release;
+import dev.legate.core.proto.ReleaseAsset;
 import dev.legate.core.proto.Review;
 import dev.legate.core.proto.ReviewDraft;
 import dev.legate.core.proto.ReviewEdit;
 import dev.legate.core.proto.ReviewEvent;
 import dev.legate.core.proto.Revision;
+import dev.legate.core.proto.StoredFile;
 import dev.legate.core.proto.Verdict;
 import dev.legate.core.proto.Vote;
 import dev.legate.core.proto.WriteDraft;
+import dev.legate.core.release.FieldStamps;
+import dev.legate.core.release.ReleaseAssets;
+import dev.legate.core.release.Releases;
 import dev.legate.core.request.RepeatableIds;
 import dev.legate.core.rescue.TestRescues;
 import dev.legate.core.review.comment.Drafts;
 import java.util.List;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.Parameter;
 import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Each case runs with the orphans' records, and with only their rows. */
@@ -45,6 +57,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 @ValueSource(booleans = {false, true})
 class ReviewRescueTest extends TwoSiteFixture {
   private static final String BRANCH = "bangalore/topic";
+  private static final String TAG = "v1";
   private static final String REQUEST_ID = RepeatableIds.deriveId("key");
 
   @Parameter private boolean byRows;
@@ -329,6 +342,232 @@ class ReviewRescueTest extends TwoSiteFixture {
 
     assertThat(repeatId == commentId).isEqualTo(!byRows);
     assertThat(listBodies(number)).filteredOn("Why?"::equals).hasSize(byRows ? 2 : 1);
+  }
+
+  @Test
+  void userWithoutAccessChangesNoDeliveredCommentAndResolvesNoThread() {
+    int number = openSharedReview();
+    long editedId = getCreatedId(bangalore.accept(buildInlineComment(CHEN, number, "First")));
+    long deletedId = getCreatedId(bangalore.accept(buildInlineComment(CHEN, number, "Why?")));
+    bangalore.deliverTo(frankfurt);
+    bangalore.accept(
+        buildCommand(
+            CHEN,
+            number,
+            command -> command.getEditCommentBuilder().setCommentId(editedId).setBody("Second")));
+    bangalore.accept(buildCommand(CHEN, number, command -> command.setDeleteCommentId(deletedId)));
+    bangalore.accept(
+        buildCommand(
+            CHEN,
+            number,
+            command -> command.getResolveThreadBuilder().setThreadId(editedId).setResolved(true)));
+    long secretId = getCreatedId(bangalore.accept(buildInlineComment(CHEN, number, "Secret")));
+    bangalore.accept(buildCommand(CHEN, number, command -> command.setDeleteCommentId(secretId)));
+    sealBangalore();
+
+    rescueBangalore(Role.NONE);
+
+    assertThat(listBodies(number)).containsExactly("First", "Why?");
+    assertThat(getView().isThreadResolved(number, editedId)).isFalse();
+    assertThat(TestRescues.listUnappliedEdits(frankfurt.store))
+        .containsExactlyInAnyOrder(
+            "edit of comment %d: Second".formatted(editedId),
+            "deletion of comment " + deletedId,
+            "resolution of the thread %d of review #%d".formatted(editedId, number));
+  }
+
+  @Test
+  void formerAdministratorDismissesNoVote() {
+    int number = openSharedReview();
+    long summaryId =
+        getCreatedId(bangalore.accept(buildVote(BEN, number, Verdict.REQUEST_CHANGES)));
+    bangalore.deliverTo(frankfurt);
+    bangalore.accept(ReviewCommands.buildDismissal(number, summaryId));
+    sealBangalore();
+
+    rescueBangalore(Role.WRITE);
+
+    assertThat(getView().getReview(number).getVotesList())
+        .map(Vote::getVerdict)
+        .containsExactly(Verdict.REQUEST_CHANGES);
+  }
+
+  @Test
+  void approvalOfAFormerWriterIsACommentAndLiftsNoVeto() {
+    int number = openSharedReview();
+    bangalore.accept(buildVote(BEN, number, Verdict.REQUEST_CHANGES));
+    bangalore.deliverTo(frankfurt);
+    bangalore.accept(buildVote(BEN, number, Verdict.APPROVE));
+    sealBangalore();
+
+    rescueBangalore(Role.READ);
+
+    assertThat(getView().getReview(number).getVotesList())
+        .map(Vote::getVerdict)
+        .containsExactly(Verdict.REQUEST_CHANGES);
+    assertThat(listBodies(number)).endsWith("Approval of `%s`:".formatted(formatId(2)));
+  }
+
+  @Test
+  void revisionWithoutFactsKeepsEveryPusherOfItsBranch() {
+    bangalore.accept(
+        bangalore
+            .buildPush(BRANCH, 2)
+            .setActor(Actor.newBuilder().setUserId(BEN.getId()).setLogin(BEN.getLogin())));
+    int number = pushRevision(bangalore, 3);
+    sealBangalore();
+    frankfurt.accept(frankfurt.buildPush(BRANCH, 4));
+
+    rescueSite(bangalore);
+
+    assertThat(getView().getReview(number).getCurrentRevision().getRescuedContributionsList())
+        .map(Contribution::getLogin)
+        .containsExactly(BEN.getLogin());
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3})
+  void releaseOfATagThatWasReleasedAgainIsADraftWithItsAsset(int survivingCommit) {
+    lendTags();
+    pushTag(bangalore, 2);
+    long lostId = createRelease(bangalore, /* draft= */ false);
+    long lostAssetId = uploadAsset(bangalore, lostId);
+    sealBangalore();
+    pushTag(frankfurt, survivingCommit);
+    long keptId = createRelease(frankfurt, /* draft= */ false);
+    long keptAssetId = uploadAsset(frankfurt, keptId);
+
+    rescueSite(bangalore);
+
+    assertThat(new Releases(frankfurt.view()).listByTag(TAG))
+        .map(Release::getId)
+        .containsExactly(keptId);
+    assertThat(findAssetId(keptId)).contains(keptAssetId);
+    assertThat(findAssetId(lostId)).contains(lostAssetId);
+    assertThat(TestRescues.listUnappliedEdits(frankfurt.store))
+        .singleElement()
+        .asString()
+        .contains("publication of the release " + lostId);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void releaseIsPublishedOnlyIfItsTagIsReplayed(boolean isTagTaken) {
+    lendTags();
+    long releaseId = createRelease(bangalore, /* draft= */ true);
+    long assetId = uploadAsset(bangalore, releaseId);
+    pushTag(bangalore, 2);
+    Release.Builder edit =
+        new Releases(bangalore.view()).findRelease(releaseId).orElseThrow().toBuilder();
+    FieldStamps.editField(edit, "draft", false);
+    bangalore.accept(buildCommand(ASHA, 0, command -> command.setPutRelease(edit)));
+    sealBangalore();
+    if (isTagTaken) {
+      pushTag(frankfurt, 3);
+    }
+
+    rescueSite(bangalore);
+
+    assertThat(new Releases(frankfurt.view()).findLatest().isEmpty()).isEqualTo(isTagTaken);
+    assertThat(findAssetId(releaseId)).contains(assetId);
+  }
+
+  @Test
+  void releaseOfAFormerWriterIsADraft() {
+    lendTags();
+    long releaseId = createRelease(bangalore, /* draft= */ false);
+    sealBangalore();
+
+    rescueBangalore(Role.READ);
+
+    assertThat(new Releases(frankfurt.view()).findRelease(releaseId))
+        .map(Release::getDraft)
+        .contains(true);
+  }
+
+  @Test
+  void assetOfASharedReleaseReplacesNoSurvivingAsset() {
+    pushTag(frankfurt, 2);
+    long releaseId = createRelease(frankfurt, /* draft= */ false);
+    lendTags();
+    uploadAsset(bangalore, releaseId);
+    sealBangalore();
+    long keptId = uploadAsset(frankfurt, releaseId);
+
+    rescueSite(bangalore);
+
+    assertThat(findAssetId(releaseId)).contains(keptId);
+    assertThat(TestRescues.listUnappliedEdits(frankfurt.store)).hasSize(1);
+  }
+
+  @Test
+  void assetOfAnotherCommitDoesNotJoinASharedDraft() {
+    long releaseId = createRelease(frankfurt, /* draft= */ true);
+    lendTags();
+    pushTag(bangalore, 2);
+    uploadAsset(bangalore, releaseId);
+    sealBangalore();
+    pushTag(frankfurt, 3);
+
+    rescueSite(bangalore);
+
+    assertThat(findAssetId(releaseId)).isEmpty();
+    assertThat(TestRescues.listUnappliedEdits(frankfurt.store)).hasSize(1);
+  }
+
+  private static void pushTag(TestSite site, int commit) {
+    Command.Builder push = Command.newBuilder().setActor(TestSite.ADMIN);
+    push.getPushBuilder()
+        .addUpdatesBuilder()
+        .setName("refs/tags/" + TAG)
+        .setNewId(formatId(commit));
+    site.accept(push);
+  }
+
+  private static long createRelease(TestSite site, boolean draft) {
+    return getCreatedId(
+        site.accept(
+            buildCommand(
+                ASHA,
+                0,
+                command -> command.getPutReleaseBuilder().setTagName(TAG).setDraft(draft))));
+  }
+
+  @CanIgnoreReturnValue
+  private static long uploadAsset(TestSite site, long releaseId) {
+    String sha256 = "a".repeat(64);
+    Command.Builder upload = Command.newBuilder().setAddLfsObjects(true);
+    upload.getObjectsBuilder().addFilesBuilder().setKind(StoredFile.Kind.LFS).setSha256(sha256);
+    site.accept(upload);
+    ReleaseAsset.Builder asset =
+        ReleaseAsset.newBuilder().setReleaseId(releaseId).setName("app.zip").setSha256(sha256);
+    return getCreatedId(site.accept(buildCommand(ASHA, 0, command -> command.setPutAsset(asset))));
+  }
+
+  private void lendTags() {
+    frankfurt.grant("refs/tags", bangalore);
+    frankfurt.deliverTo(bangalore);
+  }
+
+  private Optional<Long> findAssetId(long releaseId) {
+    return new ReleaseAssets(frankfurt.view())
+        .findByName(releaseId, "app.zip")
+        .map(ReleaseAsset::getId);
+  }
+
+  private void rescueBangalore(Role authorRole) {
+    if (byRows) {
+      TestRescues.dropLog(bangalore.store, TestSite.PROJECT_ID);
+    }
+    Command.Builder rescue = TestRescues.buildRescue(bangalore.view(), frankfurt.view());
+    rescue
+        .getRescueOrphansBuilder()
+        .getOrphansBuilderList()
+        .forEach(orphan ->
+            orphan
+                .setAuthorRole(authorRole)
+                .setWritePermitted(authorRole.getNumber() >= Role.WRITE_VALUE));
+    frankfurt.accept(rescue);
   }
 
   private int openSharedReview() {

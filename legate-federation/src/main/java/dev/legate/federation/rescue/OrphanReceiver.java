@@ -16,6 +16,7 @@ import dev.legate.core.RefusedException;
 import dev.legate.core.SiteSettings;
 import dev.legate.core.catalog.CatalogView;
 import dev.legate.core.proto.Command;
+import dev.legate.core.proto.Grant;
 import dev.legate.core.proto.ObjectPayload;
 import dev.legate.core.proto.Orphan;
 import dev.legate.core.proto.Project;
@@ -25,6 +26,7 @@ import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.proto.StoredFile;
 import dev.legate.core.proto.VersionVector;
 import dev.legate.core.rescue.Fork;
+import dev.legate.core.rescue.OrphanAuthority;
 import dev.legate.core.rescue.OrphanParts;
 import dev.legate.core.rescue.ProjectRescue;
 import dev.legate.core.rescue.Rescue;
@@ -152,8 +154,9 @@ public final class OrphanReceiver {
       if (orphan.getWholeHistory()) {
         orphan.setNameHolderId(ProjectRescue.getNameHolderId(catalog, projectId));
       }
+      orphan.setAuthorRole(new OrphanAuthority(catalog, orphan.build()).getRole(projectId));
       orphan.setWritePermitted(
-          Rescue.isWritePermitted(catalog, projectId, orphan.build())
+          orphan.getAuthorRoleValue() >= Grant.Role.WRITE_VALUE
               && !(hasPurgedObject && orphan.getRefChangesCount() > 0));
     }
     command.setRescueOrphans(

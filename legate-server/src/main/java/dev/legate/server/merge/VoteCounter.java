@@ -115,8 +115,9 @@ final class VoteCounter {
     if (vote.getVerdict() != Verdict.APPROVE) {
       return Validity.CURRENT;
     }
-    if (!MergeRules.getEffectiveRule(snapshot.project(), review).getAllowContributorApprovals()
-        && isContributor(snapshot, review, vote.getUser())) {
+    if (hasAuthorsLogin(review, vote.getUser())
+        || (!MergeRules.getEffectiveRule(snapshot.project(), review).getAllowContributorApprovals()
+            && isContributor(snapshot, review, vote.getUser()))) {
       return Validity.CONTRIBUTOR;
     }
     Revision current = review.getCurrentRevision();
@@ -147,6 +148,12 @@ final class VoteCounter {
                 && isSameChange(snapshot, review, pair.get())
                 && verifier.isApproved(approved, pair.get().approved()));
     return holds ? Validity.CURRENT : Validity.OUTDATED;
+  }
+
+  /** The account of a rescued review's author can have been lost, and created again. */
+  private boolean hasAuthorsLogin(Review review, ReviewUser user) {
+    return review.getAuthor().getId() != 0
+        && users.listLogins(review.getAuthor()).contains(user.getLogin());
   }
 
   private boolean isContributor(ReviewSnapshot snapshot, Review review, ReviewUser user)

@@ -62,6 +62,9 @@ record Contributions(
         && (includesFormerBase || !isBaseInTarget(previous))) {
       pushes.addAll(0, listOmittedPushes(previous, commitIds));
     }
+    revision.getRescuedContributionsList().stream()
+        .filter(rescued -> !previous.getFacts().getContributionsList().contains(rescued))
+        .forEach(pushes::add);
     for (Contribution.Builder push : listNewPushes(previous, revision, commitIds).reversed()) {
       if (push.getOldHeadId().equals(previous.getHeadId())) {
         push.setOldBaseId(previous.getFacts().getBaseId());
@@ -168,10 +171,10 @@ record Contributions(
 
   /** Returns the merge of an earlier review whose head was {@code headId}. */
   private Optional<String> findMergeId(String headId) {
-    return reviews.listByHead(headId).stream()
+    return reviews
+        .streamMergedByHead(headId)
         .filter(other ->
-            other.getState() == Review.State.MERGED
-                && other.getNumber() != review.getNumber()
+            other.getNumber() != review.getNumber()
                 && !Reviews.isSingleCommit(other)
                 && Reviews.getHeadId(other).equals(headId))
         .map(Review::getMergeCommitId)

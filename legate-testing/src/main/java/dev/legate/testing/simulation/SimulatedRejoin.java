@@ -11,6 +11,7 @@ import dev.legate.core.ShardView;
 import dev.legate.core.proto.AdmitSite;
 import dev.legate.core.proto.Command;
 import dev.legate.core.proto.CommandResult;
+import dev.legate.core.proto.Grant;
 import dev.legate.core.proto.Orphan;
 import dev.legate.core.proto.OrphanBatch;
 import dev.legate.core.proto.SiteState;
@@ -174,7 +175,12 @@ record SimulatedRejoin(
             (stream, head) -> Fork.hasRecord(history, stream, head));
     List<Orphan> orphans = new ArrayList<>();
     new Orphans(site.view(projectId), fork, _ -> true)
-        .forEachOrphan(orphan -> orphans.add(orphan.toBuilder().setWritePermitted(true).build()));
+        .forEachOrphan(orphan ->
+            orphans.add(
+                orphan.toBuilder()
+                    .setWritePermitted(true)
+                    .setAuthorRole(Grant.Role.ADMIN)
+                    .build()));
     for (List<Orphan> batch : Lists.partition(orphans, ORPHANS_PER_BATCH)) {
       if (batch.stream()
               .anyMatch(orphan -> Rescue.isMissing(primary.view(projectId), orphan.getId()))

@@ -3,6 +3,7 @@ package dev.legate.core.review.rescue;
 import dev.legate.core.CommandContext;
 import dev.legate.core.proto.Comment;
 import dev.legate.core.proto.CommentAnchor;
+import dev.legate.core.proto.Grant.Role;
 import dev.legate.core.proto.Orphan;
 import dev.legate.core.proto.OrphanReview;
 import dev.legate.core.proto.OrphanReviewChange;
@@ -25,6 +26,7 @@ import java.util.stream.Stream;
 
 /** Keeps an orphan's comments on one review. */
 final class CommentRescue {
+  private final RescueContext rescue;
   private final Orphan orphan;
   private final CommandContext context;
   private final ReviewView view;
@@ -32,6 +34,7 @@ final class CommentRescue {
   private final OrphanReview lateReview;
 
   CommentRescue(RescueContext rescue, Review review, OrphanReview lateReview) {
+    this.rescue = rescue;
     this.orphan = rescue.orphan();
     this.context = rescue.context();
     this.view = new ReviewView(context.view());
@@ -48,12 +51,14 @@ final class CommentRescue {
     long id = RescueMarkers.findCopyId(context.view(), markerId).orElse(late.getId());
     Optional<Comment> current = view.findComment(id);
     if (current.filter(stored -> stored.getCreated().equals(late.getCreated())).isPresent()) {
-      rescueEdit(current.get(), late);
+      rescueEdit(current.get(), late, RescueMarkers.contains(context.view(), markerId));
       return;
     }
     if (current.isPresent()) {
       // A site that was rolled back without its witness noticing has issued the ID again.
       id = context.allocateId();
+    }
+    if (current.isPresent() || !rescue.hasRole(Role.READ)) {
       RescueMarkers.emit(context, markerId, id);
     }
     Comment comment = adaptComment(late, id).build();
@@ -83,12 +88,19 @@ final class CommentRescue {
             .setCreated(WriteStamps.create(context)));
   }
 
-  private void rescueEdit(Comment current, Comment late) {
+  /** A comment that {@code isRescued} is kept in its last form, whatever its author's role. */
+  private void rescueEdit(Comment current, Comment late, boolean isRescued) {
     if (current.getDeleted()
         || StampOrder.ASCENDING.compare(current.getEdited(), late.getEdited()) >= 0) {
       return;
     }
-    if (ReviewChanges.getCommentOwner(context.view(), current).equals(context.site())) {
+    boolean isAuthor = current.getAuthor().getId() == orphan.getActor().getUserId();
+    if (!(isAuthor ? isRescued || rescue.hasRole(Role.READ) : rescue.hasRole(Role.ADMIN))) {
+      rescue.listUnappliedEdit(
+          late.getBody().isEmpty()
+              ? "deletion of comment %d".formatted(current.getId())
+              : "edit of comment %d: %s".formatted(current.getId(), late.getBody()));
+    } else if (ReviewChanges.getCommentOwner(context.view(), current).equals(context.site())) {
       Comment.Builder adapted = adaptComment(late, current.getId());
       ReviewEmitter.emit(
           context,
@@ -129,6 +141,9 @@ final class CommentRescue {
       }
       comment.getAnchorBuilder().setRevision(anchorRevision.get());
       return comment.setThreadId(startsThread ? id : late.getThreadId());
+    }
+    if (late.getVerdict() == Verdict.APPROVE && !rescue.hasRole(Role.WRITE)) {
+      return makeGeneral(comment, "Approval of", late.getRevision());
     }
     if (revision.isPresent() || late.getVerdict() == Verdict.NO_VERDICT) {
       return comment;

@@ -4,27 +4,34 @@ import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toList;
 
 import com.google.common.collect.Lists;
+import com.google.common.collect.Streams;
 import dev.legate.core.ProjectView;
 import dev.legate.core.kv.Key;
 import dev.legate.core.proto.Comment;
+import dev.legate.core.proto.Contribution;
 import dev.legate.core.proto.OrphanDraft;
 import dev.legate.core.proto.OrphanReview;
 import dev.legate.core.proto.OrphanReviewChange;
+import dev.legate.core.proto.RefHistoryEntry;
 import dev.legate.core.proto.RegisterValue;
 import dev.legate.core.proto.RegisterWrite;
+import dev.legate.core.proto.Release;
 import dev.legate.core.proto.Review;
 import dev.legate.core.proto.ReviewChange;
 import dev.legate.core.proto.ReviewDraft;
 import dev.legate.core.proto.ReviewEvent;
 import dev.legate.core.proto.ReviewUpdate;
 import dev.legate.core.proto.ReviewUser;
+import dev.legate.core.proto.Revision;
 import dev.legate.core.proto.ThreadResolution;
 import dev.legate.core.proto.Verdict;
 import dev.legate.core.proto.WriteStamp;
+import dev.legate.core.ref.RefNames;
 import dev.legate.core.release.ReleaseAssets;
 import dev.legate.core.release.Releases;
 import dev.legate.core.review.ReviewTables;
 import dev.legate.core.review.ReviewView;
+import dev.legate.core.review.branch.SourceHistory;
 import dev.legate.core.review.comment.Drafts;
 import dev.legate.core.review.vote.RegisterRows;
 import java.util.ArrayList;
@@ -64,6 +71,26 @@ public final class OrphanReviews {
                 change.getUpdate().getReview().getUpdated().getLogicalTime()));
       }
       described.setReview(review);
+    }
+    if (change.hasUpdate()) {
+      described
+          .getChangeBuilder()
+          .getUpdateBuilder()
+          .getReviewBuilder()
+          .getCurrentRevisionBuilder()
+          .clearRescuedContributions()
+          .addAllRescuedContributions(
+              listContributions(new ReviewView(copy), change.getUpdate().getReview()));
+    } else if (change.hasRelease()) {
+      Release release = change.getRelease();
+      described.setTagObjectId(getTagObjectId(copy, release, release.getUpdated()));
+    } else if (change.hasAsset()) {
+      new Releases(copy)
+          .findRelease(change.getAsset().getReleaseId())
+          .ifPresent(release ->
+              described
+                  .setRelease(release.toBuilder().clearBody())
+                  .setTagObjectId(getTagObjectId(copy, release, change.getAsset().getUpdated())));
     }
     return described.build();
   }
@@ -138,6 +165,45 @@ public final class OrphanReviews {
                     .setStamp(event.getStamp())
                     .build()));
     return List.copyOf(eventsByKind.values());
+  }
+
+  /**
+   * Returns the contributions to the current revision of {@code review}. Until its facts are
+   * stored, everybody who has pushed to the review counts.
+   */
+  private static List<Contribution> listContributions(ReviewView view, Review review) {
+    Revision revision = view.getRevision(review, review.getCurrentRevision().getNumber());
+    if (revision.hasFacts()) {
+      return revision.getFacts().getContributionsList();
+    }
+    List<Revision> revisions =
+        view.listRevisions(review.getNumber()).stream()
+            .filter(earlier -> earlier.getNumber() <= revision.getNumber())
+            .toList();
+    Stream<Contribution> known =
+        revisions.stream()
+            .flatMap(earlier ->
+                Stream.concat(
+                    earlier.getRescuedContributionsList().stream(),
+                    earlier.getFacts().getContributionsList().stream()));
+    return Streams.concat(
+            known.map(Contribution::getLogin),
+            revisions.stream().map(earlier -> earlier.getUploader().getLogin()),
+            SourceHistory.streamPushes(view, review, revision).map(RefHistoryEntry::getUser))
+        .filter(login -> !login.isEmpty() && !login.equals(review.getAuthor().getLogin()))
+        .distinct()
+        .map(login -> Contribution.newBuilder().setLogin(login).build())
+        .toList();
+  }
+
+  /** Returns the object that the tag of {@code release} named at {@code stamp}, or "". */
+  private static String getTagObjectId(ProjectView copy, Release release, WriteStamp stamp) {
+    return copy.refs()
+        .streamHistoryBackward(RefNames.TAG_PREFIX + release.getTagName())
+        .filter(update -> SourceHistory.precedesStamp(update, stamp))
+        .findFirst()
+        .map(RefHistoryEntry::getNewId)
+        .orElse("");
   }
 
   /** Rebuilds the update of each record from its events. Each has the review's last text. */

@@ -3,6 +3,7 @@ package dev.legate.core.review.rescue;
 import com.google.common.collect.Sets;
 import com.google.common.hash.Hashing;
 import dev.legate.core.CommandContext;
+import dev.legate.core.proto.Grant.Role;
 import dev.legate.core.proto.OrphanReview;
 import dev.legate.core.proto.RegisterValue;
 import dev.legate.core.proto.RegisterWrite;
@@ -54,13 +55,11 @@ final class RegisterRescue {
 
   void rescueWrite(RegisterWrite late) {
     RegisterValue value = late.getValue();
-    boolean belongsToVote =
-        value.hasVote() || value.getReviewer().getState() == ReviewerState.State.VOTED;
     // A later write can replace the value, so the register does not show an earlier rescue.
     String markerId =
         "register/%d/%s"
             .formatted(review.getNumber(), Hashing.sha256().hashBytes(value.toByteArray()));
-    if (!(belongsToVote || rescue.isWritePermitted())
+    if (!isPermitted(value)
         || RescueMarkers.contains(context.view(), markerId)
         || RegisterRows.listValues(context.view().tables(), review.getNumber()).contains(value)) {
       return;
@@ -83,7 +82,8 @@ final class RegisterRescue {
         || ReviewChanges.hasEvent(view, review.getNumber(), late)) {
       return;
     }
-    if (rescue.isWritePermitted()) {
+    if (rescue.isWritePermitted()
+        && (late.getKind() != Kind.VOTE_DISMISSED || rescue.hasRole(Role.ADMIN))) {
       ReviewEmitter.emit(
           context,
           review.getNumber(),
@@ -92,6 +92,14 @@ final class RegisterRescue {
     } else {
       RescuedReviews.addNotice(rescue, review, RescuedReviews.describeUnappliedEvent(late));
     }
+  }
+
+  private boolean isPermitted(RegisterValue value) {
+    if (value.hasVote()) {
+      return value.getVote().getVerdict() != Verdict.APPROVE || rescue.hasRole(Role.WRITE);
+    }
+    return value.getReviewer().getState() == ReviewerState.State.VOTED
+        || (rescue.isWritePermitted() && (!value.hasDismissal() || rescue.hasRole(Role.ADMIN)));
   }
 
   /** A request for changes counts against any revision, and an approval only for its own. */

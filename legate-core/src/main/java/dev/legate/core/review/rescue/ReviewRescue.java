@@ -4,17 +4,14 @@ import dev.legate.core.CommandContext;
 import dev.legate.core.RefusedException;
 import dev.legate.core.proto.Comment;
 import dev.legate.core.proto.CommitStatus;
+import dev.legate.core.proto.Grant;
 import dev.legate.core.proto.NewComment;
 import dev.legate.core.proto.OrphanDraft;
 import dev.legate.core.proto.OrphanReviewChange;
 import dev.legate.core.proto.Refusal.Code;
-import dev.legate.core.proto.Release;
-import dev.legate.core.proto.ReleaseAsset;
 import dev.legate.core.proto.Review;
 import dev.legate.core.proto.ReviewChange;
 import dev.legate.core.proto.ReviewDraft;
-import dev.legate.core.release.ReleaseAssets;
-import dev.legate.core.release.Releases;
 import dev.legate.core.rescue.RescueContext;
 import dev.legate.core.review.ReviewEmitter;
 import dev.legate.core.review.ReviewView;
@@ -70,11 +67,11 @@ public final class ReviewRescue {
       case RESOLUTION ->
           review
               .filter(found -> hasThread(found, change.getResolution().getThreadId()))
-              .ifPresent(found -> emitChange(found.getNumber(), change));
+              .ifPresent(found -> rescueResolution(found, change));
       case ATTENTION -> review.ifPresent(found -> emitChange(found.getNumber(), change));
       case STATUS -> rescueStatus(change);
-      case RELEASE -> rescueRelease(change);
-      case ASSET -> rescueAsset(change);
+      case RELEASE -> new ReleaseRescue(rescue, late).rescueRelease();
+      case ASSET -> new ReleaseRescue(rescue, late).rescueAsset();
       case AUTO_MERGE ->
           review
               .filter(found -> Reviews.isOpen(found) && !change.getAutoMerge().getCanceled())
@@ -178,7 +175,7 @@ public final class ReviewRescue {
   /** A failure only blocks merges, so it counts whoever reported it. */
   private void rescueStatus(ReviewChange change) {
     CommitStatus status = change.getStatus();
-    if (!rescue.orphan().getWritePermitted() && !RequiredStatuses.isFailing(status)) {
+    if (!rescue.hasRole(Grant.Role.WRITE) && !RequiredStatuses.isFailing(status)) {
       rescue.listUnappliedEdit(
           "status %s of commit %s".formatted(status.getContext(), status.getCommitId()));
     } else if (view.findStatus(status.getCommitId(), status.getId())
@@ -189,31 +186,14 @@ public final class ReviewRescue {
     }
   }
 
-  private void rescueRelease(ReviewChange change) {
-    Release release = change.getRelease();
-    if (rescue.orphan().getWritePermitted()
-        && new Releases(context.view())
-            .findRelease(release.getId()).stream()
-                .allMatch(stored -> stored.getCreated().equals(release.getCreated()))) {
-      emitChange(0, change);
+  /** Reopening a thread only blocks merges, so it counts whoever did it. */
+  private void rescueResolution(Review review, ReviewChange change) {
+    if (rescue.hasRole(Grant.Role.READ) || !change.getResolution().getResolved()) {
+      emitChange(review.getNumber(), change);
     } else {
       rescue.listUnappliedEdit(
-          "release of %s: %s\n\n%s"
-              .formatted(release.getTagName(), release.getName(), release.getBody()));
-    }
-  }
-
-  private void rescueAsset(ReviewChange change) {
-    ReleaseAsset asset = change.getAsset();
-    if (rescue.orphan().getWritePermitted()
-        && new ReleaseAssets(context.view())
-            .findAsset(asset.getId()).stream()
-                .allMatch(stored -> stored.getCreated().equals(asset.getCreated()))) {
-      emitChange(0, change);
-    } else {
-      rescue.listUnappliedEdit(
-          "release asset %s, which is the LFS object %s"
-              .formatted(asset.getName(), asset.getSha256()));
+          "resolution of the thread %d of review #%d"
+              .formatted(change.getResolution().getThreadId(), review.getNumber()));
     }
   }
 
