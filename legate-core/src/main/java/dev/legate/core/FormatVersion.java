@@ -20,7 +20,9 @@ public final class FormatVersion {
    */
   public static final int OLDEST_ACTIVE;
 
-  /** Nodes talk only if this is equal, so an upgrade that raises it stops each site and its links. */
+  /**
+   * Nodes talk only if this is equal, so an upgrade that raises it stops each site and its links.
+   */
   public static final int PROTOCOL = 7;
 
   /** The first released version. */

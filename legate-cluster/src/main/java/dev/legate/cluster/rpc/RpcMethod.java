@@ -14,7 +14,9 @@ public record RpcMethod<Q extends Message, R extends Message>(
   /** The largest message that a node accepts. */
   public static final int MAX_MESSAGE_BYTES = 32 << 20;
 
-  /** A node of another protocol version would run a call without the fields that it does not know. */
+  /**
+   * A node of another protocol version would run a call without the fields that it does not know.
+   */
   private static final String VERSION_SUFFIX = "V" + FormatVersion.PROTOCOL;
 
   /** Declares a method with one request and one response. {@code name} is "Service/Method". */

@@ -72,9 +72,6 @@ final class AccountHandler {
     if (update.hasSiteAdmin()) {
       account.setSiteAdmin(update.getSiteAdmin());
     }
-    if (update.hasSuspended()) {
-      account.setSuspended(update.getSuspended());
-    }
     if (update.hasExternalId()) {
       account.setExternalId(update.getExternalId());
     }
@@ -95,6 +92,7 @@ final class AccountHandler {
     if (update.hasDirectoryEntry()) {
       account.setDirectoryEntry(update.getDirectoryEntry());
     }
+    applySuspension(update, previous, account);
     if (update.getEndsCredentials()) {
       account.setSessionEpoch(previous.getSessionEpoch() + 1);
     }
@@ -116,6 +114,23 @@ final class AccountHandler {
     if (!account.getLogin().equals(previous.getLogin())) {
       moveProjects(previous.getLogin());
       SubscriptionRules.renameOwner(transaction.context(), previous.getLogin(), account.getLogin());
+    }
+  }
+
+  /** An update with a directory entry is the directory's, and any other an administrator's. */
+  private static void applySuspension(
+      UpdateAccount update, Account previous, Account.Builder account) {
+    DirectoryEntry entry = previous.getDirectoryEntry();
+    boolean byAdministrator =
+        update.hasSuspended() && !update.hasDirectoryEntry()
+            ? update.getSuspended()
+            : previous.getSuspended()
+                && (!entry.getDeactivated() || entry.getSuspendedByAdministrator());
+    if (update.hasSuspended()) {
+      account.setSuspended(update.getSuspended() || byAdministrator);
+    }
+    if (account.hasDirectoryEntry()) {
+      account.getDirectoryEntryBuilder().setSuspendedByAdministrator(byAdministrator);
     }
   }
 

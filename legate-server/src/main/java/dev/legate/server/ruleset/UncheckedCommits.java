@@ -1,6 +1,7 @@
 package dev.legate.server.ruleset;
 
 import dev.legate.core.ProjectView;
+import dev.legate.core.proto.RefHistoryEntry;
 import dev.legate.core.proto.RefState;
 import dev.legate.core.ref.RefNames;
 import dev.legate.server.review.NewCommits;
@@ -137,7 +138,7 @@ final class UncheckedCommits {
     Set<RevCommit> commits = new LinkedHashSet<>();
     for (Iterator<RefState> remaining = refs.iterator(); remaining.hasNext(); ) {
       RefState ref = remaining.next();
-      if (isTrusted(kind, ref.getName())
+      if (isTrusted(kind, ref)
           && walk.peel(walk.parseAny(ObjectId.fromString(ref.getObjectId())))
               instanceof RevCommit commit) {
         commits.add(commit);
@@ -146,9 +147,23 @@ final class UncheckedCommits {
     return List.copyOf(commits);
   }
 
-  private boolean isTrusted(RefKind kind, String refName) {
+  private boolean isTrusted(RefKind kind, RefState ref) {
+    String refName = ref.getName();
     return (kind.isNew() && refName.equals(defaultRef))
-        || (selectsRef.test(refName) && (!kind.isProtected() || view.isProtected(refName)));
+        || (selectsRef.test(refName)
+            && (!kind.isProtected() || view.isProtected(refName))
+            && findProvisionalName(ref).map(selectsRef::test).orElse(true));
+  }
+
+  /** The pushes of a provisional branch are checked under that name, and not its stored one. */
+  private Optional<String> findProvisionalName(RefState ref) {
+    return view
+        .refs()
+        .listHistory(ref.getName(), Math.max(1, ref.getRecreationVersion()), 1)
+        .stream()
+        .map(RefHistoryEntry::getProvisionalName)
+        .filter(name -> !name.isEmpty())
+        .findFirst();
   }
 
   /** A walk by commit times can return a commit that a trusted ref reaches. */

@@ -106,6 +106,14 @@ final class ScimGroups implements ScimResources<Team> {
           "another group is already the team %s/%s"
               .formatted(organization.getLogin(), existing.get().getSlug()));
     }
+    // A slug drops punctuation, and the group's members would get another team's grants.
+    if (existing.isPresent()
+        && !name.equalsIgnoreCase(existing.get().getName())
+        && !name.equalsIgnoreCase(existing.get().getSlug())) {
+      throw ResourceConflictException.uniqueness(
+          "the team \"%s\" has the slug %s; rename it, or give it the group's name"
+              .formatted(existing.get().getName(), existing.get().getSlug()));
+    }
     SyncTeam.Builder change =
         SyncTeam.newBuilder().setName(name).setEntry(entry).setOrganizationId(organization.getId());
     existing.map(Team::getId).ifPresent(change::setTeamId);

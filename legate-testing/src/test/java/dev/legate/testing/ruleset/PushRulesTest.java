@@ -76,6 +76,21 @@ class PushRulesTest {
   }
 
   @Test
+  void provisionalBranchWithAnExcludedNameExemptsNoCommit() throws IOException {
+    organization.createRuleset(
+        """
+        {'name': 'Tickets', 'target': 'branch', 'rules': [%s],
+         'conditions': {'ref_name': {'include': ['~ALL'], 'exclude': ['refs/heads/sandbox/**']}}}
+        """
+            .formatted(TICKET_RULE));
+    cluster.cutLinkAndAwaitDetection();
+    git.commitFile("a.txt", "a", "No ticket");
+    git.run("push", "origin", "HEAD:refs/heads/sandbox/try");
+
+    assertRefused("HEAD:refs/heads/topic", "Name a ticket");
+  }
+
+  @Test
   void refusesEachFileRuleAlsoInACommitThatALaterOneReverts() throws IOException {
     organization.createRuleset(
         """

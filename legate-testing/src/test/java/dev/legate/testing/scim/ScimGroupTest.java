@@ -117,6 +117,16 @@ class ScimGroupTest {
   }
 
   @Test
+  void groupDoesNotTakeOverATeamOfAnotherNameWithTheSameSlug() {
+    ownerApi.post(organization.getApiPath("/teams"), Map.of("name", "C++ Developers"));
+    String body = "{'displayName': 'C# Developers', 'members': [{'value': '%s'}]}";
+
+    assertThat(scim.send("POST", "/Groups", body.formatted(secondId)).status()).isEqualTo(409);
+
+    assertThat(listMembers("c-developers")).doesNotContain(second.login());
+  }
+
+  @Test
   void replicaRemovesAMemberThatItHasNotReceivedYet() {
     ScimClient atReplica = ScimClient.create(cluster, cluster.replica(), basePath);
     String path = "/Groups/" + atReplica.create("/Groups", "{'displayName': 'Payments'}");

@@ -191,6 +191,21 @@ class ScimUserTest {
         .isTrue();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void reactivationKeepsAnAdministratorsSuspension(boolean isDeactivatedFirst) {
+    String body = "{'userName': '%s', 'active': %s}";
+    String path = "/Users/" + scim.create("/Users", body.formatted(address, !isDeactivatedFirst));
+    admin.put("/api/v3/users/" + login + "/suspended", null);
+    scim.send("PUT", path, body.formatted(address, false)).requireSuccess();
+
+    scim.send("PUT", path, body.formatted(address, true)).requireSuccess();
+
+    assertThat(
+            admin.get("/api/legate/v1/users/" + login + "/suspensions").path("global").asBoolean())
+        .isTrue();
+  }
+
   @Test
   void successorOfADeletedUserGetsAnotherAccountAndLogin() {
     String body = "{'userName': '%1$s', 'emails': [{'value': '%1$s'}]}".formatted(address);
