@@ -13,6 +13,7 @@
 @param Page page
 @param Slice<RefRow> refs
 @param boolean tags
+@param String defaultRevision
 @param Map<String, String> noticesByBranch
 !{Project project = page.access().project();}
 @template.layout.project(page = page, title = tags ? "Tags" : "Branches", tab = "branches", content = @`
@@ -29,7 +30,7 @@
   @if(tags && page.access().has(Permission.WRITE) && project.getLifecycle() == Project.Lifecycle.ACTIVE)
     @template.ui.form(page = page, action = page.projectUrl() + "/tags", layout = "card card-body row bottom", content = @`
       <label class="field grow">New tag <input name="tag_name" required></label>
-      <label class="field grow">Branch or commit <input name="revision" value="${project.getDefaultBranch()}" required></label>
+      <label class="field grow">Branch or commit <input name="revision" value="${defaultRevision}" required></label>
       <button class="button primary">Create tag</button>
     `)
   @endif
@@ -48,7 +49,7 @@
       <li>
         <span class="muted">@template.ui.icon(tags ? "tag" : "branch")</span>
         <div class="grow">
-          <a class="title-link" href="${Urls.toPath(project, "tree", (tags ? "refs/tags/" : "") + ref.name(), "")}">${ref.name()}</a>
+          <a class="title-link" href="${Urls.toPath(project, "tree", ref.revision(), "")}">${ref.name()}</a>
           @if(isDefault)
             <span class="badge info">default</span>
           @endif
@@ -74,7 +75,7 @@
           <a class="badge success" href="${Urls.toReview(project, review.getNumber())}" title="${review.getTitle()}">@template.ui.icon("review") #${review.getNumber()}</a>
         @endfor
         @if(!tags && !isDefault && ref.reviews().isEmpty())
-          <a class="button small" href="${Urls.toComparison(project, project.getDefaultBranch(), ref.name())}">Compare</a>
+          <a class="button small" href="${Urls.toComparison(project, defaultRevision, ref.revision())}">Compare</a>
         @endif
         @if(!tags && !isDefault && !ref.isProtected() && page.access().has(Permission.WRITE) && project.getLifecycle() == Project.Lifecycle.ACTIVE)
           <details class="menu">

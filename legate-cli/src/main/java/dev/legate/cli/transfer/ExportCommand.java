@@ -83,13 +83,15 @@ public final class ExportCommand implements Callable<Integer> {
     String repository = project.toApiPath();
 
     ArrayNode reviews = api.getAllPages(repository + "/pulls?state=all&sort=created&direction=asc");
+    boolean hasAliases = !api.get(toExtensionPath(repository) + "/aliases").isEmpty();
     try (SequenceWriter writer = JSON.writeValuesAsArray(file.toFile())) {
       Iterator<ObjectNode> completed =
           reviews
               .valueStream()
               .gather(
                   Gatherers.mapConcurrent(
-                      CONCURRENT_REQUEST_COUNT, summary -> fetchReview(api, repository, summary)))
+                      CONCURRENT_REQUEST_COUNT,
+                      summary -> fetchReview(api, repository, summary, hasAliases)))
               .iterator();
       while (completed.hasNext()) {
         writer.write(completed.next());
@@ -98,10 +100,17 @@ public final class ExportCommand implements Callable<Integer> {
     return reviews.size();
   }
 
-  private static ObjectNode fetchReview(RestClient api, String repository, JsonNode summary) {
-    String extensions = repository.replaceFirst("^/api/v3/", "/api/legate/v1/");
+  private static ObjectNode fetchReview(
+      RestClient api, String repository, JsonNode summary, boolean hasAliases) {
+    String extensions = toExtensionPath(repository);
     int number = summary.path("number").asInt();
     ObjectNode review = summary.deepCopy();
+    if (hasAliases) {
+      // GitHub's format has the user's names of the branches, and the repository the stored ones.
+      JsonNode stored = api.get("%s/reviews/%d".formatted(extensions, number));
+      setBranchName(review.withObjectProperty("base"), stored.path("target"));
+      setBranchName(review.withObjectProperty("head"), stored.path("source"));
+    }
     review.set(
         "revisions", api.getAllPages("%s/reviews/%d/revisions".formatted(extensions, number)));
     review.set("reviews", api.getAllPages("%s/pulls/%d/reviews".formatted(repository, number)));
@@ -111,10 +120,22 @@ public final class ExportCommand implements Callable<Integer> {
     return review;
   }
 
+  private static void setBranchName(ObjectNode branch, JsonNode name) {
+    if (name.isTextual()) {
+      branch
+          .put("ref", name.asText())
+          .put("label", branch.at("/user/login").asText() + ":" + name.asText());
+    }
+  }
+
+  private static String toExtensionPath(String repository) {
+    return repository.replaceFirst("^/api/v3/", "/api/legate/v1/");
+  }
+
   /** Returns the number of refs. */
   private int writeRepository(ProjectName project, Path directory) throws IOException {
     GitProcess git = GitProcess.create(Files.createDirectory(directory), options);
-    // The option makes the server refuse instead of omitting a branch that cannot be fetched.
+    // With the option, the server applies no alias and omits no branch, or refuses.
     git.runRemote(
         "clone",
         "--config=protocol.version=2",

@@ -107,6 +107,9 @@ public final class PushHandler {
     if (RefNames.isUpload(name)) {
       return;
     }
+    if (update.hasSourceBranch() && context.command().hasForwarding()) {
+      requireCurrentSource(context, update.getSourceBranch());
+    }
     if (!Mirrors.ignoresProtection(context, update)) {
       Protection.requirePushAllowed(context, update);
     }
@@ -123,6 +126,21 @@ public final class PushHandler {
           context.view().refs().findCreation(renamedFrom).orElseThrow().getVersion());
     }
     Refs.update(context, change);
+  }
+
+  /** A lagging site would otherwise tag a commit that the branch has left, perhaps for good. */
+  private static void requireCurrentSource(CommandContext context, RefState source) {
+    RefState current = context.view().refs().getState(source.getName());
+    // A claim renames a branch, which deletes its stored name.
+    if (current.getVersion() > source.getVersion()
+        && !current.getObjectId().isEmpty()
+        && !current.getObjectId().equals(source.getObjectId())) {
+      throw new RefusedException(
+          Code.CONFLICT,
+          "%s is %s at %s, but this site still has %s; try again, or name a commit"
+              .formatted(
+                  source.getName(), current.getObjectId(), context.site(), source.getObjectId()));
+    }
   }
 
   private static void updateReviews(CommandContext context, RefUpdate update) {

@@ -7,13 +7,13 @@ import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
 import dev.legate.core.ChangeContext;
 import dev.legate.core.CommandContext;
-import dev.legate.core.ProjectView;
 import dev.legate.core.RefusedException;
 import dev.legate.core.alias.AliasRows;
 import dev.legate.core.kv.Key;
 import dev.legate.core.kv.MutableTables;
 import dev.legate.core.kv.Table;
 import dev.legate.core.lease.LeaseRows;
+import dev.legate.core.lease.Leases;
 import dev.legate.core.proto.BranchIdentity;
 import dev.legate.core.proto.Change;
 import dev.legate.core.proto.Lease;
@@ -70,16 +70,8 @@ public final class Refs {
         Change.newBuilder()
             .setRef(change.setVersion(current.getVersion() + 1).setLeaseEpoch(lease.getEpoch())));
     if (RefNames.isBranch(name) && (!lease.getScope().equals(name) || lease.getTemporary())) {
-      LeaseRows.setBranchRow(context, name, findLender(context.view(), lease));
+      LeaseRows.setBranchRow(context, name, Leases.findLender(context.view(), lease));
     }
-  }
-
-  /** A scope that a protection rule keeps at the primary counts as the primary's own. */
-  private static String findLender(ProjectView view, Lease lease) {
-    return lease.getHomeSite().isEmpty()
-            || Protection.findPatternBlockingGrant(view, lease.getScope()).isPresent()
-        ? ""
-        : lease.getHomeSite();
   }
 
   public static void apply(ChangeContext context, RefChange change) {

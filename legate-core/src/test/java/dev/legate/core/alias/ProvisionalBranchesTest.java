@@ -10,6 +10,7 @@ import dev.legate.core.proto.LeasePin;
 import dev.legate.core.proto.ProtectionRule;
 import dev.legate.core.proto.RefHistoryEntry;
 import dev.legate.core.proto.Refusal.Code;
+import dev.legate.core.proto.ScopeList;
 import dev.legate.core.review.ReviewView;
 import java.util.List;
 import java.util.Map;
@@ -230,6 +231,27 @@ class ProvisionalBranchesTest extends AliasFixture {
     assertThat(listBranches(frankfurt)).isEqualTo(Map.of("bangalore/release/1", 2));
     assertThat(getVisibleId(bangalore, ASHA, "release/1")).isEqualTo(formatId(2));
     bangalore.expectRefusal(buildPush(bangalore, ASHA, "release/2", 3), Code.NOT_OWNER);
+  }
+
+  @Test
+  void branchStaysAtItsSiteWhileAProtectionRuleBorrowsTheEnclosingScope() {
+    frankfurt.grant("refs/heads", bangalore);
+    Command.Builder protection =
+        Command.newBuilder().setProtect(ProtectionRule.newBuilder().setPattern("release*"));
+    frankfurt.accept(
+        Command.newBuilder().setRecallScopes(ScopeList.newBuilder().addScopes("refs/heads")));
+    frankfurt.deliverTo(bangalore);
+    exchangeRecords();
+    frankfurt.accept(protection);
+    exchangeRecords();
+    assertThat(frankfurt.view().leases().findLoan("refs/heads")).isPresent();
+    push(bangalore, ASHA, "fix", 2);
+
+    finishClaims();
+    frankfurt.reconcileLeases(bangalore);
+
+    assertThat(listBranches(frankfurt)).containsOnlyKeys("fix");
+    assertThat(frankfurt.getOwner("fix")).isEqualTo("bangalore");
   }
 
   @Test

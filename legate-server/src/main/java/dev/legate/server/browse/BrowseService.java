@@ -62,7 +62,7 @@ public final class BrowseService {
   private static final Duration HISTORY_TIMEOUT = Duration.ofSeconds(20);
 
   /**
-   * Resolves a commit ID, {@code HEAD}, a full ref name, a branch, a tag or an unambiguous
+   * Resolves a commit ID, {@code HEAD}, a {@link Revisions#findRef ref's name} or an unambiguous
    * abbreviated ID, in that order. Returns empty for anything else.
    */
   public Optional<CommitInfo> resolveCommit(Repository repository, String revision)
@@ -73,8 +73,8 @@ public final class BrowseService {
 
   /**
    * Splits a URL suffix such as {@code feature/login/src/Main.java} into a revision and a path. A
-   * tag {@code x} and a branch {@code x/y} allow two splits; the first whose path exists is chosen,
-   * or else the last.
+   * tag {@code x} and a branch {@code x/y} allow two splits; the one whose path exists is chosen,
+   * or else the last. If both exist, the request is refused.
    */
   public Optional<RevisionPath> resolveRevisionPath(Repository repository, String revisionAndPath)
       throws IOException {
@@ -86,13 +86,20 @@ public final class BrowseService {
       resolveCommit(repository, revision)
           .ifPresent(commit -> splits.add(new RevisionPath(revision, commit, path)));
     }
+    if (splits.size() < 2) {
+      return splits.stream().findFirst();
+    }
+    List<RevisionPath> existing = new ArrayList<>();
     for (RevisionPath split : splits) {
-      if (split.equals(splits.getLast())
-          || findEntry(repository, split.commit(), split.path()).isPresent()) {
-        return Optional.of(split);
+      if (findEntry(repository, split.commit(), split.path()).isPresent()) {
+        existing.add(split);
       }
     }
-    return Optional.empty();
+    if (existing.size() > 1) {
+      throw Revisions.refuseAmbiguity(
+          revisionAndPath, existing.getFirst().revision(), existing.getLast().revision());
+    }
+    return Optional.of(existing.isEmpty() ? splits.getLast() : existing.getFirst());
   }
 
   /** Returns the commit that {@code id} names, directly or through annotated tags. */
@@ -259,16 +266,9 @@ public final class BrowseService {
     if (!Repository.isValidRefName(Constants.R_HEADS + revision)) {
       return null;
     }
-    Ref ref =
-        repository
-            .getRefDatabase()
-            .firstExactRef(
-                revision,
-                Constants.R_HEADS + revision,
-                Constants.R_TAGS + revision,
-                Constants.R_REFS + revision);
-    if (ref != null) {
-      return ref.getObjectId();
+    Optional<Ref> ref = Revisions.findRef(repository, revision);
+    if (ref.isPresent()) {
+      return ref.get().getObjectId();
     }
     if (revision.length() < MIN_ABBREVIATION_LENGTH
         || !RefFormat.isObjectId(

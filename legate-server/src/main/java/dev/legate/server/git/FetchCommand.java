@@ -17,7 +17,8 @@ import org.eclipse.jgit.transport.PacketLineOut;
  * One request of gitprotocol-v2(5). Its other capabilities are dropped, as none affects the
  * response.
  *
- * @param requiresAllRefs whether the client prefers a refusal to a listing without withheld refs
+ * @param requiresAllRefs whether the client copies the project, and so needs each ref under its
+ *     stored name, or a refusal
  */
 record FetchCommand(String name, List<String> arguments, boolean requiresAllRefs) {
   /** About 650,000 object IDs, which the checkout of a large partial clone can request at once. */

@@ -58,6 +58,15 @@ record FetchListings(SiteCluster cluster, Federation federation, RefListingCache
     readLatestListing(access, visitor);
   }
 
+  /** Passes on every ref under its stored name, as a copy of the whole project needs it. */
+  void readStoredListing(ProjectAccess access, long startNanos, Visitor visitor)
+      throws IOException {
+    cluster.countFetch(access.projectId());
+    try (ProjectHandle project = cluster.readSince(access.projectId(), startNanos)) {
+      visitor.visitListing(project, listings.get(project));
+    }
+  }
+
   /** A listing that is newer than the snapshot would have branches whose claims that lacks. */
   private void readLatestListing(ProjectAccess access, Visitor visitor) throws IOException {
     try (Closer closer = Closer.create()) {

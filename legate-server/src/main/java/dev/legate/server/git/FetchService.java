@@ -143,15 +143,18 @@ public final class FetchService {
       ProjectAccess access, FetchCommand command, long startNanos, OutputStream output)
       throws IOException {
     switch (command.name()) {
-      case "ls-refs" ->
+      case "ls-refs" -> {
+        FetchListings.Visitor writer =
+            (project, listing) ->
+                newAdvertiser(access, project, listing, output)
+                    .writeV2Refs(command, computeMergeRefs(project, command));
+        if (command.requiresAllRefs()) {
+          fetchListings.readStoredListing(access, startNanos, writer);
+        } else {
           fetchListings.readListing(
-              access,
-              ProtocolVersion.V2,
-              command.listValues("ref-prefix"),
-              startNanos,
-              (project, listing) ->
-                  newAdvertiser(access, project, listing, output)
-                      .writeV2Refs(command, computeMergeRefs(project, command)));
+              access, ProtocolVersion.V2, command.listValues("ref-prefix"), startNanos, writer);
+        }
+      }
       case "fetch" -> {
         if (!tryFetchLocally(access, command, output)) {
           try (ProjectHandle project = cluster.read(access.projectId())) {

@@ -66,7 +66,8 @@ final class RefListingCache {
 
   /** Returns the refs of {@code project}, or those of a later commit on this node. */
   RefListing get(ProjectHandle project) throws IOException {
-    return get(project.view(), () -> project.objects().newReader());
+    // A tag on a purged object stays listed, so that a push can delete it. Fetches withhold it.
+    return get(project.view(), () -> project.objects().newUnrestrictedReader());
   }
 
   /** Like {@link #get}, but empty if the listing is newer than {@code project}. */

@@ -4,6 +4,7 @@ import com.google.common.collect.Lists;
 import dev.legate.core.ProjectView;
 import dev.legate.core.RefusedException;
 import dev.legate.core.proto.RefUpdate;
+import dev.legate.core.proto.RefUpdateOrBuilder;
 import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.ref.RefNames;
 import dev.legate.server.git.PushRequest.RefCommand;
@@ -47,6 +48,7 @@ final class UpdateChecker {
       for (RefCommand command : push.request().commands()) {
         try {
           RefUpdate.Builder update = checkObjects(walk, command);
+          requireNoOutdatedCopy(update);
           if (!command.isDeletion()) {
             RetryCommands.requireExpectedId(push.request(), update.getNewId());
             uploads
@@ -69,6 +71,29 @@ final class UpdateChecker {
     rules.requireCommitsAllowed(view, reader, updates);
     updates.removeIf(this::rejectIfRestricted);
     return updates;
+  }
+
+  /**
+   * A user with an alias sees one branch under two names. A push of all refs then deletes the
+   * stored name, or resets it to the clone's outdated copy, although the alias is up to date.
+   */
+  private void requireNoOutdatedCopy(RefUpdateOrBuilder update) {
+    String name = update.getName();
+    if (update.getFastForward() || update.getOldId().isEmpty() || !RefNames.isBranch(name)) {
+      return;
+    }
+    String storedBranch = RefNames.shortenBranch(name);
+    String alias = push.access().getAliases(view).getVisibleName(storedBranch);
+    if (!alias.equals(storedBranch)
+        && (update.getNewId().isEmpty()
+            || view.refs()
+                .streamHistoryBackward(name)
+                .anyMatch(earlier -> earlier.getOldId().equals(update.getNewId())))) {
+      throw new RefusedException(
+          Code.CONFLICT,
+          "%s is your branch %s; delete or reset it under that name, or dismiss the alias"
+              .formatted(storedBranch, alias));
+    }
   }
 
   private boolean rejectIfRestricted(RefUpdate update) {

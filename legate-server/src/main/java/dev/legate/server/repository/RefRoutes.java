@@ -25,6 +25,7 @@ import java.util.function.Function;
 import java.util.stream.Stream;
 import org.eclipse.jgit.lib.Constants;
 import org.eclipse.jgit.lib.ObjectId;
+import org.eclipse.jgit.lib.ObjectReader;
 import org.eclipse.jgit.lib.Repository;
 import org.eclipse.jgit.revwalk.RevCommit;
 import org.eclipse.jgit.revwalk.RevTag;
@@ -170,7 +171,9 @@ final class RefRoutes {
   }
 
   private static ObjectNode renderTag(RepositoryRequest request, RefState ref) {
-    try (RevWalk walk = new RevWalk(request.repository())) {
+    // Only an ID is returned, and a tag on a purged commit must not fail the list.
+    try (ObjectReader reader = request.project().objects().newUnrestrictedReader();
+        RevWalk walk = new RevWalk(reader)) {
       String sha = walk.peel(walk.parseAny(ObjectId.fromString(ref.getObjectId()))).name();
       String path = CommitJson.escapePath(ref.getName());
       return Json.object()

@@ -2,6 +2,7 @@ package dev.legate.server.repository;
 
 import dev.legate.core.OutcomeUnknownException;
 import dev.legate.core.RefusedException;
+import dev.legate.core.proto.RefState;
 import dev.legate.core.proto.RefUpdate;
 import dev.legate.core.proto.Release;
 import dev.legate.core.proto.ReviewCommand;
@@ -15,6 +16,7 @@ import dev.legate.server.http.RequestContext;
 import dev.legate.server.review.ReviewStore;
 import java.io.IOException;
 import java.util.List;
+import java.util.Optional;
 import org.eclipse.jgit.lib.ObjectId;
 import org.jspecify.annotations.Nullable;
 
@@ -40,7 +42,12 @@ public final class ReleaseService {
           if (hasTag(request, name)) {
             throw HttpError.invalid("the tag %s already exists".formatted(name));
           }
-          writeTag(request, context.requestId(), name, revision);
+          writeTag(
+              request,
+              context.requestId(),
+              name,
+              revision,
+              ReleaseTargets.findBranch(request.getAliases(), revision));
         });
   }
 
@@ -70,7 +77,7 @@ public final class ReleaseService {
   Release putRelease(RepositoryRequest request, Release base, ReleaseInput input)
       throws IOException {
     RequestContext context = request.context();
-    Release release = input.applyTo(base);
+    Release release = ReleaseTargets.bindTarget(request.getAliases(), base, input);
     if (base.getId() != 0 && !release.getTagName().equals(base.getTagName())) {
       throw HttpError.invalid("tag_name cannot change; create another release");
     }
@@ -137,7 +144,8 @@ public final class ReleaseService {
         request,
         request.context().requestId() + "/tag",
         release.getTagName(),
-        release.getTargetCommitish());
+        release.getTargetCommitish(),
+        ReleaseTargets.findTarget(request.view(), release));
     return true;
   }
 
@@ -145,13 +153,23 @@ public final class ReleaseService {
     return request.view().refs().find(RefNames.TAG_PREFIX + name).isPresent();
   }
 
-  private void writeTag(RepositoryRequest request, String requestId, String name, String revision)
+  /** Tags the tip of {@code branch}, or else {@code revision}. */
+  private void writeTag(
+      RepositoryRequest request,
+      String requestId,
+      String name,
+      String revision,
+      Optional<RefState> branch)
       throws IOException {
-    ObjectId commitId = request.resolveCommit(revision).id();
+    ObjectId commitId =
+        request.resolveCommit(branch.map(RefState::getObjectId).orElse(revision)).id();
+    RefUpdate.Builder update =
+        RefUpdate.newBuilder().setName(RefNames.TAG_PREFIX + name).setNewId(commitId.name());
+    branch.ifPresent(update::setSourceBranch);
     refWriter.updateRef(
         request.context().access(),
         requestId,
-        RefUpdate.newBuilder().setName(RefNames.TAG_PREFIX + name).setNewId(commitId.name()),
+        update,
         request.project().objects().referTo(List.of(commitId)));
   }
 }

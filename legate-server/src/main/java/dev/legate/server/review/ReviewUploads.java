@@ -65,7 +65,7 @@ public final class ReviewUploads {
           prepareStack(
               access.getAliases(view).refs(), reader, refName, newId, options, pushOptions);
       new RevisionGuard(new ReviewView(view), reader, diffs, access.toActor().getUserId())
-          .checkUpload(upload);
+          .checkUpload(upload, access.getAliases(view).resolveBranch(upload.getTargetBranch()));
       return Optional.of(addFacts(access, view, reader, refName, newId, upload).build());
     }
     if (!RefNames.isBranch(refName)) {

@@ -30,8 +30,12 @@ record RevisionGuard(ReviewView reviews, ObjectReader reader, DiffService diffs,
   /** An uploaded commit in whose place review {@code number} merges, or has merged, a later one. */
   private record OutdatedCommit(String id, int number) {}
 
-  /** Checks the commits of {@code upload}, and adds the heads with which it compared them. */
-  void checkUpload(ReviewUpload.Builder upload) throws IOException {
+  /**
+   * Checks the commits of {@code upload}, and adds the heads with which it compared them.
+   *
+   * @param storedTarget the target as reviews name it, whereas {@code upload} can have an alias
+   */
+  void checkUpload(ReviewUpload.Builder upload, String storedTarget) throws IOException {
     List<OutdatedCommit> outdatedCommits = new ArrayList<>();
     Set<Integer> uploadedNumbers = new HashSet<>();
     for (int index = 0; index < upload.getCommitsCount(); index++) {
@@ -39,7 +43,7 @@ record RevisionGuard(ReviewView reviews, ObjectReader reader, DiffService diffs,
       List<OutdatedCommit> outdatedAncestors = List.copyOf(outdatedCommits);
       for (Review review : reviews.listByChangeId(commit.getChangeId())) {
         if (review.getState() == Review.State.CLOSED
-            || !review.getTargetBranch().equals(upload.getTargetBranch())) {
+            || !review.getTargetBranch().equals(storedTarget)) {
           continue;
         }
         String headId = Reviews.getHeadId(review);

@@ -1,6 +1,7 @@
 package dev.legate.server.browse;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.tuple;
 
 import dev.legate.server.diff.MemoryRepository;
@@ -63,6 +64,17 @@ class BrowseServiceTest {
     assertThat(browse.resolveRevisionPath(repository, "feature/src/a"))
         .map(RevisionPath::revision)
         .contains("feature");
+  }
+
+  @Test
+  void refusesAPathThatBothATagAndABranchBelowItsNameHave() throws IOException {
+    repository.setRef("refs/tags/feature", repository.createCommit(Map.of("login/src/a", "other")));
+
+    assertThatThrownBy(() -> browse.resolveRevisionPath(repository, "feature/login/src/a"))
+        .hasMessageContaining("matches both feature and feature/login");
+    assertThat(browse.resolveRevisionPath(repository, "refs/heads/feature/login/src/a"))
+        .map(path -> path.commit().id())
+        .contains(third);
   }
 
   @Test

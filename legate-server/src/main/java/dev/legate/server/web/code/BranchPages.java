@@ -1,17 +1,22 @@
 package dev.legate.server.web.code;
 
 import dev.legate.core.ProjectView;
+import dev.legate.core.RefusedException;
 import dev.legate.core.alias.AliasView;
 import dev.legate.core.proto.BranchAlias;
 import dev.legate.core.proto.RefHistoryEntry;
 import dev.legate.core.proto.RefState;
+import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.proto.Review;
+import dev.legate.core.ref.RefNames;
+import dev.legate.core.ref.RefView;
 import dev.legate.core.review.ReviewView;
 import dev.legate.server.auth.Permission;
 import dev.legate.server.browse.BrowseService;
 import dev.legate.server.browse.CommitInfo;
 import dev.legate.server.browse.DivergenceCounter;
 import dev.legate.server.browse.DivergenceCounter.Divergence;
+import dev.legate.server.browse.Revisions;
 import dev.legate.server.http.AccessRule;
 import dev.legate.server.http.RequestContext;
 import dev.legate.server.repository.AliasNotices;
@@ -43,9 +48,13 @@ public final class BranchPages {
   private final BrowseService browse;
   private final PageRenderer pages;
 
-  /** A branch or a tag. {@code isFinal} tells whether the primary has applied its last update. */
+  /**
+   * A branch or a tag. {@code revision} names it in a URL, and {@code isFinal} tells whether the
+   * primary has applied its last update.
+   */
   public record RefRow(
       String name,
+      String revision,
       String owner,
       RefHistoryEntry lastUpdate,
       boolean isFinal,
@@ -137,18 +146,20 @@ public final class BranchPages {
     List<RefRow> rows = new ArrayList<>();
     try (var counter = new DivergenceCounter(repository)) {
       for (RefState ref : refs.items()) {
-        Optional<CommitInfo> commit =
-            browse.findCommit(repository, ObjectId.fromString(ref.getObjectId()));
-        boolean isCompared =
-            prefix.equals(Constants.R_HEADS) && !baseId.isEmpty() && commit.isPresent();
-        rows.add(
-            createRow(
-                aliases,
-                ref,
-                commit,
-                isCompared
-                    ? counter.countCommits(ObjectId.fromString(baseId), commit.get().id())
-                    : Optional.empty()));
+        Optional<CommitInfo> commit = Optional.empty();
+        Optional<Divergence> divergence = Optional.empty();
+        try {
+          commit = browse.findCommit(repository, ObjectId.fromString(ref.getObjectId()));
+          if (prefix.equals(Constants.R_HEADS) && !baseId.isEmpty() && commit.isPresent()) {
+            divergence = counter.countCommits(ObjectId.fromString(baseId), commit.get().id());
+          }
+        } catch (RefusedException e) {
+          // A ref that reaches a purged commit stays listed, so that a user can delete it.
+          if (e.getRefusal().getCode() != Code.NOT_FOUND) {
+            throw e;
+          }
+        }
+        rows.add(createRow(aliases, ref, commit, divergence));
       }
     }
     pages.render(
@@ -159,14 +170,20 @@ public final class BranchPages {
             Slice.of(request, rows, refs.hasNext()),
             "tags",
             prefix.equals(Constants.R_TAGS),
+            "defaultRevision",
+            Revisions.formatBranch(aliases.refs(), request.access().project().getDefaultBranch()),
             "noticesByBranch",
             describeFailedClaims(aliases)));
   }
 
   private void showOptions(RequestContext request, ProjectView view) {
+    RefView refs = request.access().getAliases(view).refs();
+    // Without the parameter, the options are those of a field that takes only branches.
+    boolean isMenu = request.queryParam("view").isPresent();
     Slice<String> branches =
         findRefs(request, view, Constants.R_HEADS)
-            .map(ref -> Repository.shortenRefName(ref.getName()));
+            .map(ref -> RefNames.shortenBranch(ref.getName()))
+            .map(branch -> isMenu ? Revisions.formatBranch(refs, branch) : branch);
     pages.render(request, "code/branchOptions", Map.of("branches", branches));
   }
 
@@ -214,6 +231,9 @@ public final class BranchPages {
     RefHistoryEntry update = view.refs().listHistory(storedRef, ref.getVersion(), 1).getFirst();
     return new RefRow(
         Repository.shortenRefName(ref.getName()),
+        RefNames.isBranch(ref.getName())
+            ? Revisions.formatBranch(aliases.refs(), RefNames.shortenBranch(ref.getName()))
+            : ref.getName(),
         view.leases().getOwner(storedRef),
         update,
         view.isFinal(update.getSite(), update.getSequence()),

@@ -5,6 +5,7 @@ import dev.legate.core.proto.Project;
 import dev.legate.server.browse.BrowseService;
 import dev.legate.server.browse.CommitInfo;
 import dev.legate.server.browse.RevisionPath;
+import dev.legate.server.browse.Revisions;
 import dev.legate.server.http.HttpError;
 import dev.legate.server.http.RequestContext;
 import dev.legate.server.web.page.Urls;
@@ -18,8 +19,10 @@ public record Location(Project project, String revision, CommitInfo commit, Stri
       RequestContext request, ProjectView view, Repository repository, BrowseService browse)
       throws IOException {
     Project project = request.access().project();
-    String text =
-        request.http().pathParamMap().getOrDefault("location", project.getDefaultBranch());
+    String defaultRevision =
+        Revisions.formatBranch(
+            request.access().getAliases(view).refs(), project.getDefaultBranch());
+    String text = request.http().pathParamMap().getOrDefault("location", defaultRevision);
     RevisionPath found =
         browse
             .resolveRevisionPath(repository, text)
