@@ -87,23 +87,12 @@ public final class Leases {
     ProjectView view = context.view();
     String nextSite = view.isPrimary() ? site : view.state().getPrimary();
     if (permanent
-        && findLender(view, view.leases().findLongestMatch(scope)).isEmpty()
+        && Protection.findLender(view, view.leases().findLongestMatch(scope)).isEmpty()
         && view.leases().findPin(scope).map(pin -> pin.getSite().equals(site)).orElse(true)) {
       LeaseRows.setRow(context, scope, nextSite);
     } else {
       transferLoan(context, scope, nextSite);
     }
-  }
-
-  /**
-   * Returns the site to which the names in {@code lease} are due, or the empty string. A scope that
-   * a protection rule keeps at the primary counts as the primary's own.
-   */
-  public static String findLender(ProjectView view, Lease lease) {
-    return lease.getHomeSite().isEmpty()
-            || Protection.findPatternBlockingGrant(view, lease.getScope()).isPresent()
-        ? ""
-        : lease.getHomeSite();
   }
 
   /** Releases the scopes that {@code changes} recall from this site. */

@@ -161,6 +161,17 @@ public final class Protection {
         .findFirst();
   }
 
+  /**
+   * Returns the site to which the names in {@code lease} are due, or the empty string. A scope that
+   * a protection rule keeps at the primary counts as the primary's own.
+   */
+  public static String findLender(ProjectView view, Lease lease) {
+    return lease.getHomeSite().isEmpty()
+            || findPatternBlockingGrant(view, lease.getScope()).isPresent()
+        ? ""
+        : lease.getHomeSite();
+  }
+
   /** Returns whether only the merge queue may write {@code name}. */
   public static boolean isQueueRef(ProjectView view, String name) {
     return (name + "/").startsWith(RefNames.QUEUE_PREFIX) && hasMergeQueue(view);

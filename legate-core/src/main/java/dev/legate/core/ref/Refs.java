@@ -13,7 +13,6 @@ import dev.legate.core.kv.Key;
 import dev.legate.core.kv.MutableTables;
 import dev.legate.core.kv.Table;
 import dev.legate.core.lease.LeaseRows;
-import dev.legate.core.lease.Leases;
 import dev.legate.core.proto.BranchIdentity;
 import dev.legate.core.proto.Change;
 import dev.legate.core.proto.Lease;
@@ -70,7 +69,7 @@ public final class Refs {
         Change.newBuilder()
             .setRef(change.setVersion(current.getVersion() + 1).setLeaseEpoch(lease.getEpoch())));
     if (RefNames.isBranch(name) && (!lease.getScope().equals(name) || lease.getTemporary())) {
-      LeaseRows.setBranchRow(context, name, Leases.findLender(context.view(), lease));
+      LeaseRows.setBranchRow(context, name, Protection.findLender(context.view(), lease));
     }
   }
 
