@@ -36,4 +36,5 @@ An approval also holds in two cases where the direct replay fails:
 
 - The report of a stack does not predict this check for its upper reviews. The stack's merge applies it, and refuses as a whole.
 - A hunk applies wherever Git's three-way merge puts it, so a dropped parent can change what its surroundings mean.
+- A rename counts as the target's wherever its history has it, also if a merged branch moved a file and moved it back.
 - `ChangeVerifierTest` tries 600 seeded histories with dropped parents, former targets, renames and unions against a model. It has no merge commits.

@@ -117,7 +117,7 @@ final class VoteCounter {
     }
     if (hasAuthorsLogin(review, vote.getUser())
         || (!MergeRules.getEffectiveRule(snapshot.project(), review).getAllowContributorApprovals()
-            && isContributor(snapshot, review, vote.getUser()))) {
+            && isContributor(snapshot, project, review, vote.getUser()))) {
       return Validity.CONTRIBUTOR;
     }
     Revision current = review.getCurrentRevision();
@@ -156,16 +156,34 @@ final class VoteCounter {
         && users.listLogins(review.getAuthor()).contains(user.getLogin());
   }
 
-  private boolean isContributor(ReviewSnapshot snapshot, Review review, ReviewUser user)
+  private boolean isContributor(
+      ReviewSnapshot snapshot, Project project, Review review, ReviewUser user) throws IOException {
+    return users.listContributorLogins(snapshot, review).contains(user.getLogin())
+        && !hasOnlyApprovedMerges(snapshot, project, review, user);
+  }
+
+  /** Such code has had its own review, and a whole team merges into a protected source. */
+  private boolean hasOnlyApprovedMerges(
+      ReviewSnapshot snapshot, Project project, Review review, ReviewUser user) throws IOException {
+    Optional<RevisionChange> change =
+        ranges.findChange(snapshot, review, review.getCurrentRevision());
+    if (change.isEmpty() || !ReviewedSource.requiresApprovals(snapshot, review)) {
+      return false;
+    }
+    List<Integer> numbers =
+        ReviewedSource.listMergedNumbers(snapshot, review, change.get(), users.listLogins(user));
+    // The source's rule can be newer than a merge, so its votes are counted again.
+    return !numbers.isEmpty()
+        && numbers.stream()
+            .allMatch(number ->
+                snapshot.runTransientStep(
+                    _ -> hasApproval(snapshot, project, snapshot.reviews().getReview(number))));
+  }
+
+  private boolean hasApproval(ReviewSnapshot snapshot, Project project, Review merged)
       throws IOException {
-    // Code on such a branch has had its own review, and a whole team has merged into it.
-    boolean hasReviewedSource =
-        Reviews.followsBranch(review)
-            && snapshot.project().listProtectionRules(Reviews.getSourceRef(review)).stream()
-                .anyMatch(rule ->
-                    rule.getRequiredApprovals() > 0 && !rule.getAllowContributorApprovals());
-    return !hasReviewedSource
-        && users.listContributorLogins(snapshot, review).contains(user.getLogin());
+    return CountedVote.listEffective(countVotes(snapshot, project, merged, (_, _) -> true)).stream()
+        .anyMatch(vote -> vote.getVerdict() == Verdict.APPROVE);
   }
 
   private static Optional<ChangePair> toPair(

@@ -19,6 +19,7 @@ import dev.legate.server.auth.Permission;
 import dev.legate.server.auth.ProjectAccess;
 import dev.legate.server.merge.MergeConflictException;
 import dev.legate.server.merge.TreeMerger;
+import dev.legate.server.review.CommitGraph;
 import dev.legate.server.review.ReviewServices;
 import dev.legate.server.review.ReviewSnapshot;
 import dev.legate.server.review.RevisionChange;
@@ -167,7 +168,7 @@ public final class ReviewReplayService {
       }
       ObjectId treeId =
           kind == Kind.REVERT
-              ? merger.applyChange(change.head(), baseId, tipId)
+              ? revertChange(merger, original, baseId, change.head(), tipId)
               : merger.applyChange(baseId, change.head(), tipId);
       if (treeId.equals(walk.parseTree(tipId))) {
         throw new RefusedException(
@@ -202,5 +203,23 @@ public final class ReviewReplayService {
           "cannot %s review #%d on %s, so use Git: %s"
               .formatted(kind.verb, original.getNumber(), target, e.getMessage()));
     }
+  }
+
+  /** Keeps the part of the review's diff that its target already had, as from another review. */
+  private static ObjectId revertChange(
+      TreeMerger merger, Review review, ObjectId baseId, ObjectId headId, ObjectId tipId)
+      throws IOException, MergeConflictException {
+    List<ObjectId> mergeIds =
+        CommitGraph.listPresent(
+            merger.reader(), List.of(review.getMergedOntoId(), review.getMergeCommitId()));
+    // A push that merged the review can have brought other changes too.
+    boolean mergedAlone =
+        mergeIds.size() == 2
+            && merger.isReplay(
+                new RevisionChange(List.of(baseId), headId),
+                new RevisionChange(List.of(mergeIds.getFirst()), mergeIds.getLast()));
+    return mergedAlone
+        ? merger.applyChange(mergeIds.getLast(), mergeIds.getFirst(), tipId)
+        : merger.applyChange(headId, baseId, tipId);
   }
 }

@@ -16,6 +16,7 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A merge brings the change that its approvals saw, whichever parents the uploader chooses. */
@@ -176,6 +177,32 @@ class ApprovedChangeTest {
     fixture.approveReview(replica, fixture.ben, number);
 
     assertThat(listValidities(number)).containsExactly("contributor");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"push, contributor", "earlier merge, contributor", "approved merge, current"})
+  void protectedSourceExemptsOnlyItsApprovedMerges(String update, String expectedValidity) {
+    int number = fixture.openReview(replica, "develop", "a.txt", "a\n");
+    git.run("switch", "--create", "bangalore/feature");
+    git.commitFile("b.txt", "b\n", "Add b");
+    switch (update) {
+      case "push" -> pushAsBen("HEAD:bangalore/develop");
+      case "earlier merge" -> tryMerge(openReviewOfHead("bangalore/develop")).requireSuccess();
+      default -> {}
+    }
+    api.put(
+        fixture.project.apiPath("/branches/bangalore/develop/protection"),
+        Map.of("required_pull_request_reviews", Map.of("required_approving_review_count", 1)));
+    if (update.equals("approved merge")) {
+      int feature = openReviewOfHead("bangalore/develop");
+      fixture.approveReview(replica, fixture.chen, feature);
+      tryMerge(feature).requireSuccess();
+    }
+    fixture.cluster.awaitConvergence();
+
+    fixture.approveReview(replica, fixture.ben, number);
+
+    assertThat(listValidities(number)).containsExactly(expectedValidity);
   }
 
   @Test

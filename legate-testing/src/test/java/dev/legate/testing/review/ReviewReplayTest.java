@@ -56,6 +56,17 @@ class ReviewReplayTest {
   }
 
   @Test
+  void revertKeepsTheEditThatTheTargetAlreadyHad() {
+    fixture.advanceMain("app.txt", EDITED_TEXT);
+    fixture.approveReview(fixture.replica, fixture.ben, number);
+    fixture.tryMerge(fixture.replica, number, Map.of("merge_method", "squash")).requireSuccess();
+
+    JsonNode revert = api.post(fixture.formatReviewPath(number, "/revert"), Map.of());
+
+    assertThat(readHead(revert, "diff", "--name-only", "main", "FETCH_HEAD")).isEmpty();
+  }
+
+  @Test
   void cherryPicksOntoAnotherBranchUnlessItConflicts() {
     String path = fixture.formatReviewPath(number, "/cherry-pick");
     Map<String, String> body = Map.of("base", "bangalore/stable");
