@@ -122,7 +122,7 @@ final class AccountHandler {
       UpdateAccount update, Account previous, Account.Builder account) {
     DirectoryEntry entry = previous.getDirectoryEntry();
     boolean byAdministrator =
-        update.hasSuspended() && !update.hasDirectoryEntry()
+        (update.hasSuspended() && !update.hasDirectoryEntry())
             ? update.getSuspended()
             : previous.getSuspended()
                 && (!entry.getDeactivated() || entry.getSuspendedByAdministrator());
