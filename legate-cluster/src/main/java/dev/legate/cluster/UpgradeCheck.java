@@ -17,6 +17,10 @@ import dev.legate.cluster.topology.Placements;
 import dev.legate.cluster.topology.SiteTopology;
 import dev.legate.core.FormatVersion;
 import dev.legate.core.RefusedException;
+import dev.legate.core.ShardStateMachine;
+import dev.legate.core.kv.LimitedReader;
+import dev.legate.core.kv.WriteBuffer;
+import dev.legate.core.proto.Command;
 import dev.legate.storage.LogPosition;
 import dev.legate.storage.NodeStore;
 import java.io.IOException;
@@ -44,6 +48,9 @@ final class UpgradeCheck {
           UpgradeReport.getDefaultInstance());
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(5);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(250);
+
+  /** Format 6 applies this many entries in one write, and acknowledges none of them before. */
+  private static final int ENTRIES_PER_WRITE = 8;
 
   private final NodeSettings settings;
   private final SiteTopology topology;
@@ -95,6 +102,12 @@ final class UpgradeCheck {
             .mapToLong(UpgradeReport.ShardCopy::getAppliedIndex)
             .max()
             .orElse(0);
+    // The earlier release cannot get past such a claim, so it has acknowledged nothing later.
+    if (copies.stream()
+        .flatMap(Optional::stream)
+        .anyMatch(copy -> copy.getAppliedIndex() == appliedIndex && copy.getHasOversizedClaim())) {
+      return false;
+    }
     long holderCount =
         copies.stream()
             .filter(
@@ -111,13 +124,29 @@ final class UpgradeCheck {
       var copy = UpgradeReport.ShardCopy.newBuilder().setAppliedIndex(applied.index());
       for (CommittedEntry entry :
           new GroupDirectory(settings.dataDirectory(), shardId).readEntriesAfter(applied)) {
-        if (CommandBatch.parseFrom(entry.getContent()).getCommandsCount() > 0) {
+        List<Command> commands = CommandBatch.parseFrom(entry.getContent()).getCommandsList();
+        if (!commands.isEmpty()) {
           copy.setLastCommandIndex(entry.getIndex());
+        }
+        if (entry.getIndex() <= applied.index() + ENTRIES_PER_WRITE
+            && commands.stream()
+                .anyMatch(command -> isOversizedClaim(settings.site(), store, shardId, command))) {
+          copy.setHasOversizedClaim(true);
         }
       }
       report.putCopies(shardId, copy.build());
     }
     return report.build();
+  }
+
+  private static boolean isOversizedClaim(
+      String site, NodeStore store, int shardId, Command command) {
+    if (!command.hasClaimBranch()) {
+      return false;
+    }
+    LimitedReader reader = new LimitedReader(store.openShard(shardId).reader());
+    var _ = new ShardStateMachine(site, shardId).apply(new WriteBuffer(reader), command);
+    return reader.isLimitExceeded();
   }
 
   private void requireExactUpgrade() throws IOException {

@@ -13,7 +13,10 @@ import org.junit.jupiter.params.provider.CsvSource;
 class UpgradeCheckTest {
   private static final List<String> NODES = List.of("a", "b", "c");
 
-  /** A copy is "APPLIED_INDEX/LAST_COMMAND_INDEX", "empty" or "silent". */
+  /**
+   * A copy is "APPLIED_INDEX/LAST_COMMAND_INDEX", "empty" or "silent". "!" marks an oversized
+   * claim.
+   */
   @ParameterizedTest
   @CsvSource({
     "9/0, 9/0, 9/0, false",
@@ -25,6 +28,8 @@ class UpgradeCheckTest {
     "8/9, 8/0, silent, true",
     "8/9, 8/0, empty, true",
     "9/0, silent, silent, true",
+    "8/9!, 7/9, 7/9, false",
+    "7/9!, 8/9, 8/9, true",
   })
   void findsCommandThatAMajorityHoldsAndNobodyApplied(
       String first, String second, String third, boolean expected) {
@@ -44,12 +49,13 @@ class UpgradeCheckTest {
     if (copy.equals("empty")) {
       return UpgradeReport.getDefaultInstance();
     }
-    String[] indexes = copy.split("/", 2);
+    String[] indexes = copy.replace("!", "").split("/", 2);
     return UpgradeReport.newBuilder()
         .putCopies(
             1,
             UpgradeReport.ShardCopy.newBuilder()
                 .setAppliedIndex(Long.parseLong(indexes[0]))
+                .setHasOversizedClaim(copy.endsWith("!"))
                 .setLastCommandIndex(Long.parseLong(indexes[1]))
                 .build())
         .build();

@@ -29,6 +29,10 @@ public final class LimitedReader implements KeyValueReader {
     return byteCount;
   }
 
+  public boolean isLimitExceeded() {
+    return rowCount > MAX_ROW_COUNT || byteCount > MAX_BYTES;
+  }
+
   @Override
   public byte @Nullable [] get(byte[] key) {
     byte[] value = base.get(key);
@@ -52,7 +56,7 @@ public final class LimitedReader implements KeyValueReader {
   private void countRow(int rowBytes) {
     rowCount++;
     byteCount += rowBytes;
-    if (rowCount > MAX_ROW_COUNT || byteCount > MAX_BYTES) {
+    if (isLimitExceeded()) {
       throw new RefusedException(
           Code.INVALID,
           "the request reads more than %d rows or %d MiB of stored data; split it into smaller ones"

@@ -25,6 +25,9 @@ import dev.legate.core.alias.ClaimPlan;
 import dev.legate.core.alias.PendingClaims;
 import dev.legate.core.imports.TestImports;
 import dev.legate.core.kv.LimitedReader;
+import dev.legate.core.kv.MutableTables;
+import dev.legate.core.kv.WriteBuffer;
+import dev.legate.core.lease.Scopes;
 import dev.legate.core.mergequeue.MergeQueueView;
 import dev.legate.core.proto.BranchAlias;
 import dev.legate.core.proto.Command;
@@ -49,8 +52,10 @@ import dev.legate.core.proto.TrimLog;
 import dev.legate.core.proto.UploadedCommit;
 import dev.legate.core.proto.Verdict;
 import dev.legate.core.proto.WriteStamp;
+import dev.legate.core.review.merge.LentReviews;
 import dev.legate.core.site.Incarnations;
 import dev.legate.core.stream.ProjectSnapshots;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -165,6 +170,30 @@ class CommandCostTest extends TwoSiteFixture {
         .map(Review::getNumber)
         .containsExactly(number);
     assertThat(reader.getByteCount()).isLessThan(2 * 60_000);
+  }
+
+  @Test
+  void loanOfAReviewReadsNoOtherLentReview() {
+    List<Long> rowCounts = new ArrayList<>();
+    for (int index = 0; index < 50; index++) {
+      int number =
+          frankfurt
+              .accept(buildBranchPush(frankfurt, BRANCH + index, 10 + index))
+              .getReviews(0)
+              .getNumber();
+      Command.Builder loan = Command.newBuilder();
+      loan.getLendLeaseBuilder().setScope(Scopes.ofReview(number)).setSite(bangalore.name);
+      frankfurt.accept(loan);
+      LimitedReader reader = new LimitedReader(frankfurt.store);
+      LentReviews.declareAccesses(
+          new MutableTables(new WriteBuffer(reader), TestSite.PROJECT_ID),
+          frankfurt.name,
+          Scopes.ofReview(number));
+      rowCounts.add(reader.getRowCount());
+    }
+
+    assertThat(LentReviews.listReviews(frankfurt.view())).hasSize(50);
+    assertThat(rowCounts).containsOnly(rowCounts.getFirst());
   }
 
   @Test
