@@ -11,6 +11,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.legate.core.LocalEntries;
+import dev.legate.core.TestFailovers;
 import dev.legate.core.kv.Key;
 import dev.legate.core.kv.MutableTables;
 import dev.legate.core.proto.Command;
@@ -121,6 +122,28 @@ class LegacyVotesTest extends VoteFixture {
     assertThat(getDraft().getBody()).isEqualTo("Summary");
     assertThat(getDraft().hasQueuedVote()).isFalse();
     assertThat(listNotices(bangalore)).singleElement().asString().endsWith("no access");
+  }
+
+  @Test
+  void restoredSiteKeepsAQueuedApprovalAsADraft() {
+    storeQueuedDraft(APPROVE);
+    TestFailovers.rejoinSite(bangalore, frankfurt);
+
+    convertQueuedVote("");
+
+    assertVerdictsAfterDelivery();
+    assertThat(getDraft().getBody()).isEqualTo("Summary");
+    assertThat(listNotices(bangalore)).singleElement().asString().contains("restored");
+  }
+
+  @Test
+  void restoredSiteCastsAQueuedVeto() {
+    storeQueuedDraft(REQUEST_CHANGES);
+    TestFailovers.rejoinSite(bangalore, frankfurt);
+
+    convertQueuedVote("");
+
+    assertVerdictsAfterDelivery(REQUEST_CHANGES);
   }
 
   @Test

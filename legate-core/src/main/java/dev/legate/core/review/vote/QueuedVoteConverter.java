@@ -9,12 +9,14 @@ import dev.legate.core.proto.Review;
 import dev.legate.core.proto.ReviewChange;
 import dev.legate.core.proto.ReviewDraft;
 import dev.legate.core.proto.ReviewUser;
+import dev.legate.core.proto.Verdict;
 import dev.legate.core.proto.Vote;
 import dev.legate.core.review.AttentionSet;
 import dev.legate.core.review.ReviewEmitter;
 import dev.legate.core.review.Reviews;
 import dev.legate.core.review.comment.CommentHandler;
 import dev.legate.core.review.comment.Drafts;
+import dev.legate.core.site.Incarnations;
 import java.util.Set;
 import java.util.stream.Collectors;
 
@@ -31,11 +33,17 @@ public final class QueuedVoteConverter {
     if (!draft.hasQueuedVote()) {
       return;
     }
-    if (!command.getRefusal().isEmpty()) {
+    String refusal = command.getRefusal();
+    // Format 4 kept no record of a withdrawal, which a backup's draft can therefore precede.
+    if (refusal.isEmpty()
+        && draft.getQueuedVote().getVerdict() == Verdict.APPROVE
+        && context.command().getIncarnation() >= Incarnations.FIRST) {
+      refusal = "its site may have been restored from before you withdrew it";
+    }
+    if (!refusal.isEmpty()) {
       Drafts.emitDraft(context, number, voter.getId(), draft.toBuilder().clearQueuedVote().build());
       AttentionSet attention = new AttentionSet(context, number);
-      attention.add(
-          voter, "your queued vote was refused and stays your draft: " + command.getRefusal());
+      attention.add(voter, "your queued vote was refused and stays your draft: " + refusal);
       attention.emitChanges();
       return;
     }
