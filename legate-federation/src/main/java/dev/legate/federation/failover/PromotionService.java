@@ -156,7 +156,12 @@ public final class PromotionService {
     if (!self.getAdmitted()) {
       operatorCheck.requireUnrevoked(actor);
     }
-    boolean renews = options.renewsNumbers() && !site.identity().hasPromotion();
+    // A site rejoins no founding primary that it has sealed, so that one needs a promotion's term.
+    boolean contestsPromotion =
+        !Incarnations.isAfter(Terms.getPromotion(self.getTerm()).getIncarnation(), 0)
+            && site.getRole().conflictingSites().stream().anyMatch(lostSites::contains);
+    boolean renews =
+        (options.renewsNumbers() || contestsPromotion) && !site.identity().hasPromotion();
     // Only a promotion takes the remaining projects from the lost site of a switchover.
     boolean lacksProjects =
         catalog.state().getSwitchoverUnfinished()

@@ -85,6 +85,22 @@ class OutdatedSiteTest {
     }
   }
 
+  @Test
+  void sealedPrimaryNamesItsSuccessor() {
+    try (TestCluster cluster = TestCluster.builder().nodesPerSite(1).start()) {
+      RestClient former = cluster.primary().api(cluster.admin());
+      cluster.awaitConvergence();
+
+      cluster.promoteSite(cluster.replica(), cluster.primary());
+
+      cluster.awaitState(cluster.primary(), "detached");
+      waitUntil(
+          "the role of the promoted site",
+          () -> former.get(STATUS_PATH).at("/peers/0/role").asText().equals("primary"));
+      assertThat(former.get(STATUS_PATH).path("primary").asText()).isEqualTo("bangalore");
+    }
+  }
+
   private void assertRefusesBackup(TestCluster cluster, String reason) {
     var result = cluster.primary().runCli(cluster.admin(), "backup", "create", backup.toString());
     assertThat(result.isSuccessful()).as("success of the backup").isFalse();
@@ -96,6 +112,9 @@ class OutdatedSiteTest {
     RestResponse response = site.api(cluster.admin()).send("GET", project.apiPath(""), null);
     assertThat(response.status()).isEqualTo(503);
     assertThat(response.body()).contains(reason);
+    // Git would erase a token that gets a 401, and the outdated catalog may only lack it.
+    TestUser laterUser = new TestUser("later", "unknown-token");
+    assertThat(site.api(laterUser).send("GET", project.apiPath(""), null).status()).isEqualTo(503);
     assertThat(site.node(0).isReady()).as("readiness").isFalse();
   }
 }
