@@ -1974,6 +1974,7 @@ components:
         incarnation: {type: integer}
         completedProjects: {type: integer, description: Of a rejoin or promotion in progress}
         totalProjects: {type: integer}
+        reason: {type: string, description: What that operation waits for or why its last step failed. Only for site administrators}
         incomingRecords: {type: integer, description: What that site has yet to deliver to this one}
         incomingBytes: {type: integer}
     StalledStream:
@@ -2011,6 +2012,7 @@ components:
         incarnation: {type: integer}
         completedProjects: {type: integer, description: Of a rejoin or promotion in progress}
         totalProjects: {type: integer}
+        reason: {type: string, description: What that operation waits for or why its last step failed. Only for site administrators}
         incomingRecords: {type: integer, description: What that site has yet to deliver to this one}
         incomingBytes: {type: integer}
         partialSubscription: {type: boolean, description: The site does not store or does not write some projects}

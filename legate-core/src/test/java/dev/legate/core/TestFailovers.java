@@ -4,14 +4,20 @@ import com.google.common.primitives.Ints;
 import dev.legate.core.proto.AdmitSite;
 import dev.legate.core.proto.Command;
 import dev.legate.core.proto.Fence;
+import dev.legate.core.proto.OrphanBatch;
 import dev.legate.core.proto.Promote;
 import dev.legate.core.proto.SiteState;
 import dev.legate.core.proto.Term;
 import dev.legate.core.proto.VersionVector;
+import dev.legate.core.rescue.DeferralPlanner;
+import dev.legate.core.rescue.DeferredOrphans;
 import dev.legate.core.rescue.TestRescues;
 import dev.legate.core.site.Incarnations;
 import dev.legate.core.site.Rejoins;
+import dev.legate.core.site.SavedCopies;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 
 /** Takes the steps of a rejoin and of a promotion between {@link TestSite}s. */
 public final class TestFailovers {
@@ -41,7 +47,7 @@ public final class TestFailovers {
   public static void admitSite(TestSite site, TestSite primary) {
     settleSavedCopy(site);
     VersionVector applied = site.view().log().getApplied();
-    if (Rejoins.hasOrphans(primary.view(), applied)) {
+    if (Rejoins.hasOrphans(primary.view(), applied) || DeferredOrphans.exists(site.view())) {
       TestRescues.rescueSite(site, primary);
       while (!site.apply(Command.newBuilder().setDiscardHistory(applied)).hasRefusal()) {}
     } else {
@@ -53,6 +59,11 @@ public final class TestFailovers {
   }
 
   public static void settleSavedCopy(TestSite site) {
+    if (SavedCopies.isSettlementDue(site.view(), site.incarnation)) {
+      List<OrphanBatch> batches = new ArrayList<>();
+      DeferralPlanner.planDeferral(site.view(), _ -> true, batches::add);
+      batches.forEach(batch -> site.accept(Command.newBuilder().setRescueOrphans(batch)));
+    }
     while (!site.apply(Command.newBuilder().setSettleSavedCopy(true)).hasRefusal()) {}
   }
 

@@ -40,6 +40,7 @@ import dev.legate.federation.placement.PersonalScopes;
 import dev.legate.federation.project.ProjectReconciler;
 import dev.legate.federation.proto.SiteIdentity;
 import dev.legate.federation.repair.ContentRepairer;
+import dev.legate.federation.rescue.DeferredRescues;
 import dev.legate.federation.rescue.OrphanReceiver;
 import dev.legate.federation.rescue.OrphanUploader;
 import dev.legate.federation.rescue.RescueNotifier;
@@ -179,7 +180,12 @@ public final class FederationNode implements Federation, AutoCloseable {
     membership = new SiteMembership(site, cluster, config, scheduler, links, reconciler, delegator);
     primaryRelay = new PrimaryRelay(site, cluster, links, transport, calls, meters);
     copies =
-        new Copies(site, cluster, config, new ReusedIdPruner(site, cluster, scheduler, transport));
+        new Copies(
+            site,
+            cluster,
+            config,
+            new ReusedIdPruner(site, cluster, scheduler, transport),
+            new DeferredRescues(cluster, transport));
     rejoins = new RejoinService(site, cluster, config, links, transport, streams);
     CopyReconciler copyReconciler =
         new CopyReconciler(

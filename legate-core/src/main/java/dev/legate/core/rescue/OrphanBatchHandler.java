@@ -12,7 +12,9 @@ import dev.legate.core.kv.WriteBuffer;
 import dev.legate.core.proto.Command;
 import dev.legate.core.proto.LostRevocation;
 import dev.legate.core.proto.Orphan;
+import dev.legate.core.proto.OrphanBatch;
 import dev.legate.core.proto.Refusal.Code;
+import dev.legate.core.site.SavedCopies;
 import dev.legate.core.stream.LoggedRecord;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -64,7 +66,16 @@ public final class OrphanBatchHandler {
   /** Returns the written records. The first carries the objects of all. */
   public List<LoggedRecord> rescueOrphans() {
     MutableTables tables = new MutableTables(buffer, batch.getProjectId());
-    for (Orphan orphan : OrphanParts.takeOrphans(tables, site, batch.getRescueOrphans())) {
+    OrphanBatch request = batch.getRescueOrphans();
+    List<Orphan> orphans = OrphanParts.takeOrphans(tables, site, request);
+    if (request.hasDeferredFrom()) {
+      SavedCopies.deferOrphans(tables, site, request, orphans);
+      return records;
+    }
+    if (request.getDeletesDeferred()) {
+      var _ = DeferredOrphans.deleteSomeOrphans(buffer, tables);
+    }
+    for (Orphan orphan : orphans) {
       if (Rescue.needsRecord(new ProjectView(tables, site), orphan)
           && tryWriteRecord(orphan).isPresent()) {
         rescueSeparately(orphan);

@@ -64,7 +64,7 @@ public final class OrphanParts {
             .build();
     RecordParts.splitBytes(createHeader(stored), encoded, RecordParts.PART_BYTES)
         .forEach(storePart);
-    return OrphanBatch.newBuilder().setStored(stored).build();
+    return batch.toBuilder().clearOrphans().setStored(stored).build();
   }
 
   /** Returns the orphans of {@code batch}, and refuses if {@code primary} lacks a part. */

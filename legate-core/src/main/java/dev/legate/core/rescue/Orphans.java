@@ -32,8 +32,16 @@ public final class Orphans {
     this.hasObject = hasObject;
   }
 
-  /** Visits the restrictions of all orphans, and then their other changes. */
+  /** Visits the orphans among the copy's records, and then its deferred ones. */
   public void forEachOrphan(Consumer<Orphan> visitor) {
+    forEachAppliedOrphan(visitor);
+    DeferredOrphans.forEachMissing(copy, fork.primary(), visitor);
+  }
+
+  /**
+   * Visits the restrictions of all orphans among the copy's records, and then their other changes.
+   */
+  void forEachAppliedOrphan(Consumer<Orphan> visitor) {
     if (copy.exists() && fork.countOrphans(copy.log()) > 0) {
       convertOrphans(
           orphan -> visitor.accept(orphan.toBuilder().setWholeHistory(fork.isAtStart()).build()));

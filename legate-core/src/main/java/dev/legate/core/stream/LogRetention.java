@@ -159,6 +159,14 @@ public final class LogRetention {
         saved.toBuilder().setPruneEpoch(previous.getPruneEpoch() + 1).build());
   }
 
+  /** Lets a copy take records again, if no chunk of its snapshot has changed a row. */
+  public static void cancelSnapshot(MutableTables tables) {
+    tables.put(
+        LogView.STATE,
+        Key.EMPTY,
+        new LogView(tables).state().toBuilder().clearNextSnapshotChunk().build());
+  }
+
   /** Returns whether the rows of the copy are being replaced. */
   public static boolean isDiscarding(LogState log) {
     return log.getStreamFault().equals(DISCARD_FAULT);

@@ -23,6 +23,7 @@ import dev.legate.core.proto.SnapshotEntry;
 import dev.legate.core.proto.VersionVector;
 import dev.legate.core.review.ReviewFeed;
 import dev.legate.core.review.ReviewStateMachine;
+import dev.legate.core.site.SavedCopies;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
@@ -97,10 +98,7 @@ public final class ProjectSnapshots {
     ProjectSnapshotChunk chunk = command.getInstallSnapshot();
     MutableTables tables = new MutableTables(buffer, projectId);
     Senders.requireAdopted(tables, site, command);
-    if (command.hasSender()
-        && !Senders.mayRelay(new ProjectView(tables, site), command.getSender())
-        && !Senders.bringsHandover(
-            new ProjectView(tables, site), command, command.getSender().getSite())) {
+    if (command.hasSender() && !acceptsSender(new ProjectView(tables, site), command)) {
       throw new RefusedException(
           Code.FORBIDDEN,
           "%s accepts no snapshot from %s".formatted(site, command.getSender().getSite()));
@@ -119,15 +117,17 @@ public final class ProjectSnapshots {
         throw new RefusedException(
             Code.CONFLICT, "%s has all records of the snapshot".formatted(site));
       }
+      if (!chunk.getLast()
+          && !SavedCopies.saveForSnapshot(
+              buffer, new ProjectView(tables, site), command.getIncarnation())) {
+        requireRestart(tables, log);
+        return;
+      }
       SnapshotHistory.removeParts(tables);
       buffer.delete(Table.encodeBound(projectId, Table.FIRST_LOCAL_ID - 1));
       while (!chunk.getKeepsRows() && !buffer.deleteRangeStart(startKey, endKey)) {
         if (!chunk.getLast()) {
-          // The next chunk is refused, so the sender starts again until all old rows are gone.
-          tables.put(
-              LogView.STATE,
-              Key.EMPTY,
-              log.toBuilder().setNextSnapshotChunk(1).clearSnapshotVector().build());
+          requireRestart(tables, log);
           return;
         }
       }
@@ -171,6 +171,7 @@ public final class ProjectSnapshots {
               .build());
       return;
     }
+    SavedCopies.finishSnapshot(buffer, tables);
     ReviewFeed.appendProject(tables);
     PendingClaims.setIndexed(tables, true);
 
@@ -201,6 +202,23 @@ public final class ProjectSnapshots {
     return chunk.getIndex() > 0
         && chunk.getIndex() < log.getNextSnapshotChunk()
         && isSameTransfer(log, chunk);
+  }
+
+  /**
+   * The next chunk is refused, so the sender starts again until the old rows are out of the way.
+   */
+  private static void requireRestart(MutableTables tables, LogState log) {
+    tables.put(
+        LogView.STATE,
+        Key.EMPTY,
+        log.toBuilder().setNextSnapshotChunk(1).clearSnapshotVector().build());
+  }
+
+  private static boolean acceptsSender(ProjectView view, Command command) {
+    String sender = command.getSender().getSite();
+    return !Senders.bringsForeignProject(view, command, sender)
+        && (Senders.mayRelay(view, command.getSender())
+            || Senders.bringsHandover(view, command, sender));
   }
 
   private static boolean isSameTransfer(LogState log, ProjectSnapshotChunk chunk) {

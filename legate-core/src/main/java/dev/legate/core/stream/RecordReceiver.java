@@ -76,8 +76,9 @@ public final class RecordReceiver {
         "a record of project %d was sent to project %d",
         record.getProjectId(),
         view.projectId());
-    if (!Senders.mayDeliver(view, Senders.getSender(command, delivery.getSender()), record)
-        && !Senders.bringsHandover(view, command, delivery.getSender())) {
+    if (Senders.bringsForeignProject(view, command, delivery.getSender())
+        || (!Senders.mayDeliver(view, Senders.getSender(command, delivery.getSender()), record)
+            && !Senders.bringsHandover(view, command, delivery.getSender()))) {
       throw new RefusedException(
           Code.STREAM_GAP,
           "%s does not accept records of %s from %s"

@@ -41,6 +41,21 @@ public final class Senders {
             term.getSite().equals(view.site()) ? term.getFormerSite() : term.getSite());
   }
 
+  /**
+   * Returns whether {@code sender} would start a project at the primary site with another history.
+   * A rejoining site delivers the outbox of its former copy under its new incarnation, and an empty
+   * copy has no seal to compare the records with. Only a promotion, which fences the copy first,
+   * and a handover bring the primary a project.
+   */
+  static boolean bringsForeignProject(ProjectView view, Command command, String sender) {
+    Term term = command.getSiteTerm();
+    return term.getSite().equals(view.site())
+        && view.projectId() != ProjectView.CATALOG_ID
+        && view.state().getSitesCount() == 0
+        && !view.isFenced()
+        && !sender.equals(term.getFormerSite());
+  }
+
   /** The primary takes a replica's records only from that replica. */
   static boolean mayDeliver(ProjectView view, Term sender, ProjectRecord record) {
     if (record.getOrigin().equals(view.site()) && view.isAdmitted()) {

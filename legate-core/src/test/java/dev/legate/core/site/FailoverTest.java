@@ -21,6 +21,8 @@ import dev.legate.core.kv.MemoryStore;
 import dev.legate.core.proto.Command;
 import dev.legate.core.proto.JoinSites;
 import dev.legate.core.proto.MergeOptions;
+import dev.legate.core.proto.Orphan;
+import dev.legate.core.proto.ProjectSnapshotChunk;
 import dev.legate.core.proto.ProjectSpec;
 import dev.legate.core.proto.ProjectState;
 import dev.legate.core.proto.ProtectionRule;
@@ -31,14 +33,17 @@ import dev.legate.core.proto.ScopeList;
 import dev.legate.core.proto.Term;
 import dev.legate.core.proto.VersionVector;
 import dev.legate.core.ref.RefNames;
+import dev.legate.core.rescue.DeferredOrphans;
 import dev.legate.core.rescue.TestRescues;
 import dev.legate.core.review.ReviewView;
 import dev.legate.core.stream.LogRetention;
 import dev.legate.core.stream.ProjectSnapshots;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class FailoverTest extends TwoSiteFixture {
@@ -231,6 +236,28 @@ class FailoverTest extends TwoSiteFixture {
   }
 
   @Test
+  void primaryAcceptsANewProjectOnlyInAPromotionOrFromTheFormerPrimaryOfAHandover() {
+    TestSite primary = new TestSite("bangalore");
+    Term term = createTerm(primary, FIRST);
+    Command.Builder creation = frankfurt.buildDeliveries(primary).getFirst();
+    Command.Builder snapshot =
+        Command.newBuilder()
+            .setSender(creation.getSender())
+            .setInstallSnapshot(
+                ProjectSnapshots.readChunk(
+                    frankfurt.view(), VersionVector.getDefaultInstance(), null, 1 << 20));
+
+    primary.expectRefusal(creation.setSiteTerm(term), Code.STREAM_GAP);
+    primary.expectRefusal(snapshot.setSiteTerm(term), Code.FORBIDDEN);
+    primary.accept(buildFence(term));
+    primary.accept(creation);
+
+    new TestSite("bangalore")
+        .accept(
+            creation.setSiteTerm(term.toBuilder().setHandoverCount(1).setFormerSite("frankfurt")));
+  }
+
+  @Test
   void copyReceivesNothingBeforeItsComparisonAndWritesNothingBeforeItsAdmission() {
     austin.accept(austin.buildPush("austin/topic", 2));
     austin.deliverTo(frankfurt);
@@ -304,6 +331,56 @@ class FailoverTest extends TwoSiteFixture {
   }
 
   @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void recordsThatOnlyARejoiningSiteReceivedSurviveThePrimarysLoss(boolean promotesItself) {
+    austin.accept(austin.buildPush("austin/topic", 2));
+    frankfurt.accept(frankfurt.buildPush("frankfurt/late", 3));
+    int number = frankfurt.openReview();
+    setCopyAside(austin, frankfurt);
+    // The last record is the rescue of the site's orphan.
+    List<Command.Builder> deliveries = frankfurt.buildDeliveries(austin);
+    deliveries.subList(0, deliveries.size() - 1).forEach(austin::accept);
+
+    if (promotesItself) {
+      austin.incarnation++;
+      austin.expectRefusal(Command.newBuilder().setSettleSavedCopy(true), Code.STREAM_GAP);
+      TestFailovers.settleSavedCopy(austin);
+      promoteSite(austin, austin.incarnation);
+      assertThat(SavedCopies.mayReturn(austin.view())).as("objects are kept").isTrue();
+      TestRescues.rescueSite(austin, austin);
+    } else {
+      promoteSite(bangalore, FIRST + 1);
+      rejoinSite(austin, bangalore);
+      assertThat(DeferredOrphans.exists(austin.view())).isFalse();
+    }
+
+    assertThat(getTip(austin, "austin/topic")).isEqualTo(formatId(2));
+    assertThat(getTip(austin, "frankfurt/late")).isEqualTo(formatId(3));
+    assertThat(new ReviewView(austin.view()).findReview(number)).isPresent();
+  }
+
+  @Test
+  void nextPrimaryRescuesNoDeferredRecordThatItHas() {
+    austin.accept(austin.buildPush("austin/topic", 2));
+    frankfurt.accept(frankfurt.buildPush("main", 3));
+    frankfurt.accept(frankfurt.buildPush("main", 4));
+    setCopyAside(austin, frankfurt);
+    frankfurt.deliverTo(austin);
+    frankfurt.deliverTo(bangalore);
+    promoteSite(bangalore, FIRST + 1);
+    sealSite(austin, bangalore);
+    TestFailovers.settleSavedCopy(austin);
+
+    assertThat(DeferredOrphans.exists(austin.view())).isTrue();
+    assertThat(
+            TestRescues.buildRescue(austin.view(), bangalore.view())
+                .getRescueOrphans()
+                .getOrphansList())
+        .extracting(Orphan::getSite)
+        .containsExactly("austin");
+  }
+
+  @ParameterizedTest
   @ValueSource(ints = {1, 1000})
   void lastSiteIsPromotedWithTheCopyThatItWasSettingAside(int maxStepCount) {
     for (int index = 0; index < 4000; index++) {
@@ -328,6 +405,44 @@ class FailoverTest extends TwoSiteFixture {
     assertThat(austin.view().refs().list("refs/heads/austin/")).hasSize(4000);
     assertThat(new ReviewView(austin.view()).findReview(number)).isPresent();
     austin.accept(austin.buildPush("main", 3));
+  }
+
+  /** The larger copy needs several commands to be saved, and the first chunk repeats for each. */
+  @ParameterizedTest
+  @CsvSource({"1, 1", "4000, 1", "4000, 5"})
+  void lastSiteIsPromotedWithTheCopyThatASnapshotWasReplacing(int branchCount, int repeatCount) {
+    for (int index = 0; index < branchCount; index++) {
+      frankfurt.accept(frankfurt.buildPush("topic" + index, 2));
+    }
+    int number = frankfurt.openReview();
+    frankfurt.deliverTo(austin);
+    ProjectState state = austin.view().state();
+    List<Command.Builder> chunks = beginRejoinBySnapshot(austin);
+    for (int index = 0; index < repeatCount; index++) {
+      austin.accept(chunks.getFirst());
+    }
+    chunks.subList(1, chunks.size() - 1).forEach(austin::apply);
+
+    austin.incarnation++;
+    TestFailovers.settleSavedCopy(austin);
+
+    assertThat(austin.view().state()).isEqualTo(state);
+    promoteSite(austin, austin.incarnation);
+    assertThat(austin.view().refs().list("refs/heads/")).hasSize(branchCount + 1);
+    assertThat(new ReviewView(austin.view()).findReview(number)).isPresent();
+    assertThat(SavedCopies.exists(austin.view())).isFalse();
+    austin.accept(austin.buildPush("main", 4));
+  }
+
+  @Test
+  void wholeSnapshotStaysAlthoughTheAdmissionNeverArrives() {
+    beginRejoinBySnapshot(austin).forEach(austin::accept);
+
+    austin.incarnation++;
+    TestFailovers.settleSavedCopy(austin);
+
+    assertThat(austin.view().state()).isEqualTo(frankfurt.view().state());
+    assertThat(SavedCopies.exists(austin.view())).isFalse();
   }
 
   @Test
@@ -374,6 +489,21 @@ class FailoverTest extends TwoSiteFixture {
     return reviews.listAutoMerges(reviews.getReview(number)).stream()
         .map(request -> request.getStamp().getSite())
         .toList();
+  }
+
+  /** Adopts the copy of {@code site}, and returns the chunks of a later state. */
+  private List<Command.Builder> beginRejoinBySnapshot(TestSite site) {
+    sealSite(site, frankfurt);
+    VersionVector applied = site.view().log().getApplied();
+    site.accept(Command.newBuilder().setAdoptHistory(applied));
+    frankfurt.accept(frankfurt.buildPush("later", 3));
+    List<Command.Builder> chunks = new ArrayList<>();
+    ProjectSnapshotChunk chunk = null;
+    while (chunk == null || !chunk.getLast()) {
+      chunk = ProjectSnapshots.readChunk(frankfurt.view(), applied, chunk, 4096);
+      chunks.add(Command.newBuilder().setInstallSnapshot(chunk));
+    }
+    return chunks;
   }
 
   private static void setCopyAside(TestSite site, TestSite primary) {

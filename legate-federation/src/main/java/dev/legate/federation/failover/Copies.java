@@ -16,11 +16,13 @@ import dev.legate.core.proto.LogState;
 import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.proto.SiteState;
 import dev.legate.core.proto.Term;
+import dev.legate.core.rescue.DeferredOrphans;
 import dev.legate.core.site.SavedCopies;
 import dev.legate.federation.FederationConfig;
 import dev.legate.federation.admin.ShardQueries;
 import dev.legate.federation.proto.CopyList;
 import dev.legate.federation.proto.ProjectCopy;
+import dev.legate.federation.rescue.DeferredRescues;
 import dev.legate.federation.site.LocalSite;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -37,11 +39,17 @@ public final class Copies {
   private final LocalSite site;
   private final SiteLog cluster;
   private final ReusedIdPruner pruner;
+  private final DeferredRescues deferredRescues;
   private final ShardQueries<CopyList, CopyList> queries;
   private volatile Function<ProjectView, Optional<String>> erasureHold = _ -> Optional.empty();
 
   public Copies(
-      LocalSite site, SiteCluster cluster, FederationConfig config, ReusedIdPruner pruner) {
+      LocalSite site,
+      SiteCluster cluster,
+      FederationConfig config,
+      ReusedIdPruner pruner,
+      DeferredRescues deferredRescues) {
+    this.deferredRescues = deferredRescues;
     this.pruner = pruner;
     this.site = site;
     this.cluster = cluster;
@@ -66,7 +74,8 @@ public final class Copies {
   public static ProjectCopy describeCopy(ProjectView view, int incarnation) {
     LogState log = view.log().state();
     ProjectCopy.Builder copy = ProjectCopy.newBuilder();
-    if (view.isPrimary() && view.projectId() != ProjectView.CATALOG_ID) {
+    // A copy that replays the history passes through the past terms of its site.
+    if (view.isPrimary() && view.isAdmitted() && view.projectId() != ProjectView.CATALOG_ID) {
       copy.setNumberCursor(view.state().getNumberCursor());
     }
     return copy.setProjectId(view.projectId())
@@ -95,6 +104,7 @@ public final class Copies {
         .setLeaving(view.isLeaving())
         .setServed(view.isServed(incarnation))
         .setHasSavedCopy(SavedCopies.exists(view))
+        .setHasDeferredOrphans(DeferredOrphans.exists(view))
         .setComplete(isComplete(view))
         .build();
   }
@@ -166,13 +176,24 @@ public final class Copies {
       List<CommandResult> results = cluster.submitAll(steps);
       List<Command> unfinished = new ArrayList<>();
       for (int index = 0; index < steps.size(); index++) {
-        if (results.get(index).getRefusal().getCode() != Code.CONFLICT) {
+        Code code = results.get(index).getRefusal().getCode();
+        if (code == Code.STREAM_GAP) {
+          deferredRescues.deferOrphans(steps.get(index).getProjectId());
+          unfinished.add(steps.get(index));
+        } else if (code != Code.CONFLICT) {
           requireAccepted(results.get(index));
           unfinished.add(steps.get(index));
         }
       }
       steps = unfinished;
     }
+  }
+
+  /** This site must be the primary of {@code projectIds}. */
+  void rescueDeferredOrphans(Collection<Long> projectIds) {
+    readCopies(projectIds).stream()
+        .filter(ProjectCopy::getHasDeferredOrphans)
+        .forEach(copy -> deferredRescues.rescueOrphans(copy.getProjectId()));
   }
 
   static List<Long> listIds(Collection<ProjectCopy> copies) {

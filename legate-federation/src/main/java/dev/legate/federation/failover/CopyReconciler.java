@@ -7,6 +7,7 @@ import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.Collections2;
 import com.google.common.collect.ListMultimap;
 import dev.legate.cluster.concurrent.Parallel;
+import dev.legate.core.catalog.CatalogNames;
 import dev.legate.core.proto.Command;
 import dev.legate.core.proto.SubscriptionMode;
 import dev.legate.core.proto.Term;
@@ -34,6 +35,7 @@ public final class CopyReconciler {
   private final SiteTransport transport;
   private final Copies copies;
   private final OrphanedCopies orphanedCopies;
+  private final StepFailures failures = new StepFailures();
 
   public CopyReconciler(
       LocalSite site, SiteTransport transport, Copies copies, OrphanedCopies orphanedCopies) {
@@ -46,7 +48,7 @@ public final class CopyReconciler {
   /**
    * Takes the next step in each project, and returns the IDs of those that need no further one.
    *
-   * @param waitListener gets the reason for each erasure that is postponed
+   * @param waitListener gets the reason for each postponed erasure and each failed rescue
    */
   Set<Long> advanceProjects(
       SiteIdentity identity,
@@ -97,8 +99,25 @@ public final class CopyReconciler {
         Collections2.filter(erasures, answer -> !waitReasons.containsKey(answer.getProjectId())),
         (answer, command) -> command.setEraseCopy(answer.getEraseCopy()));
     Parallel.runAll(
-        Copies.listIds(answers.get(RejoinStep.RESCUE)), orphanedCopies::advanceReplacement);
+        Copies.listIds(answers.get(RejoinStep.RESCUE)),
+        projectId -> advanceRescue(projectId, waitListener));
     return doneIds;
+  }
+
+  /** One project's failure must not discard the progress of the others. */
+  private void advanceRescue(long projectId, Consumer<String> waitListener) {
+    try {
+      orphanedCopies.advanceReplacement(projectId);
+    } catch (RuntimeException e) {
+      String name =
+          projectId == CATALOG_ID
+              ? "the catalog"
+              : site.catalog()
+                  .findProject(projectId)
+                  .map(CatalogNames::formatFullName)
+                  .orElse("project " + projectId);
+      waitListener.accept(failures.recordFailure("the rescue of " + name, e));
+    }
   }
 
   private boolean isToBeWritten(ProjectCopy copy) {

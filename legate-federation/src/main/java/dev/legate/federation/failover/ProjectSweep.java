@@ -13,7 +13,6 @@ import dev.legate.storage.scheduler.PeriodicTask;
 import dev.legate.storage.scheduler.Scheduler;
 import java.time.Duration;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
@@ -54,10 +53,12 @@ final class ProjectSweep {
   private static final Logger logger = LoggerFactory.getLogger(ProjectSweep.class);
   private static final Duration PROGRESS_INTERVAL = Duration.ofSeconds(1);
 
+  private final String name;
   private final LocalSite site;
   private final SiteLog cluster;
   private final Operation operation;
   private final PeriodicTask worker;
+  private final StepFailures failures = new StepFailures();
 
   /** The unfinished projects, if they were listed for {@link #listedRun}. */
   private final ProjectQueue remaining;
@@ -68,6 +69,7 @@ final class ProjectSweep {
 
   ProjectSweep(
       String name, LocalSite site, SiteLog cluster, Scheduler scheduler, Operation operation) {
+    this.name = name;
     this.site = site;
     this.cluster = cluster;
     this.remaining = new ProjectQueue(scheduler);
@@ -105,7 +107,10 @@ final class ProjectSweep {
     try {
       if (!listedRun.equals(describeRun(identity))) {
         // The catalog's step can change the identity, so the projects wait for the next run.
-        waitReason = listProjects(identity) ? "" : "the catalog's records are on their way";
+        if (!listProjects(identity)) {
+          String reported = operation.takeWaitReason();
+          waitReason = reported.isEmpty() ? "the catalog's records are on their way" : reported;
+        }
       } else if (advancePages(identity)) {
         operation.finish(site, identity);
         return false;
@@ -113,8 +118,7 @@ final class ProjectSweep {
         waitReason = operation.takeWaitReason();
       }
     } catch (RuntimeException e) {
-      logger.debug("A step failed, and is repeated", e);
-      waitReason = Objects.requireNonNullElseGet(e.getMessage(), e::toString);
+      waitReason = failures.recordFailure("a step of the " + name, e);
     }
     storeProgress(identity, waitReason);
     return true;

@@ -137,6 +137,13 @@ public final class PromotionDriver implements ProjectSweep.Operation {
 
   @Override
   public Set<Long> advanceProjects(SiteIdentity identity, List<Long> projectIds, boolean urgent) {
+    Set<Long> promotedIds = advancePromotions(identity, projectIds);
+    copies.rescueDeferredOrphans(promotedIds);
+    return promotedIds;
+  }
+
+  /** Returns the IDs of the projects that have this site as their primary. */
+  private Set<Long> advancePromotions(SiteIdentity identity, List<Long> projectIds) {
     Term term = getTerm(identity);
     Set<Long> doneIds = new HashSet<>(projectIds);
     List<ProjectCopy> waiting =

@@ -1,6 +1,7 @@
 package dev.legate.federation.failover;
 
 import static dev.legate.core.ProjectView.CATALOG_ID;
+import static java.util.Objects.requireNonNull;
 
 import dev.legate.cluster.SiteCluster;
 import dev.legate.core.ProjectView;
@@ -10,6 +11,7 @@ import dev.legate.federation.write.SiteCalls;
 import dev.legate.storage.scheduler.Scheduler;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 
 /** Takes the steps of a rejoining site, which the primary's {@link RejoinService} selects. */
@@ -20,6 +22,7 @@ public final class RejoinDriver implements ProjectSweep.Operation {
   private final Copies copies;
   private final CopyReconciler reconciler;
   private final ProjectSweep sweep;
+  private final AtomicReference<String> waitReason = new AtomicReference<>("");
 
   public RejoinDriver(
       LocalSite site,
@@ -71,6 +74,11 @@ public final class RejoinDriver implements ProjectSweep.Operation {
   @Override
   public Set<Long> advanceProjects(SiteIdentity identity, List<Long> projectIds, boolean urgent) {
     return reconciler.advanceProjects(
-        identity, identity.getRejoin().getSite(), projectIds, urgent, _ -> {});
+        identity, identity.getRejoin().getSite(), projectIds, urgent, waitReason::set);
+  }
+
+  @Override
+  public String takeWaitReason() {
+    return requireNonNull(waitReason.getAndSet(""));
   }
 }

@@ -16,9 +16,11 @@ import dev.legate.core.catalog.ProjectSpecs;
 import dev.legate.core.proto.Actor;
 import dev.legate.core.proto.AdmitSite;
 import dev.legate.core.proto.Command;
+import dev.legate.core.proto.Fence;
 import dev.legate.core.proto.JoinSites;
 import dev.legate.core.proto.LocalMutation;
 import dev.legate.core.proto.ProjectSpec;
+import dev.legate.core.proto.Promote;
 import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.proto.SiteState;
 import dev.legate.core.proto.Term;
@@ -244,6 +246,9 @@ public final class RejoinService {
     cluster.syncCatalog();
     Term requester = request.getRequester();
     List<ProjectCopy> copies = selectSteps(requester, request.getCopiesList());
+    if (promoteForeignCopies(copies)) {
+      copies = selectSteps(requester, copies);
+    }
     if (commitSteps(requester, copies, RejoinStep.SEAL)) {
       copies = selectSteps(requester, copies);
     }
@@ -266,6 +271,38 @@ public final class RejoinService {
       }
     }
     return response.build();
+  }
+
+  /**
+   * Takes over the projects that still name a former primary after this site's promotion, and
+   * returns whether there were any. A rejoining site can have delivered one to a copy that the
+   * promotion left fenced and empty, or in format 6 to any empty copy.
+   */
+  private boolean promoteForeignCopies(List<ProjectCopy> copies) {
+    Topology topology = site.loadTopology();
+    Term term = topology.term();
+    if (!topology.isPrimary() || !site.isSettled() || term.getHandoverCount() > 0) {
+      return false;
+    }
+    List<Command> commands = new ArrayList<>();
+    queries.readProjects(
+        copies.stream().filter(copy -> copy.getNextStep() == RejoinStep.WAIT).toList(),
+        ProjectCopy::getProjectId,
+        (_, view) -> {
+          if (view.exists() && Terms.PROMOTION_ORDER.compare(view.getTerm(), term) < 0) {
+            Promote.Builder promote =
+                Promote.newBuilder()
+                    .setTerm(term)
+                    .addAllMembers(topology.toJoinSites().getMembersList());
+            commands.add(
+                site.newCommand(view.projectId())
+                    .setFence(Fence.newBuilder().setTerm(term))
+                    .build());
+            commands.add(site.newCommand(view.projectId()).setPromote(promote).build());
+          }
+        });
+    commands.forEach(cluster::submit);
+    return !commands.isEmpty();
   }
 
   private List<ProjectCopy> selectSteps(Term requester, List<ProjectCopy> copies) {

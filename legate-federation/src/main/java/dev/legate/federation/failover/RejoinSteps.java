@@ -63,6 +63,9 @@ public final class RejoinSteps {
     // A copy that only lacks records is stopped too, once a peer has proved its rollback.
     boolean unexplainedFault =
         copy.getStopped() && !(copy.getRolledBack() && Rejoins.isVerifiable(primary, applied));
-    return Rejoins.hasOrphans(primary, applied) || differentRefs || unexplainedFault;
+    return Rejoins.hasOrphans(primary, applied)
+        || copy.getHasDeferredOrphans()
+        || differentRefs
+        || unexplainedFault;
   }
 }

@@ -13,8 +13,10 @@ import dev.legate.core.proto.Command;
 import dev.legate.core.proto.ObjectPayload;
 import dev.legate.core.proto.Orphan;
 import dev.legate.core.proto.OrphanBatch;
+import dev.legate.core.proto.StoredFile;
 import dev.legate.core.proto.VersionVector;
 import dev.legate.core.rescue.Fork;
+import dev.legate.core.rescue.OrphanBatcher;
 import dev.legate.core.rescue.OrphanParts;
 import dev.legate.core.rescue.Orphans;
 import dev.legate.core.rescue.ProjectRescue;
@@ -37,11 +39,9 @@ import dev.legate.storage.pack.RawIds;
 import dev.legate.storage.scheduler.Scheduler;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.atomic.AtomicLong;
 import org.eclipse.jgit.lib.ObjectId;
 import org.eclipse.jgit.lib.ObjectReader;
 
@@ -53,9 +53,6 @@ public final class OrphanUploader {
 
   private static final SiteMethod<Empty, BoolValue> IS_EMPTY =
       new SiteMethod<>("IsProjectEmpty", Empty.parser(), BoolValue.parser());
-
-  private static final int MAX_BATCH_ORPHAN_COUNT = 200;
-  private static final int MAX_BATCH_BYTES = 256 << 10;
 
   private final SiteLog cluster;
   private final Scheduler scheduler;
@@ -122,20 +119,10 @@ public final class OrphanUploader {
   private void uploadOrphans(ProjectHandle project, Fork fork, Route route) {
     try (ObjectReader reader = project.objects().newReader()) {
       Orphans orphans = new Orphans(project.view(), fork, id -> hasObject(reader, id));
-      List<Orphan> batch = new ArrayList<>();
-      AtomicLong byteCount = new AtomicLong();
-      orphans.forEachOrphan(orphan -> {
-        batch.add(orphan);
-        if (byteCount.addAndGet(orphan.getSerializedSize()) >= MAX_BATCH_BYTES
-            || batch.size() == MAX_BATCH_ORPHAN_COUNT) {
-          uploadBatch(project, orphans, route, batch);
-          batch.clear();
-          byteCount.set(0);
-        }
-      });
-      if (!batch.isEmpty()) {
-        uploadBatch(project, orphans, route, batch);
-      }
+      OrphanBatcher batcher =
+          new OrphanBatcher(batch -> uploadBatch(project, orphans, route, batch));
+      orphans.forEachOrphan(batcher::addOrphan);
+      batcher.flushBatch();
     }
   }
 
@@ -209,15 +196,19 @@ public final class OrphanUploader {
     ObjectPayload.Builder payload =
         Payloads.buildClosure(project.objects(), tips, Lists.transform(primaryTips, RawIds::decode))
             .toBuilder();
-    batch.stream()
-        .flatMap(orphan -> orphan.getLfsObjectsList().stream())
-        .distinct()
-        .map(object -> FileStore.describeLfsObject(object.getSha256(), object.getSize()))
-        .forEach(payload::addFiles);
+    payload.addAllFiles(listLfsFiles(batch));
     return new LostFiles(cluster, project.view().projectId()).omitLfsObjects(payload.build());
   }
 
-  private static boolean hasObject(ObjectReader reader, String id) {
+  static List<StoredFile> listLfsFiles(List<Orphan> batch) {
+    return batch.stream()
+        .flatMap(orphan -> orphan.getLfsObjectsList().stream())
+        .distinct()
+        .map(object -> FileStore.describeLfsObject(object.getSha256(), object.getSize()))
+        .toList();
+  }
+
+  static boolean hasObject(ObjectReader reader, String id) {
     try {
       return reader.has(ObjectId.fromString(id));
     } catch (IOException e) {

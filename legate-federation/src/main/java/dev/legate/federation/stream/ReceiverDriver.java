@@ -122,7 +122,7 @@ final class ReceiverDriver implements ReceiverEnvironment {
 
   @Override
   public Command.Builder newCommand(long projectId) {
-    return site.newCommand(projectId);
+    return site.newCommand(projectId).setSiteTerm(site.topology().term());
   }
 
   @Override

@@ -22,6 +22,7 @@ import dev.legate.core.proto.ObjectPayload;
 import dev.legate.core.proto.RecordPart;
 import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.proto.RowRange;
+import dev.legate.core.site.SavedCopies;
 import dev.legate.core.stream.LoggedRecord;
 import dev.legate.core.stream.ProjectSnapshots;
 import dev.legate.core.stream.RecordParts;
@@ -245,7 +246,11 @@ public final class StreamReceiver implements RecordListener {
       if (!cluster.readStale(
           projectId,
           view -> ProjectSnapshots.isInstalled(view.log().state(), delivery.getChunk()))) {
-        commitCommand(sender, command, /* backlog= */ true);
+        // The first chunk saves the copy that it replaces, which can take several commands.
+        do {
+          commitCommand(sender, command, /* backlog= */ true);
+        } while (delivery.getChunk().getIndex() == 0
+            && cluster.read(projectId, SavedCopies::isPreparingSnapshot));
       }
     } finally {
       lock.unlock();

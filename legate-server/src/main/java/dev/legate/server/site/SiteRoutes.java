@@ -5,6 +5,7 @@ import static dev.legate.federation.SiteSummary.formatState;
 import static dev.legate.server.site.SiteModule.API_PATH;
 import static java.util.Objects.requireNonNullElse;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.base.Strings;
@@ -94,6 +95,7 @@ final class SiteRoutes {
           .ifPresent(entry::setAll);
       peers.add(entry);
     }
+    putWaitReasons(request, peers);
     // The names of private projects are not for every user.
     if (request.principal().isSiteAdmin()) {
       json.put("reason", Strings.emptyToNull(status.role().reason()))
@@ -138,7 +140,24 @@ final class SiteRoutes {
   }
 
   private void listSites(RequestContext request) {
-    request.respond(describeSites());
+    ObjectNode json = describeSites();
+    putWaitReasons(request, json.withArrayProperty("sites"));
+    request.respond(json);
+  }
+
+  /** Only for administrators, because a reason can name a private project. */
+  private void putWaitReasons(RequestContext request, ArrayNode entries) {
+    if (!request.principal().isSiteAdmin()) {
+      return;
+    }
+    Map<String, SiteSummary> sites =
+        Maps.uniqueIndex(federation.summarizeSites(), SiteSummary::name);
+    for (JsonNode entry : entries) {
+      Optional.ofNullable(sites.get(entry.path("site").asText()))
+          .flatMap(SiteSummary::report)
+          .map(report -> Strings.emptyToNull(report.getProgress().getWaitReason()))
+          .ifPresent(reason -> ((ObjectNode) entry).put("reason", reason));
+    }
   }
 
   private static ObjectNode toJson(SiteSummary site) {

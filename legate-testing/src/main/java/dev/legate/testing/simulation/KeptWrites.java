@@ -4,6 +4,7 @@ import static dev.legate.core.ProjectView.CATALOG_ID;
 
 import dev.legate.core.ProjectView;
 import dev.legate.core.catalog.CatalogView;
+import dev.legate.core.kv.Key;
 import dev.legate.core.proto.Change;
 import dev.legate.core.proto.Orphan;
 import dev.legate.core.proto.OrphanBatch;
@@ -14,9 +15,9 @@ import dev.legate.core.proto.ReviewChange;
 import dev.legate.core.proto.Revision;
 import dev.legate.core.ref.RefNames;
 import dev.legate.core.ref.RefView;
+import dev.legate.core.rescue.DeferredOrphans;
 import dev.legate.core.review.ReviewView;
 import dev.legate.core.review.Reviews;
-import dev.legate.core.site.SavedCopies;
 import dev.legate.core.status.MissedStatuses;
 import dev.legate.core.stream.VersionVectors;
 import java.util.Optional;
@@ -37,12 +38,18 @@ final class KeptWrites {
   static boolean holdsRecord(SimulatedSite site, ProjectRecord record) {
     // A catalog that is catching up also lacks the tokens whose creation it has yet to apply.
     long creationCount = site.catalog().state().getSitesCount() + 1L + Installation.TOKEN_COUNT;
-    // Until its admission, a rejoining site can return to the copy that it has set aside.
-    return !SavedCopies.exists(site.view(record.getProjectId()))
-        && findLostChange(site, record).isEmpty()
+    return (findLostChange(site, record).isEmpty() || hasDeferredRecord(site, record))
         && (record.getProjectId() != CATALOG_ID
             || site.catalog().log().getAppliedSequence(Installation.SITE_NAMES.getFirst())
                 >= creationCount);
+  }
+
+  /** Returns whether a deferred orphan of {@code site} has the content of {@code record}. */
+  static boolean hasDeferredRecord(SimulatedSite site, ProjectRecord record) {
+    return site.view(record.getProjectId()).tables().stream(DeferredOrphans.ORPHANS, Key.EMPTY)
+        .anyMatch(orphan ->
+            orphan.getSite().equals(record.getOrigin())
+                && orphan.getSequence() == record.getSequence());
   }
 
   /**

@@ -88,7 +88,8 @@ final class Ledger {
   void removeDestroyedRecords(SimulatedSite destroyed, Collection<SimulatedSite> sites) {
     Predicate<ProjectRecord> isDestroyed =
         record ->
-            KeptWrites.findLostChange(destroyed, record).isEmpty()
+            (KeptWrites.findLostChange(destroyed, record).isEmpty()
+                    || KeptWrites.hasDeferredRecord(destroyed, record))
                 && sites.stream().noneMatch(site -> KeptWrites.holdsRecord(site, record));
     recordsByRequestId.values().removeIf(isDestroyed);
     repeatedRecords.removeIf(isDestroyed);

@@ -80,6 +80,10 @@ record SimulatedPromotion(
       advanceCatalog();
       return;
     }
+    if (site.isPrimary()
+        && !new SimulatedDeferrals(installation, site, CATALOG_ID).rescueOrphans()) {
+      return;
+    }
     SimulatedRejoin.settleSavedCopy(installation, site, PROJECT_ID, getTerm().getIncarnation());
     if (Promotions.isSuperseded(getTerm(), site.view().getTerm(), site.view().getEffectiveTerm())
         && site.isPrimary()) {
@@ -97,7 +101,9 @@ record SimulatedPromotion(
         return;
       }
     }
-    site.setIdentity(site.identity().toBuilder().clearOperation());
+    if (new SimulatedDeferrals(installation, site, PROJECT_ID).rescueOrphans()) {
+      site.setIdentity(site.identity().toBuilder().clearOperation());
+    }
   }
 
   private boolean continueWithout(Set<String> lostSites) {

@@ -128,6 +128,9 @@ record SimulatedRejoin(
       Installation installation, SimulatedSite site, long projectId, int incarnation) {
     Command.Builder step =
         Command.newBuilder().setIncarnation(incarnation).setSettleSavedCopy(true);
+    if (SavedCopies.isSettlementDue(site.view(projectId), incarnation)) {
+      new SimulatedDeferrals(installation, site, projectId).deferOrphans();
+    }
     while (SavedCopies.isSettlementDue(site.view(projectId), incarnation)
         && !installation.execute(site, projectId, step).result().hasRefusal()) {}
   }
@@ -166,7 +169,7 @@ record SimulatedRejoin(
   }
 
   /** Returns whether the primary has confirmed the rescue of all orphans. */
-  private boolean rescueOrphans(SimulatedSite primary, long projectId) {
+  boolean rescueOrphans(SimulatedSite primary, long projectId) {
     ProjectView history = primary.view(projectId);
     Fork fork =
         Fork.find(
@@ -184,7 +187,8 @@ record SimulatedRejoin(
     for (List<Orphan> batch : Lists.partition(orphans, ORPHANS_PER_BATCH)) {
       if (batch.stream()
               .anyMatch(orphan -> Rescue.isMissing(primary.view(projectId), orphan.getId()))
-          && !(callPrimary(primary) && commitBatch(primary, projectId, batch))) {
+          && !((primary.equals(site) || callPrimary(primary))
+              && commitBatch(primary, projectId, batch))) {
         return false;
       }
     }
