@@ -4,7 +4,7 @@
 
 **Symptom.** In a cut, one site purged a commit and the other tagged it. Every fetch and push then failed with "an administrator has purged the object", also the tag's deletion.
 
-**Cause.** The listing of refs peels each tag with a reader that refuses purged objects. The API's list of tags and the Branches and Tags pages had the same fault.
+**Cause.** The listing of refs peels each tag with a reader that refuses purged objects. The API's lists of tags and refs and the Branches and Tags pages had the same fault.
 
 **Fix.** Listings, which return only IDs, peel with the unrestricted reader. A fetch then withholds that tag like any ref with a purged object. The pages show the ref without its commit's details.
 

@@ -15,6 +15,7 @@ import dev.legate.core.proto.ReviewEdit;
 import dev.legate.core.proto.ReviewEvent;
 import dev.legate.core.proto.Verdict;
 import dev.legate.core.proto.Vote;
+import dev.legate.core.review.vote.DismissedVeto;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -85,6 +86,18 @@ class VotesTest extends VoteFixture {
     frankfurt.expectRefusal(buildDismissal(number, approvalId), Code.CONFLICT);
     bangalore.accept(buildDismissal(number, vetoId));
     assertVerdictsAfterDelivery();
+  }
+
+  @Test
+  void dismissalWithoutAnAdministratorAsInFormat6CannotBeRevoked() {
+    long vetoId = castVote(frankfurt, REQUEST_CHANGES);
+    Command.Builder dismissal = buildDismissal(number, vetoId);
+    dismissal.getActorBuilder().clearUserId();
+
+    frankfurt.accept(dismissal);
+
+    assertVerdictsAfterDelivery();
+    assertThat(DismissedVeto.listAll(frankfurt.view(), getReview(frankfurt))).isEmpty();
   }
 
   @Test

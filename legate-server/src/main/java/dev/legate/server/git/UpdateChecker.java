@@ -63,6 +63,10 @@ final class UpdateChecker {
           }
           updates.add(update.build());
         } catch (RefusedException e) {
+          // Another ref of the push would store this one's commits, which no ruleset has checked.
+          if (!command.isDeletion() && rules.checksCommits(command.name())) {
+            throw e;
+          }
           push.report().reject(command.name(), e.getRefusal().getMessage());
         }
       }

@@ -198,7 +198,13 @@ final class RefRoutes {
   }
 
   private static ObjectNode renderObject(RepositoryRequest request, String sha) {
-    String type = Constants.typeString(request.findObjectType(sha).orElseThrow());
+    String type;
+    // A ref to a purged object must not fail the list of refs.
+    try (ObjectReader reader = request.project().objects().newUnrestrictedReader()) {
+      type = Constants.typeString(reader.open(ObjectId.fromString(sha)).getType());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
     return Json.object()
         .put("type", type)
         .put("sha", sha)

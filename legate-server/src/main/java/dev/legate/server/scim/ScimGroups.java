@@ -133,8 +133,15 @@ final class ScimGroups implements ScimResources<Team> {
     }
     Set<Long> previousIds = readMemberIds(previous);
     Set<Long> memberIds = readMemberIds(resource);
+    // The directory no longer sees a member whom it has deleted, so no request can keep that one.
+    Set<Long> deletedIds =
+        streamMemberIds(team)
+            .filter(id -> !ScimUsers.isVisible(catalog.requireAccount(id)))
+            .collect(toSet());
     return executeChange(
-        change, Sets.difference(memberIds, previousIds), Sets.difference(previousIds, memberIds));
+        change,
+        Sets.difference(memberIds, previousIds),
+        Sets.union(Sets.difference(previousIds, memberIds), deletedIds));
   }
 
   @Override

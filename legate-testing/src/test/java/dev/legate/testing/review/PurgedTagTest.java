@@ -40,6 +40,9 @@ class PurgedTagTest {
           .doesNotContainKey(TAG);
       assertThat(listValues(site.api(fixture.ben).get(fixture.project.apiPath("/tags")), "/name"))
           .containsExactly("v1");
+      assertThat(
+              listValues(site.api(fixture.ben).get(fixture.project.apiPath("/git/refs")), "/ref"))
+          .contains(TAG, "refs/heads/main");
       WebSession pages = WebSession.signIn(site.url(), fixture.ben.token());
       String projectPath = "/" + fixture.project.fullName();
       assertThat(pages.get(projectPath + "/branches").body()).contains("frankfurt/late");

@@ -91,6 +91,22 @@ class PushRulesTest {
   }
 
   @Test
+  void refThatIsRefusedForAnotherReasonStoresNoUncheckedCommit() throws IOException {
+    organization.createRuleset(
+        "{'name': 'Tickets', 'target': 'push', 'rules': [%s]}".formatted(TICKET_RULE));
+    git.commitFile("a.txt", "a", "PAY-1 Add a");
+    String uncheckedId = git.commitFile("b.txt", "b", "No ticket");
+
+    assertThat(
+            git.tryRun("push", "origin", "HEAD~1:refs/heads/bangalore/a", "HEAD:refs/for/absent")
+                .output())
+        .contains("the target branch absent does not exist");
+
+    assertThat(api.send("GET", project.apiPath("/git/commits/" + uncheckedId), null).status())
+        .isEqualTo(404);
+  }
+
+  @Test
   void refusesEachFileRuleAlsoInACommitThatALaterOneReverts() throws IOException {
     organization.createRuleset(
         """

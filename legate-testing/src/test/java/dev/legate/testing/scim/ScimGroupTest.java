@@ -127,6 +127,18 @@ class ScimGroupTest {
   }
 
   @Test
+  void removesAMemberWhomTheDirectoryHasDeleted() {
+    ScimClient root = new ScimClient(scim.api(), ScimClient.ROOT_PATH);
+    String body = "{'displayName': 'Payments', 'members': [{'value': '%s'}]}".formatted(firstId);
+    String path = "/Groups/" + scim.create("/Groups", body);
+    root.send("DELETE", "/Users/" + firstId, "").requireSuccess();
+
+    scim.patch(path, "{'op': 'remove', 'path': 'members[value eq `%s`]'}".formatted(firstId));
+
+    assertThat(listMembers("payments")).isEmpty();
+  }
+
+  @Test
   void replicaRemovesAMemberThatItHasNotReceivedYet() {
     ScimClient atReplica = ScimClient.create(cluster, cluster.replica(), basePath);
     String path = "/Groups/" + atReplica.create("/Groups", "{'displayName': 'Payments'}");

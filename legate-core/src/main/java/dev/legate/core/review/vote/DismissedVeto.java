@@ -20,7 +20,13 @@ public record DismissedVeto(Vote veto, List<RegisterValue> dismissals) {
     List<RegisterValue> values = RegisterRows.listValues(project.tables(), review.getNumber());
     return Votes.listDismissedVetoes(values).stream()
         .map(veto -> new DismissedVeto(veto, Votes.listDismissals(values, veto.getSummaryId())))
+        .filter(DismissedVeto::isRevocable)
         .toList();
+  }
+
+  /** Format 6 did not store who dismissed a vote, and always counted the dismissal. */
+  private boolean isRevocable() {
+    return dismissals.stream().allMatch(value -> value.getDismissal().getAdministratorId() != 0);
   }
 
   /** Identifies the votes that a tally reads, which the version of the review does not cover. */
