@@ -119,9 +119,10 @@ class ScimGroupTest {
   @Test
   void groupDoesNotTakeOverATeamOfAnotherNameWithTheSameSlug() {
     ownerApi.post(organization.getApiPath("/teams"), Map.of("name", "C++ Developers"));
-    String body = "{'displayName': 'C# Developers', 'members': [{'value': '%s'}]}";
+    String body =
+        "{'displayName': 'C# Developers', 'members': [{'value': '%s'}]}".formatted(secondId);
 
-    assertThat(scim.send("POST", "/Groups", body.formatted(secondId)).status()).isEqualTo(409);
+    assertThat(scim.send("POST", "/Groups", body).status()).isEqualTo(409);
 
     assertThat(listMembers("c-developers")).doesNotContain(second.login());
   }
