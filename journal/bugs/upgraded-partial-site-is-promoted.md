@@ -8,4 +8,9 @@
 
 **Fix.** Equal versions block too. Two records never have one version, so that affects only earlier formats.
 
-**Test.** The tester's script on real processes. The suite has none.
+That missed a copy of which a rejoin of format 6 had received the first records: it has no mark of having begun empty, and passed for complete. During such a rejoin, each adopted copy now blocks
+a promotion until it is admitted, also an intact one. `--allow-missing-projects` overrides that.
+
+**Not fixed (read).** Such a site can be promoted with only a part of the catalog.
+
+**Test.** `PartialCopyTest`. Its case with a rejoin failed before the fix; the other was written afterwards.

@@ -14,6 +14,8 @@ import dev.legate.core.proto.Project;
 import dev.legate.core.proto.SiteState;
 import dev.legate.core.proto.SubscriptionMode;
 import dev.legate.federation.proto.ProjectCopy;
+import dev.legate.federation.proto.SiteIdentity;
+import dev.legate.federation.site.Identities;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -28,6 +30,9 @@ public final class MissingProjects {
 
   /** Returns whether the promotion of the catalog's site would leave {@code project} incomplete. */
   public static boolean blocksPromotion(ProjectView catalog, Project project, ProjectCopy copy) {
+    if (mayBePartialCopyOfFormat6(catalog, copy)) {
+      return true;
+    }
     if (copy.getComplete()) {
       return false;
     }
@@ -47,6 +52,16 @@ public final class MissingProjects {
         && (project.getCreationVersion() <= followedSince
             || (!rules.includesAllProjects(site)
                 && project.getSpecVersion() != project.getCreationVersion()));
+  }
+
+  /** A rejoin of format 6 did not mark the copies that began empty, so they pass for complete. */
+  private static boolean mayBePartialCopyOfFormat6(ProjectView catalog, ProjectCopy copy) {
+    SiteIdentity identity = Identities.read(catalog);
+    return identity.hasRejoin()
+        && !identity.hasBeganEmpty()
+        && copy.getAdopted()
+        && !copy.getAdmitted()
+        && !copy.getHasSavedCopy();
   }
 
   /** The target of a switchover must be a writer too, and must stay one. */
