@@ -171,7 +171,12 @@ public final class ProjectView {
    * and email must not announce it. The answer is final once the copy has replayed the history.
    */
   public boolean precedesSubscription(ProjectRecord record) {
-    return findSite(site)
+    return precedesSubscription(record, site);
+  }
+
+  /** Returns whether {@code record} is from before the subscription of the site {@code name}. */
+  public boolean precedesSubscription(ProjectRecord record, String name) {
+    return findSite(name)
         .filter(member -> record.getLogicalTime() < member.getSubscriptionLogicalTime())
         .isPresent();
   }

@@ -453,9 +453,12 @@ public final class CatalogView {
    * retired.
    */
   public String getHomeSite(long userId, long version) {
-    return findHomeSite(userId, version)
-        .or(() -> findHomeSite(DefaultHomeSites.USER_ID, version))
-        .orElse(view.state().getPrimary());
+    return findHomeSite(userId, version).orElseGet(() -> getDefaultHomeSite(version));
+  }
+
+  /** Returns the primary of a catalog version, or the current one if that site is retired. */
+  public String getDefaultHomeSite(long version) {
+    return findHomeSite(DefaultHomeSites.USER_ID, version).orElse(view.state().getPrimary());
   }
 
   private Optional<String> findHomeSite(long userId, long version) {

@@ -8,9 +8,7 @@ import dev.legate.cluster.ShardHandle;
 import dev.legate.cluster.ShardLocation;
 import dev.legate.cluster.SiteCluster;
 import dev.legate.core.ProjectView;
-import dev.legate.core.number.UniqueIds;
 import dev.legate.core.proto.Command;
-import dev.legate.core.proto.SiteState;
 import dev.legate.core.proto.Term;
 import dev.legate.federation.link.SiteTransport;
 import dev.legate.federation.proto.HandoverRequest;
@@ -87,15 +85,13 @@ public final class SwitchoverDriver implements ProjectSweep.Operation {
   public Set<Long> advanceProjects(SiteIdentity identity, List<Long> projectIds, boolean urgent) {
     ProjectView catalog = cluster.catalog();
     Term term = catalog.getTerm();
-    SiteState self = catalog.findSite(site.name()).orElseThrow();
     List<Long> waitingIds =
         copies.readCopies(projectIds).stream()
             .filter(copy -> !copy.getTerm().equals(term))
-            // This site creates the projects whose IDs it has issued.
             .filter(copy ->
                 copy.getMembersCount() > 0
                     || copy.getSnapshotIncomplete()
-                    || !UniqueIds.isIssuedBy(copy.getProjectId(), self))
+                    || !SwitchoverSteps.isCreatedAfterHandover(catalog, copy.getProjectId()))
             .map(ProjectCopy::getProjectId)
             .toList();
     Set<Long> doneIds = new HashSet<>(projectIds);

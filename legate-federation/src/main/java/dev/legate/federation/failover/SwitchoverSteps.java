@@ -2,6 +2,7 @@ package dev.legate.federation.failover;
 
 import com.google.common.base.Ascii;
 import dev.legate.core.ProjectView;
+import dev.legate.core.catalog.CatalogView;
 import dev.legate.core.proto.Fence;
 import dev.legate.core.proto.Term;
 import dev.legate.core.proto.VersionVector;
@@ -30,6 +31,18 @@ public final class SwitchoverSteps {
     }
     return Optional.of("%s follows the primary %s".formatted(name, report.getTerm().getSite()))
         .filter(_ -> !Terms.sharesPromotion(report.getTerm(), term));
+  }
+
+  /**
+   * Returns whether the new primary writes the project's first record, and so needs no handover.
+   * The issuer of the ID does not show that, because this site can have been the primary before.
+   */
+  static boolean isCreatedAfterHandover(ProjectView catalog, long projectId) {
+    return new CatalogView(catalog)
+        .findProject(projectId)
+        .filter(
+            project -> project.getCreationVersion() > catalog.state().getHandover().getVersion())
+        .isPresent();
   }
 
   /** Returns whether the catalog of the new primary says that projects remain to be handed over. */

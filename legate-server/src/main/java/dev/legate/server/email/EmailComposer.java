@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.LongPredicate;
+import java.util.stream.Stream;
 
 /** Decides which changes of one project this site announces by email, and writes the messages. */
 record EmailComposer(
@@ -40,10 +41,17 @@ record EmailComposer(
         .map(user -> createEmail(record, change, user));
   }
 
-  /** The primary replaces a home site that does not store the project. */
+  /**
+   * The primary of the record's time replaces a home site that did not store the project then. A
+   * site that has passed the record never returns to it, so the choice must not move there.
+   */
   private String getSendingSite(long userId, ProjectRecord record) {
-    String homeSite = catalog.getHomeSite(userId, record.getCatalogVersion());
-    return project.listStoringSites().contains(homeSite) ? homeSite : project.state().getPrimary();
+    long version = record.getCatalogVersion();
+    return Stream.of(catalog.getHomeSite(userId, version), catalog.getDefaultHomeSite(version))
+        .filter(project.listStoringSites()::contains)
+        .filter(site -> !project.precedesSubscription(record, site))
+        .findFirst()
+        .orElse(project.state().getPrimary());
   }
 
   /** A site ends a failed request to merge when ready in the name of its requester. */
