@@ -110,7 +110,7 @@ final class RevocationReplay {
         .forEach(this::deleteKey);
   }
 
-  /** Before format 6 a row names no credential, so any that the orphan's copy lacks can be it. */
+  /** Before format 7 a row names no credential, so any that the orphan's copy lacks can be it. */
   private void removeMissingCredentials(LostRevocation lost) {
     BiPredicate<Long, Long> isRevoked =
         (id, createdAtMillis) ->
