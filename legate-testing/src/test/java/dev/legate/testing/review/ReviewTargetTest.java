@@ -295,9 +295,11 @@ class ReviewTargetTest {
     assertRefused(chen.send("POST", draftPath, approval), 422, "revisions 1 and 2");
     chen.post(votesPath, Map.of("commit_id", headId));
     assertRefused(chen.send("POST", draftPath, approval), 422, "revisions 1 and 2");
-    chen.post(votesPath, Map.of("event", "REQUEST_CHANGES", "commit_id", headId));
-    chen.post(votesPath, Map.of("event", "APPROVE", "commit_id", headId, "revision", 1));
+    Map<String, ?> lateApproval = Map.of("event", "APPROVE", "commit_id", headId, "revision", 1);
+    replica.api(fixture.ben).post(votesPath, lateApproval);
     assertRefused(fixture.tryMerge(replica, child, Map.of()), 405, "0 of 1");
+    chen.post(votesPath, Map.of("event", "REQUEST_CHANGES", "commit_id", headId));
+    assertRefused(chen.send("POST", votesPath, lateApproval), 409, "your vote on revision 2");
 
     chen.post(draftPath, Map.of("event", "APPROVE", "commit_id", headId, "revision", 2));
     fixture.tryMerge(replica, child, Map.of()).requireSuccess();

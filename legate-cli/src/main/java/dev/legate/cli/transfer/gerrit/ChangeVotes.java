@@ -69,9 +69,13 @@ final class ChangeVotes {
         if (cast) {
           ownVotes.put(label, value);
         }
-        if (label.equalsIgnoreCase(CODE_REVIEW) && value > VETO) {
+        Veto veto = vetoes.get(user);
+        if (!label.equalsIgnoreCase(CODE_REVIEW) || (veto != null && veto.patchSet() > patchSet)) {
+          continue;
+        }
+        if (value > VETO) {
           vetoes.remove(user);
-        } else if (label.equalsIgnoreCase(CODE_REVIEW) && cast) {
+        } else if (cast) {
           vetoes.put(user, new Veto(patchSet, summaryKey));
         }
       }

@@ -60,7 +60,22 @@ public final class CommentHandler {
         && Drafts.getDraft(context.view(), review.getNumber(), actor.getId()).hasQueuedVote()) {
       throw Drafts.createConversionRefusal();
     }
+    if (command.getVerdict() == Verdict.APPROVE) {
+      requireNoLaterVote(view.getRevision(review, command.getRevision()).getNumber());
+    }
     publish(command, vote -> ReviewRegisters.castVote(context, review, vote));
+  }
+
+  /** A user has one vote, so a late approval would lift their veto on a later revision. */
+  private void requireNoLaterVote(int revision) {
+    int votedRevision = Reviews.findVote(review, actor.getId()).map(Vote::getRevision).orElse(0);
+    // A vote can name a revision that was lost with its site.
+    if (revision < votedRevision && revision < review.getCurrentRevision().getNumber()) {
+      throw new RefusedException(
+          Code.CONFLICT,
+          "an approval of revision %d cannot replace your vote on revision %d"
+              .formatted(revision, votedRevision));
+    }
   }
 
   /** Passes the vote of {@code command}, if any, to {@code voteWriter}. */
