@@ -1,25 +1,28 @@
 package dev.legate.cli.transfer;
 
+import static java.util.Objects.requireNonNull;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.base.Ascii;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Comparators;
 import com.google.common.collect.Iterables;
+import dev.legate.cli.CommandException;
 import dev.legate.cli.catalog.ProjectName;
 import dev.legate.cli.client.RestClient;
+import dev.legate.cli.transfer.RuleSetting.Mergers;
 import dev.legate.cli.transfer.host.AccessPlan;
 import dev.legate.cli.transfer.host.AccessPlan.Group;
 import dev.legate.cli.transfer.host.AccessPlan.Principals;
 import dev.legate.cli.transfer.host.AccessPlan.Role;
 import dev.legate.cli.transfer.host.AccessPlan.Rule;
 import dev.legate.server.transfer.SourceReview.User;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
+import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -39,6 +42,11 @@ final class AccessWriter {
   private final JsonNode project;
   private final AccessPlan plan;
   private final SortedSet<String> unknownNames = new TreeSet<>();
+  private final Supplier<Map<String, RuleSetting>> currentRules =
+      Suppliers.memoize(this::fetchRules);
+
+  /** The keys are paths in lower case. */
+  private final Supplier<Map<String, Role>> currentRoles = Suppliers.memoize(this::fetchRoles);
 
   AccessWriter(
       RestClient api,
@@ -55,10 +63,24 @@ final class AccessWriter {
 
   /** Returns whether the project has changed. Adds what it could not apply to the plan's gaps. */
   boolean applyPlan() {
-    Map<String, Object> settings = new LinkedHashMap<>();
+    AppliedSettings applied =
+        new AppliedSettings(
+            api,
+            ImportApi.formatPath(name) + "/applied-access",
+            name.toApiPath().substring("/api/v3".length()));
+    List<String> lostParts = plan.getDeniedParts().stream().filter(applied::wasRead).toList();
+    if (!lostParts.isEmpty()) {
+      throw new CommandException(
+          "changed nothing, because only an earlier import could read the %s; restore that permission, or pass --skip-access"
+              .formatted(String.join(", ", Iterables.limit(lostParts, MAX_LISTED_NAME_COUNT))));
+    }
+    Map<String, RuleSetting> rulesByPath = new LinkedHashMap<>();
     plan.getRulesByPattern()
-        .forEach((pattern, rule) -> settings.put(formatRulePath(pattern), renderRule(rule)));
-    addGrants(settings);
+        .forEach((pattern, rule) -> rulesByPath.put(formatRulePath(pattern), toSetting(rule)));
+    Map<String, Object> settings = new LinkedHashMap<>();
+    rulesByPath.forEach((path, rule) -> settings.put(path, rule.toBody()));
+    Map<String, Role> rolesByPath = listGrants();
+    rolesByPath.forEach((path, role) -> settings.put(path, renderGrant(role)));
     if (plan.isReadableByAll()) {
       settings.put(name.toApiPath(), Map.of("visibility", "internal"));
     }
@@ -69,24 +91,68 @@ final class AccessWriter {
                   unknownNames.size(),
                   String.join(", ", Iterables.limit(unknownNames, MAX_LISTED_NAME_COUNT))));
     }
-    AppliedSettings applied =
-        new AppliedSettings(
-            api,
-            ImportApi.formatPath(name) + "/applied-access",
-            name.toApiPath().substring("/api/v3".length()));
-    Supplier<Set<String>> editedPaths = Suppliers.memoize(this::listEditedRulePaths);
     for (String pattern : plan.getRulesByPattern().keySet()) {
       String path = formatRulePath(pattern);
-      if (!applied.contains(path) && editedPaths.get().contains(path)) {
+      if (!applied.contains(path)
+          && !currentRules
+              .get()
+              .getOrDefault(path, RuleSetting.INITIAL)
+              .equals(RuleSetting.INITIAL)) {
         plan.addGap("kept the rule that the project already has for " + pattern);
         settings.remove(path);
       }
     }
     return applied.applySettings(
         settings,
-        (path, body) ->
-            api.send(path.equals(name.toApiPath()) ? "PATCH" : "PUT", path, body).requireSuccess(),
+        plan.getReadParts(),
+        (path, body) -> {
+          if (rulesByPath.containsKey(path)) {
+            writeRule(applied, path, requireNonNull(rulesByPath.get(path)));
+          } else if (rolesByPath.containsKey(path)) {
+            writeGrant(applied, path, requireNonNull(rolesByPath.get(path)));
+          } else {
+            api.patch(path, body);
+          }
+        },
         this::removeSetting);
+  }
+
+  /** A rule that was edited in Legate only gains conditions. */
+  private void writeRule(AppliedSettings applied, String path, RuleSetting source) {
+    RuleSetting current = currentRules.get().get(path);
+    boolean isEdited =
+        current != null
+            && applied.contains(path)
+            && !applied.matchesApplied(path, current.toBody());
+    RuleSetting rule = isEdited ? requireNonNull(current).addConditions(source) : source;
+    if (!rule.equals(source)) {
+      plan.addGap("kept the conditions in Legate at %s, and added the source's".formatted(path));
+    }
+    api.put(path, rule.toBody());
+  }
+
+  /** A grant that was lowered or removed in Legate is not raised. */
+  private void writeGrant(AppliedSettings applied, String path, Role source) {
+    if (!applied.contains(path)) {
+      api.put(path, renderGrant(source));
+      return;
+    }
+    Role current = currentRoles.get().get(Ascii.toLowerCase(path));
+    if (current == null) {
+      plan.addGap("kept the removal of the grant at " + path);
+      // The list may omit a grant that has no effect at the moment.
+      AccountDirectory.deleteIfPresent(api, path);
+      return;
+    }
+    boolean isLowered =
+        Stream.of(Role.values())
+            .anyMatch(role ->
+                role.compareTo(current) > 0 && applied.matchesApplied(path, renderGrant(role)));
+    Role role = isLowered ? Comparators.min(current, source) : source;
+    if (role != source) {
+      plan.addGap("kept the lower permission of the grant at " + path);
+    }
+    api.put(path, renderGrant(role));
   }
 
   /** Returns false for a rule, which stays. */
@@ -101,7 +167,8 @@ final class AccessWriter {
     return !isRulePath(path);
   }
 
-  private void addGrants(Map<String, Object> settings) {
+  private Map<String, Role> listGrants() {
+    Map<String, Role> rolesByPath = new LinkedHashMap<>();
     Map<String, Role> rolesByLogin = new TreeMap<>();
     plan.getRolesByUser()
         .forEach((user, role) ->
@@ -110,50 +177,32 @@ final class AccessWriter {
         .forEach((group, role) -> {
           List<String> logins = listLogins(group);
           if (hasTeams()) {
-            String path =
-                "/api/v3/orgs/%1$s/teams/%2$s/repos/%1$s/%3$s"
-                    .formatted(name.owner(), getSlug(group), RestClient.encode(name.name()));
-            settings.put(path, renderGrant(role));
+            rolesByPath.put(formatTeamGrantPath(getSlug(group)), role);
           } else {
             logins.forEach(login -> rolesByLogin.merge(login, role, Comparators::max));
           }
         });
     rolesByLogin.keySet().removeIf(name.owner()::equalsIgnoreCase);
-    rolesByLogin.forEach((login, role) ->
-        settings.put(name.toApiPath() + "/collaborators/" + login, renderGrant(role)));
+    rolesByLogin.forEach((login, role) -> rolesByPath.put(formatCollaboratorPath(login), role));
+    return rolesByPath;
   }
 
-  private Map<String, Object> renderRule(Rule rule) {
-    Map<String, Object> body = new TreeMap<>();
-    Stream.of(
-            "enforce_admins",
-            "merge_queue",
-            "required_linear_history",
-            "required_conversation_resolution")
-        .forEach(flag -> body.put(flag, rule.isEnabled(flag)));
-    List<Map<String, Object>> checks = new ArrayList<>();
+  private RuleSetting toSetting(Rule rule) {
+    SortedMap<String, List<String>> reportersByContext = new TreeMap<>();
     rule.getStatuses()
         .forEach((context, reporters) ->
-            checks.add(Map.of("context", context, "reporters", listReporters(context, reporters))));
-    body.put(
-        "required_status_checks", Map.of("strict", rule.isEnabled("strict"), "checks", checks));
-    body.put(
-        "required_pull_request_reviews",
-        Map.of(
-            "required_approving_review_count",
-            rule.getApprovalCount(),
-            "require_code_owner_reviews",
-            rule.isEnabled("require_code_owner_reviews")));
-    rule.getMergers()
-        .ifPresent(mergers ->
-            body.put(
-                "restrictions",
+            reportersByContext.put(context, listReporters(context, reporters)));
+    return new RuleSetting(
+        RuleSetting.FLAGS.stream().filter(rule::isEnabled).collect(Collectors.toSet()),
+        rule.getApprovalCount(),
+        reportersByContext,
+        rule.getMergers()
+            .map(mergers ->
                 hasTeams()
-                    ? Map.of(
-                        "users", listLogins(mergers.users()),
-                        "teams", mergers.groups().stream().map(this::getSlug).sorted().toList())
-                    : Map.of("users", listLogins(mergers))));
-    return body;
+                    ? new Mergers(
+                        listLogins(mergers.users()),
+                        mergers.groups().stream().map(this::getSlug).distinct().sorted().toList())
+                    : new Mergers(listLogins(mergers), List.of())));
   }
 
   /** An empty list would let every writer report the status, so the importing user stands in. */
@@ -168,19 +217,45 @@ final class AccessWriter {
     return List.of(accounts.getOwnLogin());
   }
 
-  /** Returns the paths of the rules that are not a default branch's initial one. */
-  private Set<String> listEditedRulePaths() {
-    return api.getAllPages(ImportApi.formatPath(name) + "/protection-rules")
-        .valueStream()
-        .filter(rule ->
-            rule.has("restrictions")
-                || !rule.at("/required_status_checks/contexts").isEmpty()
-                || rule.at("/required_pull_request_reviews/required_approving_review_count").asInt()
-                    != 1
-                || rule.at("/required_pull_request_reviews/require_code_owner_reviews").asBoolean()
-                || rule.valueStream().anyMatch(option -> option.path("enabled").asBoolean()))
-        .map(rule -> formatRulePath(rule.path("pattern").asText()))
-        .collect(Collectors.toSet());
+  private Map<String, RuleSetting> fetchRules() {
+    Map<String, RuleSetting> rulesByPath = new TreeMap<>();
+    api.getAllPages(ImportApi.formatPath(name) + "/protection-rules")
+        .forEach(rule ->
+            rulesByPath.put(
+                formatRulePath(rule.path("pattern").asText()), RuleSetting.parse(rule)));
+    return rulesByPath;
+  }
+
+  private Map<String, Role> fetchRoles() {
+    Map<String, Role> rolesByPath = new TreeMap<>();
+    for (JsonNode team : api.getAllPages(name.toApiPath() + "/teams")) {
+      rolesByPath.put(
+          Ascii.toLowerCase(formatTeamGrantPath(team.path("slug").asText())),
+          parseRole(team.path("permission").asText()));
+    }
+    for (JsonNode user : api.getAllPages(name.toApiPath() + "/collaborators?affiliation=direct")) {
+      rolesByPath.put(
+          Ascii.toLowerCase(formatCollaboratorPath(user.path("login").asText())),
+          parseRole(user.path("role_name").asText()));
+    }
+    return rolesByPath;
+  }
+
+  private static Role parseRole(String permission) {
+    return switch (permission) {
+      case "admin" -> Role.ADMIN;
+      case "push", "write" -> Role.WRITE;
+      default -> Role.READ;
+    };
+  }
+
+  private String formatTeamGrantPath(String slug) {
+    return "/api/v3/orgs/%1$s/teams/%2$s/repos/%1$s/%3$s"
+        .formatted(name.owner(), slug, RestClient.encode(name.name()));
+  }
+
+  private String formatCollaboratorPath(String login) {
+    return name.toApiPath() + "/collaborators/" + login;
   }
 
   private String getSlug(Group group) {

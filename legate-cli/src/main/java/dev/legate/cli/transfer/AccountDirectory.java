@@ -15,6 +15,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
@@ -90,6 +91,7 @@ final class AccountDirectory {
             "%s/%s/memberships".formatted(teamsPath, slug))
         .applySettings(
             memberships,
+            /* readParts= */ Set.of(),
             api::put,
             path -> {
               deleteIfPresent(api, path);

@@ -8,6 +8,7 @@ import com.google.common.hash.Hashing;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.legate.cli.client.RestClient;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Predicate;
@@ -33,6 +34,9 @@ final class AppliedSettings {
    */
   private static final String KEPT = "kept";
 
+  /** Precedes a part of the source that an import has read. Its value is {@link #KEPT}. */
+  private static final String READ_KEY_PREFIX = "read ";
+
   private final RestClient api;
   private final String notePath;
   private final String subjectPath;
@@ -50,6 +54,15 @@ final class AppliedSettings {
     return hashesByKey.containsKey(toKey(path));
   }
 
+  /** Returns whether {@code body} is what the source had at {@code path} in the last import. */
+  boolean matchesApplied(String path, Object body) {
+    return computeHash(body).equals(hashesByKey.get(toKey(path)));
+  }
+
+  boolean wasRead(String part) {
+    return hashesByKey.containsKey(READ_KEY_PREFIX + part);
+  }
+
   /**
    * Writes the settings that differ from the applied ones, in order, after it has removed those
    * that are gone. {@code remover} returns false for one that it keeps. Returns whether there was
@@ -57,8 +70,12 @@ final class AppliedSettings {
    */
   @CanIgnoreReturnValue
   boolean applySettings(
-      Map<String, ?> bodiesByPath, BiConsumer<String, Object> writer, Predicate<String> remover) {
+      Map<String, ?> bodiesByPath,
+      Set<String> readParts,
+      BiConsumer<String, Object> writer,
+      Predicate<String> remover) {
     Map<String, String> before = Map.copyOf(hashesByKey);
+    readParts.forEach(part -> hashesByKey.put(READ_KEY_PREFIX + part, KEPT));
     try {
       for (String key : before.keySet()) {
         String path = key.replace("{}", subjectPath);
@@ -69,10 +86,7 @@ final class AppliedSettings {
         }
       }
       bodiesByPath.forEach((path, body) -> {
-        String hash =
-            Hashing.farmHashFingerprint64()
-                .hashString(JSON.valueToTree(body).toString(), UTF_8)
-                .toString();
+        String hash = computeHash(body);
         if (!hash.equals(before.get(toKey(path)))) {
           writer.accept(path, body);
           hashesByKey.put(toKey(path), hash);
@@ -84,6 +98,12 @@ final class AppliedSettings {
       }
     }
     return !hashesByKey.equals(before);
+  }
+
+  private static String computeHash(Object body) {
+    return Hashing.farmHashFingerprint64()
+        .hashString(JSON.valueToTree(body).toString(), UTF_8)
+        .toString();
   }
 
   private String toKey(String path) {

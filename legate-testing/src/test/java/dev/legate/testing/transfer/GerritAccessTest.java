@@ -219,6 +219,57 @@ class GerritAccessTest {
         .containsOnly("pull");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"Release Maintainers", "ldap/QA"})
+  void blockedMembersOfAnAllowedGroupDoNotMerge(String blockedGroup) {
+    createProject("[access \"refs/heads/main\"]\nsubmit = block group " + blockedGroup);
+
+    String messages = runImport().requireSuccess().stderr();
+
+    JsonNode restrictions = getMainRule().required("restrictions");
+    assertThat(restrictions.path("teams")).isEmpty();
+    assertThat(restrictions.path("users").findValuesAsText("login"))
+        .isEqualTo(blockedGroup.equals("ldap/QA") ? List.of() : List.of(developer.login()));
+    assertThat(messages).contains("blocking " + blockedGroup + " from submit");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "function = AnyWithBlock",
+        "function = NoBlock\n[submit-requirement \"Legal\"]\nsubmittableIf = -label:Legal=MIN"
+      })
+  void labelThatOnlyBlocksIsRequired(String config) {
+    createProject("[label \"Legal\"]\nvalue = -1 Do not ship\nvalue = 0 No score\n" + config);
+
+    String messages = runImport().requireSuccess().stderr();
+
+    assertThat(getMainRule().at("/required_status_checks/checks").findValuesAsText("context"))
+        .containsExactlyInAnyOrder("Legal", "Verified");
+    assertThat(messages).contains("the label Legal, which only blocks");
+  }
+
+  @Test
+  void voteOnAnEarlierPatchSetLiftsNoVeto() {
+    StockGit source = createProject("");
+    NoteDbWriter changes = new NoteDbWriter(source);
+    source.run("switch", "--detach");
+    changes.createChange(5, 1, changes.commitChange(5, "one"));
+    changes.addPatchSet(5, 1, 2, changes.commitChange(5, "two"));
+    source.run("switch", "main");
+    changes.addUpdate(5, 2, 2, "Patch Set 2: Code-Review-2", Map.of(), "Label: Code-Review=-2");
+    changes.addUpdate(5, 2, 1, "Patch Set 1: Code-Review+1", Map.of(), "Label: Code-Review=+1");
+
+    runImport().requireSuccess();
+
+    JsonNode review = api.get(new TestProject(organization, "app").legateApiPath("/reviews/5"));
+    assertThat(review.path("votes")).hasSize(1);
+  }
+
+  private JsonNode getMainRule() {
+    return api.get(new TestProject(organization, "app").apiPath("/branches/main/protection"));
+  }
+
   private StockGit createProject(String config) {
     StockGit git = StockGit.inDirectory(directory.resolve("git", organization, "app"));
     git.run("init", "--initial-branch=main");

@@ -10,6 +10,7 @@ import dev.legate.testing.client.StockGit;
 import dev.legate.testing.cluster.TestUser;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -204,6 +205,100 @@ class GitHubImportTest {
     assertThat(runImport().requireSuccess().stderr())
         .contains("kept the rule that the project already has for topic");
     assertThat(source.listRemoteRefs(url)).containsEntry("refs/heads/main", tipId);
+  }
+
+  @Test
+  void laterImportKeepsTheEditsInLegateAndAddsTheConditionsOfItsSource() throws IOException {
+    putWriterAndProtection("{'required_pull_request_reviews': {}}");
+    runImport().requireSuccess();
+    fixture.api.put(
+        fixture.project.apiPath("/branches/main/protection"),
+        Map.of(
+            "required_status_checks", Map.of("contexts", List.of("ci")),
+            "required_pull_request_reviews", Map.of("required_approving_review_count", 3)));
+    fixture.api.delete(fixture.project.apiPath("/collaborators/" + reviewer.login()));
+    putWriterAndProtection(
+        "{'required_pull_request_reviews': {}, 'required_linear_history': {'enabled': true}}");
+    github.putBody(REPOSITORY + "/collaborators", "[{'login': 'octo', 'permission': 'pull'}]");
+
+    String messages = runImport().requireSuccess().stderr();
+
+    JsonNode rule = getMainRule();
+    assertThat(rule.findValue("required_approving_review_count").asInt()).isEqualTo(3);
+    assertThat(rule.at("/required_status_checks/contexts/0").asText()).isEqualTo("ci");
+    assertThat(rule.at("/required_linear_history/enabled").asBoolean()).isTrue();
+    assertThat(canReviewerRead()).isFalse();
+    assertThat(messages).contains("kept the conditions in Legate", "kept the removal");
+  }
+
+  @Test
+  void laterImportFollowsItsSourceWhereLegateHasNoEdit() throws IOException {
+    putWriterAndProtection(
+        """
+        {'required_status_checks': {'strict': true, 'checks': [{'context': 'ci', 'app_id': 7}]},
+         'required_pull_request_reviews': {'required_approving_review_count': 2},
+         'restrictions': {'users': [{'login': 'octo'}]}, 'enforce_admins': {'enabled': true}}\
+        """);
+    runImport().requireSuccess();
+    putWriterAndProtection("{'required_pull_request_reviews': {}}");
+    github.putBody(REPOSITORY + "/collaborators", "[{'login': 'octo', 'permission': 'admin'}]");
+
+    assertThat(runImport().requireSuccess().stderr()).doesNotContain("kept the");
+
+    assertThat(getMainRule().findValue("required_approving_review_count").asInt()).isEqualTo(1);
+    String path = fixture.project.apiPath("/collaborators/" + reviewer.login() + "/permission");
+    assertThat(fixture.api.get(path).path("permission").asText()).isEqualTo("admin");
+  }
+
+  @Test
+  void deniedReadFailsALaterImportAndChangesNothing() throws IOException {
+    putWriterAndProtection(
+        "{'required_pull_request_reviews': {'required_approving_review_count': 2}}");
+    runImport().requireSuccess();
+    github.failOnce(REPOSITORY + "/branches/main/protection", 404, Map.of());
+    github.failOnce(REPOSITORY + "/collaborators", 403, Map.of());
+
+    assertFailed(runImport(), "could read the collaborators, protection of main");
+
+    assertThat(getMainRule().findValue("required_approving_review_count").asInt()).isEqualTo(2);
+    assertThat(canReviewerRead()).isTrue();
+  }
+
+  @Test
+  void protectionLiftsNoConditionOfARuleset() throws IOException {
+    putWriterAndProtection(
+        "{'required_status_checks': {'contexts': ['ci']}, 'restrictions': {'users': [{'login': 'octo'}]}}");
+    github.putBody(
+        REPOSITORY + "/rulesets", "[{'id': 1, 'name': 'Freeze', 'enforcement': 'active'}]");
+    github.putBody(
+        REPOSITORY + "/rulesets/1",
+        """
+        {'name': 'Freeze', 'conditions': {'ref_name': {'include': ['~DEFAULT_BRANCH']}},
+         'rules': [{'type': 'update'}, {'type': 'pull_request', 'parameters': {'allowed_merge_methods': ['squash']}},
+           {'type': 'required_status_checks', 'parameters': {'required_status_checks': [{'context': 'ci', 'integration_id': 7}]}}]}\
+        """);
+
+    String messages = runImport().requireSuccess().stderr();
+
+    JsonNode rule = getMainRule();
+    assertThat(rule.at("/restrictions/users").toString()).isEqualTo("[]");
+    assertThat(rule.at("/required_status_checks/checks/0/reporters/0").asText())
+        .isEqualTo(fixture.user.login());
+    assertThat(messages).contains("no equivalent of allowed_merge_methods [squash]");
+  }
+
+  private void putWriterAndProtection(String protection) throws IOException {
+    github.putBody(REPOSITORY + "/collaborators", "[{'login': 'octo', 'permission': 'push'}]");
+    github.putBody(REPOSITORY + "/branches", "[{'name': 'main'}]");
+    github.putBody(REPOSITORY + "/branches/main/protection", protection);
+  }
+
+  private JsonNode getMainRule() {
+    return fixture.api.get(fixture.project.apiPath("/branches/main/protection"));
+  }
+
+  private boolean canReviewerRead() {
+    return fixture.site.api(reviewer).isAvailable(fixture.project.apiPath(""));
   }
 
   private ProcessResult runImport() {

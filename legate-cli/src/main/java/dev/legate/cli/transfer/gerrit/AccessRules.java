@@ -39,6 +39,9 @@ final class AccessRules {
   /** {@code max} is the highest value of a label, or 0. */
   record Rule(String uuid, String action, boolean force, int max) {}
 
+  /** Concerns the members of {@code uuid} who are in none of the groups {@code exemptUuids}. */
+  record Block(String uuid, Set<String> exemptUuids) {}
+
   /** The keys are permissions in lower case. */
   private record Section(String pattern, Set<String> exclusive, ListMultimap<String, Rule> rules) {}
 
@@ -97,7 +100,11 @@ final class AccessRules {
   }
 
   Set<String> listAllowed(String ref, String permission) {
-    return listAllowed(ref, permission, rule -> !rule.action().equals("block") || !rule.force());
+    return listAllowed(ref, permission, AccessRules::appliesWithoutForce);
+  }
+
+  static boolean appliesWithoutForce(Rule rule) {
+    return !rule.action().equals("block") || !rule.force();
   }
 
   /** Returns the groups of which no member has {@code permission}, whatever other groups allow. */
@@ -109,13 +116,32 @@ final class AccessRules {
         .collect(Collectors.toCollection(TreeSet::new));
   }
 
+  /** Returns the blocks that pass {@code filter} and concern the members of one group. */
+  List<Block> listBlocks(String ref, String permission, Predicate<Rule> filter) {
+    List<Block> blocks = new ArrayList<>();
+    for (Section section : listSections(ref)) {
+      List<Rule> rules = section.rules().get(permission);
+      Set<String> exempt = listExempt(rules, filter);
+      rules.stream()
+          .filter(rule -> rule.action().equals("block") && filter.test(rule))
+          .map(Rule::uuid)
+          .filter(uuid ->
+              !uuid.equals(EVERYONE) && !exempt.contains(uuid) && !exempt.contains(EVERYONE))
+          .forEach(uuid -> blocks.add(new Block(uuid, exempt)));
+    }
+    return blocks;
+  }
+
   /** Only a rule in the same section overrides a block. */
+  private static Set<String> listExempt(List<Rule> rules, Predicate<Rule> filter) {
+    return rules.stream()
+        .filter(rule -> rule.action().isEmpty() && filter.test(rule))
+        .map(Rule::uuid)
+        .collect(Collectors.toSet());
+  }
+
   private static void applyBlocks(List<Rule> rules, Set<String> allowed, Predicate<Rule> filter) {
-    Set<String> exempt =
-        rules.stream()
-            .filter(rule -> rule.action().isEmpty() && filter.test(rule))
-            .map(Rule::uuid)
-            .collect(Collectors.toSet());
+    Set<String> exempt = listExempt(rules, filter);
     for (Rule rule : rules) {
       if (rule.action().equals("block") && filter.test(rule) && !exempt.contains(EVERYONE)) {
         if (rule.uuid().equals(EVERYONE) && allowed.contains(EVERYONE)) {

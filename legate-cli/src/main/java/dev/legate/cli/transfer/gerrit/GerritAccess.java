@@ -5,6 +5,7 @@ import static dev.legate.cli.transfer.gerrit.AccessRules.EVERYONE;
 import com.google.common.base.Ascii;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Sets;
+import dev.legate.cli.transfer.gerrit.AccessRules.Block;
 import dev.legate.cli.transfer.host.AccessPlan;
 import dev.legate.cli.transfer.host.AccessPlan.Group;
 import dev.legate.cli.transfer.host.AccessPlan.Principals;
@@ -13,10 +14,12 @@ import dev.legate.cli.transfer.host.AccessPlan.Rule;
 import dev.legate.core.ref.RefNames;
 import dev.legate.server.transfer.SourceReview.User;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -69,6 +72,7 @@ final class GerritAccess {
 
   /** {@code branchRefs} must not be empty. Without {@code complete}, some rules are unknown. */
   AccessPlan translateRights(List<String> branchRefs, Set<String> allRefs, boolean complete) {
+    plan.recordRead("access rules", complete);
     Set<String> writers = new TreeSet<>();
     for (String ref : branchRefs) {
       writers.addAll(listAllowed("refs/for/" + ref, "push"));
@@ -179,22 +183,23 @@ final class GerritAccess {
       Rule rule, String ref, String pattern, Set<String> writers, boolean complete) {
     rule.requireApprovals(1);
     rule.enableIf(submitRules.requiresResolvedThreads(), "required_conversation_resolution");
-    for (String label : submitRules.listRequiredLabels(ref)) {
-      rule.requireStatus(label, restrictTo(listVoters(ref, label, 1)));
+    Set<String> requiredLabels = submitRules.listRequiredLabels(ref);
+    for (String label : Sets.union(requiredLabels, submitRules.listBlockingLabels(ref))) {
+      if (!requiredLabels.contains(label)) {
+        plan.addGap(
+            "no equivalent of the label %s, which only blocks; every merge requires a status with its name"
+                .formatted(label));
+      }
+      rule.requireStatus(label, findHolders(ref, formatPermission(label), createVoteFilter(1)));
     }
     if (!complete) {
       return;
     }
-    restrictTo(listSubmitters(ref))
-        .ifPresent(mergers -> {
-          // Branches that share a pattern keep only the submitters that they have in common.
-          rule.getMergers()
-              .ifPresent(others -> {
-                mergers.groups().retainAll(others.groups());
-                mergers.users().retainAll(others.users());
-              });
-          rule.restrictMergers(mergers);
-        });
+    findHolders(ref, "submit", AccessRules::appliesWithoutForce).ifPresent(rule::restrictMergers);
+    reportLostBlocks(
+        "upload", rules.listBlocks("refs/for/" + ref, "push", AccessRules::appliesWithoutForce));
+    reportLostBlocks(
+        "approve", rules.listBlocks(ref, formatPermission("Code-Review"), createVoteFilter(2)));
     reportLostRight(pattern, "push directly", listAllowed(ref, "push"));
     Set<String> approvers = listVoters(ref, "Code-Review", 2);
     if (!writers.stream().allMatch(uuid -> includesGroup(approvers, uuid))) {
@@ -211,6 +216,13 @@ final class GerritAccess {
     return !writers.isEmpty()
         && rules.listBlocked(ref, "push").isEmpty()
         && writers.stream().allMatch(uuid -> includesGroup(pushers, uuid));
+  }
+
+  private void reportLostBlocks(String action, List<Block> blocks) {
+    blocks.forEach(block ->
+        plan.addGap(
+            "no equivalent of blocking %s; its members can %s if they have write permission"
+                .formatted(rules.getGroupName(block.uuid()), action)));
   }
 
   private void reportLostRight(String subject, String action, Set<String> uuids) {
@@ -231,11 +243,15 @@ final class GerritAccess {
   }
 
   private Set<String> listVoters(String ref, String label, int value) {
-    return expandOwners(
-        rules.listAllowed(
-            ref,
-            "label-" + Ascii.toLowerCase(label),
-            rule -> rule.action().equals("block") ? rule.max() <= value : rule.max() >= value));
+    return expandOwners(rules.listAllowed(ref, formatPermission(label), createVoteFilter(value)));
+  }
+
+  private static String formatPermission(String label) {
+    return "label-" + Ascii.toLowerCase(label);
+  }
+
+  private static Predicate<AccessRules.Rule> createVoteFilter(int value) {
+    return rule -> rule.action().equals("block") ? rule.max() <= value : rule.max() >= value;
   }
 
   private Set<String> expandOwners(Set<String> uuids) {
@@ -249,8 +265,51 @@ final class GerritAccess {
     return uuids.contains(uuid) || uuids.contains(EVERYONE);
   }
 
-  private Optional<Principals> restrictTo(Set<String> uuids) {
-    return uuids.contains(EVERYONE) ? Optional.empty() : Optional.of(resolveGroups(uuids));
+  /**
+   * Returns who has {@code permission}, or empty for everybody. A group with a blocked member is
+   * replaced by its other members.
+   */
+  private Optional<Principals> findHolders(
+      String ref, String permission, Predicate<AccessRules.Rule> filter) {
+    Set<String> uuids = expandOwners(rules.listAllowed(ref, permission, filter));
+    List<Block> blocks = rules.listBlocks(ref, permission, filter);
+    if (blocks.isEmpty()) {
+      return uuids.contains(EVERYONE) ? Optional.empty() : Optional.of(resolveGroups(uuids));
+    }
+    boolean isKnown =
+        !uuids.contains(EVERYONE)
+            && blocks.stream().allMatch(block -> getMembers(block.uuid()).complete());
+    plan.addGap(
+        "no equivalent of blocking %s from %s; the rule names %s"
+            .formatted(
+                formatNames(blocks.stream().map(Block::uuid).collect(Collectors.toSet())),
+                permission,
+                isKnown ? "the other users" : "nobody, because the other users are unknown"));
+    Principals holders = Principals.create();
+    if (!isKnown) {
+      return Optional.of(holders);
+    }
+    Set<String> blockedIds = new TreeSet<>();
+    for (Block block : blocks) {
+      Set<String> ids = new TreeSet<>(getMembers(block.uuid()).accountIds());
+      block.exemptUuids().forEach(uuid -> ids.removeAll(getMembers(uuid).accountIds()));
+      blockedIds.addAll(ids);
+    }
+    for (String uuid : uuids) {
+      GerritSite.Members members = getMembers(uuid);
+      if (members.complete() && Collections.disjoint(members.accountIds(), blockedIds)) {
+        holders.groups().addAll(resolveGroups(Set.of(uuid)).groups());
+      } else {
+        Sets.difference(members.accountIds(), blockedIds)
+            .forEach(id -> holders.users().add(accounts.getUser(id, "")));
+      }
+    }
+    return Optional.of(holders);
+  }
+
+  private GerritSite.Members getMembers(String uuid) {
+    return site.map(found -> found.getMembers(uuid))
+        .orElse(new GerritSite.Members(Set.of(), /* complete= */ false));
   }
 
   private Principals resolveGroups(Set<String> uuids) {
@@ -262,9 +321,9 @@ final class GerritAccess {
       } else if (uuid.startsWith("user:")) {
         principals.users().add(accounts.getUserByName(uuid.substring("user:".length())));
       } else {
-        GerritSite.Members members =
-            site.map(found -> found.getMembers(uuid))
-                .orElse(new GerritSite.Members(Set.of(), /* complete= */ false));
+        GerritSite.Members members = getMembers(uuid);
+        plan.recordRead(
+            "members of " + name, members.complete() || !members.accountIds().isEmpty());
         if (!members.complete()) {
           plan.addGap(
               "All-Users lacks some or all members of %s; add them to its team".formatted(name));

@@ -5,11 +5,13 @@ import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.base.Strings;
 import dev.legate.cli.transfer.host.AccessPlan;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.BiPredicate;
 import java.util.regex.Pattern;
 import org.eclipse.jgit.lib.Config;
 
@@ -17,6 +19,8 @@ import org.eclipse.jgit.lib.Config;
 final class SubmitRules {
   private static final Pattern LABEL_TERM =
       Pattern.compile("(?<![-\\w])label:([\\w-]+)(?:=MAX|[=>]=?\\+?[1-9])");
+  private static final Pattern BLOCKING_TERM =
+      Pattern.compile("label:([\\w-]+)(?:=MIN|[=<]=?-[1-9]|<0)");
   private static final Pattern STANDARD_EXPRESSION =
       Pattern.compile(
           "(?:\\s*(?:AND\\s+)?(?:label:[\\w-]+=MAX(?:,user=non_uploader)?|-label:[\\w-]+=MIN))+\\s*");
@@ -51,13 +55,29 @@ final class SubmitRules {
 
   /** Returns the labels that {@code ref} needs. */
   Set<String> listRequiredLabels(String ref) {
+    return listLabels(
+        ref, (function, values) -> function.startsWith("Max") && !values.isEmpty(), LABEL_TERM);
+  }
+
+  /** Returns the labels whose lowest vote blocks a submit to {@code ref}. */
+  Set<String> listBlockingLabels(String ref) {
+    return listLabels(
+        ref,
+        (function, values) ->
+            function.endsWith("WithBlock")
+                && values.stream().anyMatch(value -> value != null && value.startsWith("-")),
+        BLOCKING_TERM);
+  }
+
+  /** {@code filter} takes the function of a label and its values. */
+  private Set<String> listLabels(
+      String ref, BiPredicate<String, List<String>> filter, Pattern termPattern) {
     Set<String> names = new TreeSet<>();
     labels.forEach((name, config) -> {
       List<String> branches = List.of(config.getStringList("label", name, "branch"));
       String function =
           requireNonNullElse(config.getString("label", name, "function"), "MaxWithBlock");
-      if (function.startsWith("Max")
-          && config.getStringList("label", name, "value").length > 0
+      if (filter.test(function, Arrays.asList(config.getStringList("label", name, "value")))
           && (branches.isEmpty()
               || branches.stream().anyMatch(pattern -> AccessRules.matchesRef(pattern, ref)))) {
         names.add(name);
@@ -65,7 +85,7 @@ final class SubmitRules {
     });
     requirements.keySet().stream()
         .filter(name -> !getRequirement(name, "applicableIf").equals("is:false"))
-        .flatMap(name -> LABEL_TERM.matcher(getRequirement(name, "submittableIf")).results())
+        .flatMap(name -> termPattern.matcher(getRequirement(name, "submittableIf")).results())
         .forEach(term -> names.add(term.group(1)));
     names.removeIf("Code-Review"::equalsIgnoreCase);
     return names;

@@ -72,9 +72,14 @@ public final class GitHubAccess {
     for (String branch : branches) {
       RestResponse response =
           repository.send("/branches/%s/protection".formatted(RestClient.encode(branch)));
+      boolean hasOnlyRulesets = response.status() == 404 && rulesets.protectsBranch(branch);
+      // Only the message tells a branch without a protection from a token without the permission.
+      if (!hasOnlyRulesets || !response.body().contains("Branch not protected")) {
+        plan.recordRead("protection of " + branch, !isDenied(response));
+      }
       if (!isDenied(response)) {
         addProtection(branch, response.requireSuccess().json());
-      } else if (response.status() == 403 || !rulesets.protectsBranch(branch)) {
+      } else if (!hasOnlyRulesets) {
         plan.protectPattern(branch).requireApprovals(1);
         plan.addGap(
             "the protection of %s cannot be read, so it got the default rule".formatted(branch));
@@ -154,6 +159,7 @@ public final class GitHubAccess {
 
   private Optional<RestResponse> findResponse(String path, String description) {
     RestResponse response = repository.send(path);
+    plan.recordRead(description, !isDenied(response));
     if (isDenied(response)) {
       plan.addGap("the %s cannot be read (HTTP %d)".formatted(description, response.status()));
       return Optional.empty();

@@ -30,13 +30,18 @@ record Rulesets(AccessPlan plan, String defaultBranch, List<String> protectedBra
     if (!ruleset.path("bypass_actors").isEmpty()) {
       plan.addGap(name + ": no equivalent of bypass actors; only administrators push directly");
     }
+    List<String> types = ruleset.path("rules").findValuesAsText("type");
+    if (target.equals("branch") && !types.contains("pull_request") && !types.contains("update")) {
+      plan.addGap(name + ": no equivalent of direct pushes by writers; its refs are protected");
+    } else if (target.equals("tag") && !types.contains("creation")) {
+      plan.addGap(name + ": no equivalent of new tags by writers; its refs are protected");
+    }
     for (JsonNode include : condition.path("include")) {
       for (String pattern : listPatterns(name, target.equals("tag"), include.asText())) {
         Rule rule = plan.protectPattern(pattern);
         if (target.equals("branch")) {
           rule.enableIf(
-              ruleset.path("bypass_actors").isEmpty()
-                  && ruleset.path("rules").findValuesAsText("type").contains("pull_request"),
+              ruleset.path("bypass_actors").isEmpty() && types.contains("pull_request"),
               "enforce_admins");
         }
         ruleset.path("rules").forEach(part -> addRule(name, rule, part));
@@ -82,6 +87,12 @@ record Rulesets(AccessPlan plan, String defaultBranch, List<String> protectedBra
         rule.enableIf(
             parameters.path("required_review_thread_resolution").asBoolean(),
             "required_conversation_resolution");
+        List<String> methods =
+            parameters.path("allowed_merge_methods").valueStream().map(JsonNode::asText).toList();
+        if (!methods.isEmpty() && !methods.containsAll(List.of("merge", "squash", "rebase"))) {
+          rule.enableIf(!methods.contains("merge"), "required_linear_history");
+          plan.addGap("%s: no equivalent of allowed_merge_methods %s".formatted(name, methods));
+        }
         if (!parameters.path("required_reviewers").isEmpty()) {
           rule.requireApprovals(1);
           plan.addGap(name + ": no equivalent of required_reviewers; use CODEOWNERS");

@@ -41,10 +41,28 @@ public final class AccessPlan {
     public static Principals create() {
       return new Principals(new LinkedHashSet<>(), new LinkedHashSet<>());
     }
+
+    /** Returns the groups that both have, and the other users whom both include. */
+    private Principals intersect(Principals other) {
+      Principals common = create();
+      groups.stream().filter(other.groups::contains).forEach(common.groups::add);
+      Set<User> commonUsers = listUsers();
+      commonUsers.retainAll(other.listUsers());
+      commonUsers.removeAll(common.listUsers());
+      common.users.addAll(commonUsers);
+      return common;
+    }
+
+    private Set<User> listUsers() {
+      Set<User> all = new LinkedHashSet<>(users);
+      groups.forEach(group -> all.addAll(group.members()));
+      return all;
+    }
   }
 
   /**
    * The protection of one pattern. A new rule only forbids direct pushes, rewrites and deletions.
+   * Each call adds a condition, and none lifts an earlier one.
    */
   public static final class Rule {
     /** Options of {@code PUT /branches/PATTERN/protection} that are true. */
@@ -68,11 +86,17 @@ public final class AccessPlan {
     }
 
     public void requireStatus(String context, Optional<Principals> reporters) {
-      statuses.put(context, reporters);
+      statuses.merge(context, reporters, Rule::intersectPrincipals);
     }
 
     public void restrictMergers(Principals principals) {
-      mergers = Optional.of(principals);
+      mergers = intersectPrincipals(mergers, Optional.of(principals));
+    }
+
+    /** An empty value stands for everybody. */
+    private static Optional<Principals> intersectPrincipals(
+        Optional<Principals> first, Optional<Principals> second) {
+      return first.map(known -> second.map(known::intersect).orElse(known)).or(() -> second);
     }
 
     public boolean isEnabled(String flag) {
@@ -128,6 +152,8 @@ public final class AccessPlan {
   private final Map<User, Role> rolesByUser = new LinkedHashMap<>();
   private final NavigableMap<String, Rule> rulesByPattern = new TreeMap<>();
   private final Set<String> gaps = new LinkedHashSet<>();
+  private final Set<String> readParts = new TreeSet<>();
+  private final Set<String> deniedParts = new TreeSet<>();
   private boolean readableByAll;
 
   public void addGrants(Principals principals, Role role) {
@@ -179,6 +205,19 @@ public final class AccessPlan {
   /** Reports a rule of the old host that has no equivalent, or could not be read. */
   public void addGap(String description) {
     gaps.add(description);
+  }
+
+  /** {@code part} names some settings of the old host, in the same way in every import. */
+  public void recordRead(String part, boolean succeeded) {
+    (succeeded ? readParts : deniedParts).add(part);
+  }
+
+  public Set<String> getReadParts() {
+    return readParts;
+  }
+
+  public Set<String> getDeniedParts() {
+    return deniedParts;
   }
 
   public Map<Group, Role> getRolesByGroup() {
