@@ -1,5 +1,7 @@
 package dev.legate.server.http;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.legate.cluster.concurrent.Deadline;
 import dev.legate.cluster.rpc.RpcChannel;
@@ -18,6 +20,7 @@ import dev.legate.storage.admission.RequestKind;
 import dev.legate.storage.io.Spool;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
 
@@ -62,6 +65,9 @@ final class PrimaryProxy {
       throws IOException {
     long projectId = request.access().projectId();
     if (federation.writesProject(projectId)) {
+      if (isRepeatableWrite(request, route, isQuery)) {
+        keys.requireOpenElsewhere(request, federation.primary());
+      }
       if (!isRepeatableWrite(request, route, isQuery)
           || federation.isPrimary()
           || !keys.needsPrimary(request)) {
@@ -95,6 +101,9 @@ final class PrimaryProxy {
     if (!route.isWrite()
         || federation.getSubscriptionMode(request.access().projectId())
             == SubscriptionMode.READ_WRITE) {
+      if (isRepeatableWrite(request, route, /* isQuery= */ false)) {
+        keys.requireOpenElsewhere(request, federation.primary());
+      }
       return false;
     }
     forward(request, route, /* isQuery= */ false);
@@ -125,12 +134,24 @@ final class PrimaryProxy {
 
   private void forward(RequestContext request, Route route, boolean isQuery) throws IOException {
     if (!isRepeatableWrite(request, route, isQuery)) {
-      exchangeRequest(request, route, isQuery, () -> {});
+      exchangeRequest(request, route, isQuery, () -> {}, () -> {});
       return;
     }
-    boolean isRepeat = keys.admitAttempt(request, federation.primaryRelay());
+    boolean isRepeat = keys.admitAttempt(request, federation.primaryRelay(), federation.primary());
+    AtomicReference<String> callee = new AtomicReference<>("");
     try {
-      exchangeRequest(request, route, isQuery, () -> keys.storeKey(request, federation.primary()));
+      exchangeRequest(
+          request,
+          route,
+          isQuery,
+          () -> {
+            String primary = federation.primary();
+            // The primary can have changed during the retries.
+            keys.requireOpenElsewhere(request, primary);
+            keys.storeKey(request, primary);
+            callee.set(primary);
+          },
+          () -> keys.storeClosedKey(request, requireNonNull(callee.get())));
     } catch (RefusedException e) {
       if (isRepeat) {
         throw new OutcomeUnknownException(
@@ -144,7 +165,11 @@ final class PrimaryProxy {
   }
 
   private void exchangeRequest(
-      RequestContext request, Route route, boolean isQuery, Runnable beforeSend)
+      RequestContext request,
+      Route route,
+      boolean isQuery,
+      Runnable beforeSend,
+      Runnable beforeStoredOutcome)
       throws IOException {
     long projectId = request.access().projectId();
     boolean isWrite = !isQuery && !route.isDownload();
@@ -155,6 +180,7 @@ final class PrimaryProxy {
             request, route, projectId, idleTimeout, spools, RpcChannel.OTHER_SITE_WINDOW_BYTES)) {
       exchange.targetPrimary(
           federation.site(), outcome -> relay.catchUp(projectId, outcome, isWrite));
+      exchange.runBeforeStoredOutcome(beforeStoredOutcome);
       Deadline deadline = Deadline.after(RETRY_TIMEOUT);
       while (!trySend(exchange, route, projectId, beforeSend)) {
         if (deadline.isExpired()) {

@@ -52,6 +52,7 @@ final class ProxyExchange implements AutoCloseable {
   private boolean streamReusable;
   private Optional<RelayedUser> user;
   private Consumer<RelayOutcome> beforeLastPart = _ -> {};
+  private Runnable beforeStoredOutcome = () -> {};
 
   ProxyExchange(
       RequestContext request,
@@ -88,6 +89,11 @@ final class ProxyExchange implements AutoCloseable {
                 .setCredential(principal.credential())
                 .addAllScopes(principal.scopes().stream().map(TokenScope::toString).toList())
                 .build());
+  }
+
+  /** Runs {@code action} before the client gets an outcome that only the receiver's site stores. */
+  void runBeforeStoredOutcome(Runnable action) {
+    beforeStoredOutcome = action;
   }
 
   /** Returns whether only this exchange still has the body, so that no local handler can run. */
@@ -257,6 +263,10 @@ final class ProxyExchange implements AutoCloseable {
   private void copyResponsePart(ProxyResponsePart part) throws IOException {
     if (part.getAcknowledgement()) {
       return;
+    }
+    if (part.getHeadersList().stream()
+        .anyMatch(header -> RefusedKeys.marksStoredOutcome(header.getName()))) {
+      beforeStoredOutcome.run();
     }
     if (part.getLast()) {
       beforeLastPart.accept(part.getOutcome());

@@ -21,6 +21,9 @@ public record RefusedKeys(SiteCluster cluster, Federation federation) {
   /** Tells a client that another try needs a new key. */
   private static final String RESPONSE_HEADER = "Idempotency-Key-Refused";
 
+  /** Tells a relaying site that a stored success stops other attempts, only at this site. */
+  private static final String UNCHANGED_HEADER = "Idempotency-Key-Unchanged";
+
   private static final int MAX_REASON_LENGTH = 1000;
 
   /**
@@ -92,6 +95,7 @@ public record RefusedKeys(SiteCluster cluster, Federation federation) {
     if (request.isCompoundWrite()) {
       storeCompletion(request.access().projectId(), requestId);
       storeCompletion(CATALOG_ID, requestId);
+      reportStoredSuccess(request);
       return;
     }
     if (cluster.staleCatalog().requests().hasEffect(requestId)) {
@@ -105,6 +109,19 @@ public record RefusedKeys(SiteCluster cluster, Federation federation) {
     if (federation.isReadable()) {
       federation.storeSuccess(CATALOG_ID, requestId);
     }
+    reportStoredSuccess(request);
+  }
+
+  private static void reportStoredSuccess(RequestContext request) {
+    if (request.findRelayedUser().isPresent()) {
+      request.http().header(UNCHANGED_HEADER, "true");
+    }
+  }
+
+  /** Returns whether {@code headerName} marks an outcome that only the answering site stores. */
+  static boolean marksStoredOutcome(String headerName) {
+    return headerName.equalsIgnoreCase(RESPONSE_HEADER)
+        || headerName.equalsIgnoreCase(UNCHANGED_HEADER);
   }
 
   /** Returns false if the request is known to have had an effect on {@code projectId}. */

@@ -6,6 +6,7 @@ import static dev.legate.core.RefusedException.requireAccepted;
 import dev.legate.cluster.SiteCluster;
 import dev.legate.core.OutcomeUnknownException;
 import dev.legate.core.ProjectView;
+import dev.legate.core.RefusedException;
 import dev.legate.core.proto.Command;
 import dev.legate.core.proto.LocalWrite;
 import dev.legate.core.proto.SiteState;
@@ -21,11 +22,42 @@ import java.util.List;
 record RelayedKeys(SiteCluster cluster) {
   /** Precedes the first byte of an attempt. The row expires like that of any other key. */
   void storeKey(RequestContext request, String primary) {
+    storeRow(getRowId(request, primary));
+  }
+
+  /** Precedes the report of a refusal, or of a success without an effect, which has no record. */
+  void storeClosedKey(RequestContext request, String callee) {
+    try {
+      storeRow(getClosedRowId(request, callee));
+    } catch (RefusedException e) {
+      throw new OutcomeUnknownException(
+          "outcome unknown: the answer of %s could not be stored".formatted(callee), e);
+    }
+  }
+
+  /** Throws if a site other than {@code primary} has closed the key, which would thus run again. */
+  void requireOpenElsewhere(RequestContext request, String primary) {
+    requireOpenElsewhere(cluster.catalog(), request, primary);
+  }
+
+  private static void requireOpenElsewhere(
+      ProjectView catalog, RequestContext request, String primary) {
+    for (SiteState site : catalog.state().getSitesList()) {
+      if (!site.getName().equals(primary)
+          && catalog.requests().hasLocalWrite(getClosedRowId(request, site.getName()))) {
+        throw new OutcomeUnknownException(
+            "only the former primary %s has the outcome of an earlier attempt of this request; to run it again, send it with a new Idempotency-Key"
+                .formatted(site.getName()));
+      }
+    }
+  }
+
+  private void storeRow(String rowId) {
     requireAccepted(
         cluster.submit(
             Command.newBuilder()
                 .setProjectId(CATALOG_ID)
-                .setRequestId(getRowId(request, primary))
+                .setRequestId(rowId)
                 .setTimeMillis(System.currentTimeMillis())
                 .setLocalWrite(LocalWrite.getDefaultInstance())
                 .build()));
@@ -35,9 +67,10 @@ record RelayedKeys(SiteCluster cluster) {
    * Returns whether an attempt was relayed before the call. Throws if the primary would run the
    * request although it has an outcome at this site, or may have one at a sealed site.
    */
-  boolean admitAttempt(RequestContext request, PrimaryRelay relay) {
+  boolean admitAttempt(RequestContext request, PrimaryRelay relay, String primary) {
     ProjectView catalog = cluster.syncCatalog();
     RefusedKeys.requireOpen(catalog.requests(), request.requestId());
+    requireOpenElsewhere(catalog, request, primary);
     List<SiteState> callees = listCallees(catalog, request);
     if (callees.stream().anyMatch(relay::awaitsRescue)) {
       throw new OutcomeUnknownException(RequestTable.AWAITING_RESCUE_MESSAGE);
@@ -56,6 +89,10 @@ record RelayedKeys(SiteCluster cluster) {
     return catalog.state().getSitesList().stream()
         .filter(site -> catalog.requests().hasLocalWrite(getRowId(request, site.getName())))
         .toList();
+  }
+
+  private static String getClosedRowId(RequestContext request, String callee) {
+    return RepeatableIds.deriveId(String.join("\n", "closed", callee, request.requestId()));
   }
 
   private static String getRowId(RequestContext request, String callee) {
