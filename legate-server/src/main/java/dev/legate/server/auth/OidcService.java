@@ -45,10 +45,12 @@ public final class OidcService {
   public Principal finishSignIn(URI callback, String flowSecret, String state, String code) {
     long precedingVersion = catalog.syncView().getVersion();
     OidcClient.Identity identity = client.redeemCode(callback, flowSecret, state, code);
-    if (catalog
-        .findInInstallation(view -> view.findUserByExternalId(identity.externalId()))
-        .isEmpty()) {
+    Optional<Account> linked =
+        catalog.findInInstallation(view -> view.findUserByExternalId(identity.externalId()));
+    if (linked.isEmpty()) {
       createOrLinkUser(identity);
+    } else if (linked.get().getDirectoryEntry().getDeleted() && linked.get().getSuspended()) {
+      moveLink(linked.get(), identity);
     }
     Principal principal =
         authenticator
@@ -60,13 +62,28 @@ public final class OidcService {
     return principal;
   }
 
+  /** A deleted account keeps its link, and so bars its user, until they are provisioned again. */
+  private void moveLink(Account deleted, OidcClient.Identity identity) {
+    catalog
+        .findInInstallation(view -> findProvisionedUser(view, identity))
+        .ifPresent(provisioned -> {
+          execute(
+              CatalogCommand.newBuilder()
+                  .setUpdateAccount(
+                      UpdateAccount.newBuilder().setId(deleted.getId()).setExternalId("")));
+          linkUser(provisioned, identity);
+        });
+  }
+
+  /** The directory has named this account's person itself, so no address need be verified. */
+  private static Optional<Account> findProvisionedUser(
+      CatalogView view, OidcClient.Identity identity) {
+    return view.findUserByDirectoryName(identity.login())
+        .filter(user -> user.getExternalId().isEmpty());
+  }
+
   private void createOrLinkUser(OidcClient.Identity identity) {
-    // The directory has named this account's person itself, so no address need be verified.
-    Optional<Account> provisioned =
-        catalog
-            .view()
-            .findUserByDirectoryName(identity.login())
-            .filter(user -> user.getExternalId().isEmpty());
+    Optional<Account> provisioned = findProvisionedUser(catalog.view(), identity);
     if (provisioned.isPresent()) {
       linkUser(provisioned.get(), identity);
       return;

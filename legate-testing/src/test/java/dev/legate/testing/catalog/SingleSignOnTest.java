@@ -447,6 +447,22 @@ class SingleSignOnTest {
   }
 
   @Test
+  void deletedUserSignsInOnlyOnceProvisionedAgain() throws Exception {
+    String usersPath = "/api/v3/scim/v2/Users";
+    Map<String, String> resource = Map.of("userName", "rehire");
+    Map<String, Object> claims = Map.of("sub", "rehire", "preferred_username", "rehire");
+    RestClient api = cluster.primary().api(cluster.admin());
+    String firstId = api.post(usersPath, resource).path("id").asText();
+    assertThat(signIn(cluster.primary(), claims).statusCode()).isEqualTo(200);
+    api.delete(usersPath + "/" + firstId);
+    assertThat(signIn(cluster.primary(), claims).body()).contains("account is suspended");
+
+    api.post(usersPath, resource);
+
+    assertThat(signIn(cluster.primary(), claims).body()).contains("data-user=\"rehire");
+  }
+
+  @Test
   void linksAProvisionedUserWhoseSessionEndsWithItsDeactivation() throws Exception {
     String path =
         "/api/v3/scim/v2/Users/"
