@@ -33,6 +33,9 @@ final class OutcomeReporter implements PushOperation.Listener {
   private final Federation federation;
   private final PushMessages messages;
 
+  /** Empty unless the push is urgent. */
+  private final List<String> storingSites;
+
   OutcomeReporter(
       IncomingPush push, ProjectView view, Supplier<ObjectReader> readers, Federation federation) {
     this.push = push;
@@ -40,6 +43,8 @@ final class OutcomeReporter implements PushOperation.Listener {
     report = push.report();
     alternatives = new PushAlternatives(push, view, readers, federation.site());
     messages = new PushMessages(federation);
+    storingSites =
+        push.request().options().contains(URGENT_OPTION) ? view.listStoringSites() : List.of();
   }
 
   @Override
@@ -63,7 +68,8 @@ final class OutcomeReporter implements PushOperation.Listener {
     if (forwarded && (federation.isPrimary() || result.getSite().equals(federation.primary()))) {
       return;
     }
-    List<PeerState> peers = federation.peers();
+    List<PeerState> peers =
+        federation.peers().stream().filter(peer -> storingSites.contains(peer.site())).toList();
     Optional<String> receiver =
         peers.stream()
             .sorted(

@@ -35,7 +35,9 @@ final class PushMessages {
 
   List<String> describeUrgentDelivery(Optional<String> receiver, List<PeerState> peers) {
     if (peers.isEmpty()) {
-      return List.of();
+      return federation.peers().isEmpty()
+          ? List.of()
+          : List.of("Push saved, but only %s stores this project.".formatted(federation.site()));
     }
     return List.of(
         receiver

@@ -289,6 +289,15 @@ class RelayedProjectTest {
         () -> primaryApi.get(path).at("/0/sites/bangalore").asText().equals("removed"));
   }
 
+  @Test
+  void urgentPushSaysThatOnlyThePrimaryStoresTheProject() {
+    fixture.git.commitFile("b.txt", "b\n", "Add b");
+
+    assertThat(
+            fixture.tryPush(site, "-o", "urgent", "HEAD:refs/heads/fix").requireSuccess().stderr())
+        .contains("Push saved, but only frankfurt stores this project.");
+  }
+
   private void subscribeReadOnly() {
     runSiteCommand("subscribe", site.name(), fixture.project.fullName(), "--read-only");
   }
