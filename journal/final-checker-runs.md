@@ -62,3 +62,11 @@ Enabling the check of placement for subscriptions first failed 43 of 200 seeds, 
 | Five nodes | 68,015, with 158 faults | **Five violations,** and no lost write. Two comments ended as unknown at one node, which said in a cut that its site lacked the project, three seconds after the rejoin had ended. Three merges succeeded at the primary in a cut. Those fall into a rejoin of the replica, which is sealed then, so the check may be what is wrong. |
 | Short retention | About 88,000 | **In six projects, listings of refs and clones kept failing** at both sites with "an administrator has purged the object", from the fifth or eighth minute to the end. The manual promises to withhold only the affected refs. Stopped during the final checks. |
 | Five sites | About 95,000 | **A rejoin had not ended after eight minutes.** It was Bangalore's, after a promotion without it. All links were up, and no outbox had over 19 records. Stopped unchecked. |
+
+## Five sites after the fixes of the rejoin
+
+The rejoin that did not end left no data, so it has no diagnosis. Two defects that were fixed since have its symptom, and the checker's load can cause both:
+[a project that the lost primary created](bugs/new-project-blocks-rejoin.md), and [an orphan above 4 MiB](bugs/large-orphan-blocks-rejoin.md). A failed step now [names its cause](bugs/rejoin-hides-failures.md).
+
+With those fixes, a run of 12 minutes passed with 15,077 operations, 11 lost sites and 71 changes of subscription, at a load average of 100 to 250. Its options were
+`--nodes 1`, five sites, `--clients 10 --projects 4 --seed 3 --faults FAIL_OVER,LOSE_PRIMARY,LOSE_REPLICA,CHANGE_SUBSCRIPTION`. It was shorter than the failed run, and had fewer kinds of fault.

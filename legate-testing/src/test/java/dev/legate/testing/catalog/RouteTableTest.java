@@ -173,7 +173,8 @@ class RouteTableTest {
 
     assertThat(methods)
         .filteredOn(RpcMethod::otherSitesAllowed)
-        .map(RpcMethod::name)
+        // Each name ends with the protocol version.
+        .map(method -> method.name().replaceFirst("V\\d+$", ""))
         .containsExactlyInAnyOrder(
             "Federation/Heartbeat",
             "Federation/Send",
