@@ -6,7 +6,8 @@
 
 **Cause.** Short names were resolved as branches first.
 
-**Fix.** A short name that leads to two commits is refused with both full names. So is a URL that a tag `x` and a branch `x/y` can both explain. The pages link to such a branch by its full name, and a release's target is a branch first.
+**Fix.** A short name that leads to two commits is refused with both full names. So is a URL that a tag `x` and a branch `x/y` can both explain. The pages link to such a branch by its full name, and a release's target means the branch only if that is protected.
+The first fix took any branch for a release, and a second tester (a model) thereby got a protected tag on a writer's commit.
 
 **Rejected.** Git's order, which prefers the tag: a writer's tag `main` would then replace the protected branch in the same reads.
 

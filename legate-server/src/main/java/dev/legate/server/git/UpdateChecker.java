@@ -3,6 +3,8 @@ package dev.legate.server.git;
 import com.google.common.collect.Lists;
 import dev.legate.core.ProjectView;
 import dev.legate.core.RefusedException;
+import dev.legate.core.alias.AliasView;
+import dev.legate.core.proto.BranchAlias.State;
 import dev.legate.core.proto.RefUpdate;
 import dev.legate.core.proto.RefUpdateOrBuilder;
 import dev.legate.core.proto.Refusal.Code;
@@ -78,26 +80,40 @@ final class UpdateChecker {
   }
 
   /**
-   * A user with an alias sees one branch under two names. A push of all refs then deletes the
-   * stored name, or resets it to the clone's outdated copy, although the alias is up to date.
+   * A user with an alias sees one branch under two names. A push of all refs then deletes the name
+   * that the clone lacks, or resets the stored name to the clone's outdated copy.
    */
   private void requireNoOutdatedCopy(RefUpdateOrBuilder update) {
     String name = update.getName();
     if (update.getFastForward() || update.getOldId().isEmpty() || !RefNames.isBranch(name)) {
       return;
     }
-    String storedBranch = RefNames.shortenBranch(name);
-    String alias = push.access().getAliases(view).getVisibleName(storedBranch);
-    if (!alias.equals(storedBranch)
-        && (update.getNewId().isEmpty()
+    AliasView aliases = push.access().getAliases(view);
+    String branch = RefNames.shortenBranch(name);
+    String visibleName = aliases.getVisibleName(branch);
+    boolean isDeletion = update.getNewId().isEmpty();
+    if (!visibleName.equals(branch)
+        && (isDeletion
             || view.refs()
                 .streamHistoryBackward(name)
                 .anyMatch(earlier -> earlier.getOldId().equals(update.getNewId())))) {
-      throw new RefusedException(
-          Code.CONFLICT,
-          "%s is your branch %s; delete or reset it under that name, or dismiss the alias"
-              .formatted(storedBranch, alias));
+      throw refuseOutdatedCopy(branch, visibleName);
     }
+    // While the name is only provisional, a push does not see the stored one.
+    if (isDeletion
+        && aliases
+            .findAlias(name)
+            .filter(alias -> alias.getState() == State.UNCLAIMED)
+            .isPresent()) {
+      throw refuseOutdatedCopy(aliases.resolveBranch(branch), branch);
+    }
+  }
+
+  private static RefusedException refuseOutdatedCopy(String storedBranch, String alias) {
+    return new RefusedException(
+        Code.CONFLICT,
+        "%s is your branch %s, which a push of all refs can delete or reset by mistake; dismiss the alias first, or use the Branches page"
+            .formatted(storedBranch, alias));
   }
 
   private boolean rejectIfRestricted(RefUpdate update) {

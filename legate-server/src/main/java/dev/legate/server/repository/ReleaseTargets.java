@@ -12,8 +12,10 @@ import dev.legate.core.ref.Branch;
 import dev.legate.core.ref.Branches;
 import dev.legate.core.ref.RefNames;
 import dev.legate.core.release.FieldStamps;
+import dev.legate.server.browse.Revisions;
 import dev.legate.server.git.RefFormat;
 import java.util.Optional;
+import org.eclipse.jgit.lib.Constants;
 
 /**
  * Resolves a release's target when a user sets it. To whoever publishes the draft later, the name
@@ -60,12 +62,22 @@ final class ReleaseTargets {
     return view.refs().find(branch.ref());
   }
 
-  /** Returns the stored branch that {@code revision} means to the user of {@code aliases}. */
+  /**
+   * Returns the stored branch that {@code revision} means to the user of {@code aliases}. A name
+   * that a tag has too means only a protected branch, because any writer can create another.
+   */
   static Optional<RefState> findBranch(AliasView aliases, String revision) {
-    String name = RefNames.isBranch(revision) ? RefNames.shortenBranch(revision) : revision;
-    return RefFormat.isObjectId(revision)
-        ? Optional.empty()
-        : aliases.view().refs().find(RefNames.BRANCH_PREFIX + aliases.resolveBranch(name));
+    boolean isFullName = RefNames.isBranch(revision);
+    String name = isFullName ? RefNames.shortenBranch(revision) : revision;
+    String storedRef = RefNames.BRANCH_PREFIX + aliases.resolveBranch(name);
+    boolean meansBranch =
+        isFullName
+            || (!RefFormat.isObjectId(revision)
+                && !revision.equals(Constants.HEAD)
+                && !revision.startsWith(Constants.R_REFS)
+                && (aliases.view().isProtected(storedRef)
+                    || Revisions.formatBranch(aliases.refs(), name).equals(name)));
+    return aliases.view().refs().find(storedRef).filter(_ -> meansBranch);
   }
 
   private static boolean isBound(Release release) {

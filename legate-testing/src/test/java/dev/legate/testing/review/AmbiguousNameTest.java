@@ -74,7 +74,11 @@ class AmbiguousNameTest {
 
     git.run("commit", "--amend", "--message", "Rewritten");
     git.run("push", "--force", "origin", "HEAD:" + STORED_REF);
-    git.run("push", "origin", ":fix");
+    git.run("switch", "--detach");
+    git.run("branch", "--move", "--force", "fix", "bangalore/fix");
+    assertThat(git.tryRun("push", "--prune", "origin", "refs/heads/*:refs/heads/*").stderr())
+        .contains("bangalore/fix is your branch fix");
+    api.delete(fixture.project.apiPath("/git/" + REF));
     assertThat(git.listRemoteRefs("origin")).doesNotContainKeys(REF, STORED_REF);
   }
 
@@ -119,7 +123,7 @@ class AmbiguousNameTest {
     assertThat(git.listRemoteRefs("origin"))
         .containsEntry("refs/tags/v1", ownId)
         .containsEntry("refs/tags/v2", colleagueId);
-    git.run("push", "origin", ":fix");
+    api.delete(fixture.project.apiPath("/git/" + REF));
     assertRefused(
         fixture.replica.api(fixture.chen).send("PATCH", orphanedDraft, Map.of("draft", false)),
         409,
@@ -150,6 +154,13 @@ class AmbiguousNameTest {
     assertThat(pages.get(projectPath + "/branches").body()).contains("/tree/refs/heads/v1");
     api.post(fixture.project.apiPath("/releases"), Map.of("tag_name", "v2"));
     assertThat(getCommitId("v2")).isEqualTo(taggedId);
+    assertRefused(
+        api.send(
+            "POST",
+            fixture.project.apiPath("/releases"),
+            Map.of("tag_name", "v3", "target_commitish", "v1")),
+        409,
+        "refs/tags/v1 and refs/heads/v1");
   }
 
   private String pushOwnBranchInCut() {
