@@ -10,6 +10,9 @@
 **Fix.** The orphan names the object of its tag at the time of the write. `ReleaseRescue` publishes a release only if the tag has that object here
 and no published release. It otherwise keeps a draft with the assets, and lists it. A change of another release's assets is listed if the tag differs or the name is taken.
 
-**Cost.** The draft keeps `gh release create` from making a first release of that tag until a writer publishes or deletes it.
+The first version of this fix made a draft of a release that was rescued twice, as another tester (a model) found: the release keeps its stamp, but its tag has the time of the
+first rescue. A replayed tag now counts from its original time.
 
-**Tests.** `ReviewRescueTest.releaseOfATagThatWasReleasedAgainIsADraftWithItsAsset` and the four after it.
+**Cost.** A second rescue by rows still makes such a draft. The draft keeps `gh release create` from making a first release of that tag until a writer publishes or deletes it.
+
+**Tests.** `ReviewRescueTest.releaseOfATagThatWasReleasedAgainIsADraftWithItsAsset` and the five after it.

@@ -473,6 +473,22 @@ class ReviewRescueTest extends TwoSiteFixture {
   }
 
   @Test
+  void releaseStaysPublishedInASecondRescue() {
+    lendTags();
+    pushTag(bangalore, 2);
+    long releaseId = createRelease(bangalore, /* draft= */ false);
+    sealBangalore();
+    TestSite laterPrimary = copyFrankfurt();
+    rescueSite(bangalore);
+
+    TestRescues.rescueSite(frankfurt, laterPrimary);
+
+    assertThat(new Releases(laterPrimary.view()).findLatest())
+        .map(Release::getId)
+        .contains(releaseId);
+  }
+
+  @Test
   void releaseOfAFormerWriterIsADraft() {
     lendTags();
     long releaseId = createRelease(bangalore, /* draft= */ false);

@@ -200,7 +200,11 @@ public final class OrphanReviews {
   private static String getTagObjectId(ProjectView copy, Release release, WriteStamp stamp) {
     return copy.refs()
         .streamHistoryBackward(RefNames.TAG_PREFIX + release.getTagName())
-        .filter(update -> SourceHistory.precedesStamp(update, stamp))
+        // An earlier rescue has kept the stamp, but has replayed the tag at its own time.
+        .filter(update ->
+            (update.getOriginalTimeMillis() != 0 && !update.getSite().equals(stamp.getSite()))
+                ? update.getOriginalTimeMillis() * 1000 <= stamp.getLogicalTime()
+                : SourceHistory.precedesStamp(update, stamp))
         .findFirst()
         .map(RefHistoryEntry::getNewId)
         .orElse("");
