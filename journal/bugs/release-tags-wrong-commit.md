@@ -8,6 +8,7 @@
 
 **Fix.** A release stores the identity of its branch when a user sets the target, and follows renames. If that branch is deleted, the publication is refused until the target is set again. An older draft is resolved with its author's aliases.
 A forwarded tag carries the version of its branch, and the tag's owner refuses it if the branch has moved since.
+A second tester (a model) found that a draft then showed one branch and tagged another, after a rename and a new branch of the old name. That publication is refused too.
 
 **Rejected.** Letting the owner tag its own tip: the user would get a commit that they have not seen, and that no ruleset has checked for that tag.
 
@@ -15,4 +16,4 @@ A forwarded tag carries the version of its branch, and the tag's owner refuses i
 
 **Limits.** A site that leases the tag uses its own copy of the branch. A draft that is rescued from a lost primary can name the identity of another branch of the new history (read).
 
-**Tests.** `AmbiguousNameTest.draftReleaseIsTaggedAtTheBranchThatItsAuthorMeant` and `ForwardedTagTest`.
+**Tests.** `AmbiguousNameTest.draftReleaseIsTaggedAtTheBranchThatItsAuthorMeant`, which failed before the fix, `draftReleaseIsRefusedWhileItsTargetNamesAnotherBranch` and `ForwardedTagTest`.

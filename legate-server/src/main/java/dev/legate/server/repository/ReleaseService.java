@@ -145,7 +145,7 @@ public final class ReleaseService {
         request.context().requestId() + "/tag",
         release.getTagName(),
         release.getTargetCommitish(),
-        ReleaseTargets.findTarget(request.view(), release));
+        ReleaseTargets.findTarget(request.getAliases(), release));
     return true;
   }
 

@@ -15,6 +15,7 @@ import dev.legate.core.release.FieldStamps;
 import dev.legate.server.browse.Revisions;
 import dev.legate.server.git.RefFormat;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.eclipse.jgit.lib.Constants;
 
 /**
@@ -46,11 +47,13 @@ final class ReleaseTargets {
   }
 
   /** Returns the stored branch that {@code release} is of, or empty if it names none. */
-  static Optional<RefState> findTarget(ProjectView view, Release release) {
+  static Optional<RefState> findTarget(AliasView publisher, Release release) {
+    ProjectView view = publisher.view();
+    String target = release.getTargetCommitish();
+    AliasView author = new AliasView(view, release.getAuthor().getId());
     if (!isBound(release)) {
       // The name was set before format version 7, or before its branch existed.
-      return findBranch(
-          new AliasView(view, release.getAuthor().getId()), release.getTargetCommitish());
+      return findBranch(author, target);
     }
     Branch branch = getBranch(view, release);
     if (!branch.exists()) {
@@ -58,6 +61,15 @@ final class ReleaseTargets {
           Code.CONFLICT,
           "the release's branch %s was deleted; set target_commitish again"
               .formatted(branch.getName()));
+    }
+    if (Stream.of(author, publisher)
+        .map(aliases -> findBranch(aliases, target))
+        .allMatch(
+            named -> named.filter(other -> !other.getName().equals(branch.ref())).isPresent())) {
+      throw new RefusedException(
+          Code.CONFLICT,
+          "the release's branch is now %s, and %s is another branch; set target_commitish to the full name of one"
+              .formatted(branch.getName(), target));
     }
     return view.refs().find(branch.ref());
   }

@@ -131,6 +131,24 @@ class AmbiguousNameTest {
   }
 
   @Test
+  void draftReleaseIsRefusedWhileItsTargetNamesAnotherBranch() {
+    git.commitFile("a.txt", "a\n", "Start a fix");
+    git.run("push", "-o", "exclusive", "origin", "HEAD:" + REF);
+    String draft = createDraft(api, "v1");
+    api.post(fixture.project.apiPath("/branches/fix/rename"), Map.of("new_name", "abandoned"));
+    String laterId = git.commitFile("a.txt", "b\n", "Start again");
+    git.run("push", "-o", "exclusive", "origin", "HEAD:" + REF);
+
+    assertRefused(
+        api.send("PATCH", draft, Map.of("draft", false, "target_commitish", "fix")),
+        409,
+        "is now abandoned");
+
+    api.patch(draft, Map.of("draft", false, "target_commitish", REF));
+    assertThat(getCommitId("v1")).isEqualTo(laterId);
+  }
+
+  @Test
   void nameOfBothATagAndABranchIsRefusedUnlessItIsQualified() {
     String taggedId = git.resolveRevision("HEAD");
     git.run("tag", "--annotate", "--message=Release", "v1");
