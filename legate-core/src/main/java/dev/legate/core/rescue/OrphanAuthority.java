@@ -15,6 +15,8 @@ import java.util.stream.Stream;
 
 /** Decides, from the primary's catalog, what the author of an orphan could do now. */
 public final class OrphanAuthority {
+  private static final long MAX_CLOCK_SKEW_MILLIS = 3_600_000;
+
   private final ProjectView view;
   private final CatalogView catalog;
   private final Orphan orphan;
@@ -32,6 +34,7 @@ public final class OrphanAuthority {
     boolean hasLostCredential =
         findAccount().isPresent()
             && catalog.listRevocationsAfter(userId, orphan.getCatalogVersion()).stream()
+                .filter(this::mayFollowOrphan)
                 .map(Revocation::getReason)
                 .anyMatch(Set.of("token_revoked", "key_removed")::contains);
     return hasLostCredential ? Role.NONE : getAccountRole(projectId);
@@ -69,6 +72,12 @@ public final class OrphanAuthority {
         || userId == ownerId
         || findAccount().filter(Account::getSiteAdmin).isPresent()
         || catalog.findMembership(userId, ownerId, /* teamId= */ 0).isPresent();
+  }
+
+  /** An orphan that was rebuilt from rows has no catalog version, so only clocks order it. */
+  private boolean mayFollowOrphan(Revocation revocation) {
+    return orphan.getCatalogVersion() > 0
+        || revocation.getTimeMillis() > orphan.getTimeMillis() - MAX_CLOCK_SKEW_MILLIS;
   }
 
   private Optional<Account> findAccount() {

@@ -31,6 +31,7 @@ import dev.legate.core.proto.Orphan;
 import dev.legate.core.proto.Project;
 import dev.legate.core.request.RepeatableIds;
 import dev.legate.core.site.Incarnations;
+import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
@@ -516,6 +517,20 @@ class CatalogRescueTest {
       revocation.accept(history);
       assertThat(isWritePermitted(history.view, projectId, push)).isFalse();
     }
+  }
+
+  @Test
+  void orphanFromRowsIgnoresOnlyTheCredentialsThatWereLostLongBeforeIt() {
+    putGrant(common, userId, Role.WRITE);
+    long tokenId = common.executeText("create_token {user_id: %d hash: 'a'}", userId);
+    common.executeText("delete_token {user_id: %d id: %d}", userId, tokenId);
+    Orphan.Builder push = Orphan.newBuilder().setSite("frankfurt");
+    push.getActorBuilder().setUserId(userId).setLogin("ben");
+
+    push.setTimeMillis(timeMillis + Duration.ofMinutes(59).toMillis());
+    assertThat(isWritePermitted(kept.view, projectId, push.build())).isFalse();
+    push.setTimeMillis(timeMillis + Duration.ofMinutes(61).toMillis());
+    assertThat(isWritePermitted(kept.view, projectId, push.build())).isTrue();
   }
 
   @Test
