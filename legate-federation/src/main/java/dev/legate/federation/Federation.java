@@ -52,6 +52,9 @@ public interface Federation {
     return site.equals(site()) || getLinkTo(site).connected();
   }
 
+  /** Returns whether another site's last heartbeats say that it awaits its rejoin. */
+  boolean isDetached(String site);
+
   /** Refuses while this site is detached, or has yet to be admitted in the catalog. */
   void requireReadable();
 

@@ -265,6 +265,11 @@ public final class FederationNode implements Federation, AutoCloseable {
   }
 
   @Override
+  public boolean isDetached(String otherSite) {
+    return links.isDetached(otherSite);
+  }
+
+  @Override
   public SiteStatus getStatus() {
     return monitor.getStatus();
   }

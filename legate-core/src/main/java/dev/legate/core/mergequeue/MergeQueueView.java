@@ -37,6 +37,13 @@ public record MergeQueueView(ReviewView reviews) {
     return findRow(review.getNumber()).filter(entry -> findRequest(entry).isPresent());
   }
 
+  /** Returns whether the commit of the review's entry is the review's own head. */
+  public boolean isTestingHead(Review review) {
+    return findEntry(review)
+        .filter(entry -> entry.getCommitId().equals(Reviews.getHeadId(review)))
+        .isPresent();
+  }
+
   /** Returns empty after a cancellation, a new revision or a new request of the same site. */
   public Optional<AutoMerge> findRequest(MergeQueueEntry entry) {
     return reviews

@@ -193,6 +193,11 @@ public final class Links {
         : state;
   }
 
+  /** The primary's heartbeat replies have the answer for another replica. */
+  public boolean isDetached(String destination) {
+    return findTo(destination).filter(link -> link.reportsDetachment(destination)).isPresent();
+  }
+
   /** Returns the link towards {@code destination}, or refuses with SITE_DISCONNECTED. */
   @CanIgnoreReturnValue
   public PeerLink requireConnected(String destination) {
@@ -425,6 +430,11 @@ public final class Links {
                     .map(PeerLink::getState)
                     .filter(state -> !state.connected())
                     .map(PeerState::site)
+                    .toList())
+            .addAllDetachedSites(
+                list().stream()
+                    .filter(link -> link.reportsDetachment(link.peer()))
+                    .map(PeerLink::peer)
                     .toList())
             .addAllRemovedNodes(cluster.listRemovedNodes())
             .addAllMemberNodes(Lists.transform(cluster.listNodes(), NodeAddress::name));

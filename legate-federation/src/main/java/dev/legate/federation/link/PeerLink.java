@@ -372,6 +372,18 @@ public final class PeerLink {
         .allMatch(last -> last.reply().getDisconnectedSitesList().contains(site));
   }
 
+  /** Returns whether the peer answers, and all of its answers say that {@code site} is detached. */
+  boolean reportsDetachment(String site) {
+    List<Contact> contacts = streamContacts().toList();
+    return !contacts.isEmpty()
+        && contacts.stream()
+            .map(Contact::reply)
+            .allMatch(reply ->
+                site.equals(peer)
+                    ? reply.getReport().getState() == SiteReport.State.DETACHED
+                    : reply.getDetachedSitesList().contains(site));
+  }
+
   private Deadline createDirectReplyDeadline() {
     return Deadline.after(heartbeatInterval.plus(config.linkTimeout()).dividedBy(2));
   }

@@ -136,18 +136,6 @@ final class MergeBuilder implements AutoCloseable {
     };
   }
 
-  /**
-   * Like {@link #buildCommits}, but copies the head instead of a fast-forward. Statuses belong to
-   * commits, so the queue's pending build would otherwise block the review itself.
-   */
-  ObjectId buildQueueCommits(MergeOptions options, PersonIdent committer)
-      throws IOException, MergeConflictException {
-    ObjectId tipId = buildCommits(options, committer);
-    return tipId.equals(head) && !head.equals(target)
-        ? copyCommit(head, head.getTree(), head.getParent(0), committer)
-        : tipId;
-  }
-
   /** Returns whether {@code treeId} has exactly the files of the head. */
   boolean isHeadTree(ObjectId treeId) {
     return head.getTree().equals(treeId);

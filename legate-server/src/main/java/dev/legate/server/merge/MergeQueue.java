@@ -180,7 +180,7 @@ public final class MergeQueue {
           MergeBuilder builder =
               new MergeBuilder(snapshot, quarantine.inserter(), review, baseId)) {
         ObjectId commitId =
-            builder.buildQueueCommits(
+            builder.buildCommits(
                 request.getOptions(), users.createIdentity(request.getUser().getId()));
         try (ObjectReader reader = quarantine.newReader()) {
           users

@@ -24,16 +24,21 @@ final class BlockerDelivery {
 
   /**
    * Returns once each site that can write the project has this site's writes to the review, or is
-   * disconnected. The write has taken effect here, so no failure is a refusal.
+   * disconnected or detached. The write has taken effect here, so no failure is a refusal.
    *
    * @param description names the write in a message to its user
    */
   void awaitWriters(long projectId, int number, String description) {
     List<String> sites =
         store.readResult(projectId, snapshot -> federation.listWriters(snapshot.project())).stream()
-            .filter(site -> !site.equals(federation.site()) && federation.isConnected(site))
+            .filter(site -> !site.equals(federation.site()) && isAvailable(site))
             .toList();
     Parallel.runAll(sites, site -> awaitSite(site, projectId, number, description));
+  }
+
+  /** A detached site accepts no records, and merges nothing until a rejoin has brought them. */
+  private boolean isAvailable(String site) {
+    return federation.isConnected(site) && !federation.isDetached(site);
   }
 
   private void awaitSite(String site, long projectId, int number, String description) {
@@ -42,7 +47,7 @@ final class BlockerDelivery {
     } catch (RefusedException | OutcomeUnknownException e) {
       // The primary, which relays between replicas, can notice a cut first.
       boolean disconnected =
-          !federation.isConnected(site)
+          !isAvailable(site)
               || (e instanceof RefusedException refused
                   && refused.getCode() == Code.SITE_DISCONNECTED);
       if (!disconnected) {

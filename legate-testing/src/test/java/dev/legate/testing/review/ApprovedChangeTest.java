@@ -225,6 +225,47 @@ class ApprovedChangeTest {
     assertRefused(tryMerge(child), 405, "main no longer contains");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"merge", "squash"})
+  void cleanlyRebasedParentDoesNotBlockItsChildAfterItsMerge(String method) {
+    int parent = fixture.openReview(replica, "parent", "a.txt", "a\n");
+    String parentId = git.resolveRevision("HEAD");
+    git.run("switch", "--create", "bangalore/child");
+    git.commitFile("b.txt", "b\n", "Add b");
+    int child = openReviewOfHead("bangalore/parent");
+    fixture.approveReview(replica, fixture.ben, child);
+    commitToMain("other.txt", "text\n");
+    git.run("cherry-pick", parentId);
+    fixture.push(replica, "HEAD:bangalore/parent");
+    fixture.approveReview(replica, fixture.ben, parent);
+    fixture
+        .tryMerge(replica, parent, Map.of("merge_method", method, "delete_branch", true))
+        .requireSuccess();
+    fixture.awaitText(child, "target", "main");
+
+    api.put(fixture.formatPullPath(child, "/update-branch"), Map.of());
+
+    assertThat(listValidities(child)).containsExactly("carried_over");
+    tryMerge(child).requireSuccess();
+  }
+
+  @Test
+  void amendedParentBlocksItsChildAfterItsMerge() {
+    int parent = fixture.openReview(replica, "parent", "a.txt", "secret\n");
+    git.run("switch", "--create", "bangalore/child");
+    git.commitFile("b.txt", "b\n", "Add b");
+    int child = openReviewOfHead("bangalore/parent");
+    git.run("switch", "--detach", "main");
+    git.commitFile("c.txt", "c\n", "Change parent");
+    fixture.push(replica, "HEAD:bangalore/parent");
+    fixture.approveReview(replica, fixture.ben, parent);
+
+    fixture.tryMerge(replica, parent, Map.of("delete_branch", true)).requireSuccess();
+    fixture.awaitText(child, "target", "main");
+
+    assertRefused(tryMerge(child), 405, "main no longer contains");
+  }
+
   private void commitToMain(String path, String content) {
     git.run("switch", "main");
     git.commitFile(path, content, "Advance main");

@@ -85,14 +85,25 @@ class MergeQueueTest {
   }
 
   @Test
-  void buildOfAnUpToDateRebaseDoesNotBlockItsReview() {
-    int number = enqueueReview(fixture.replica, "one", "rebase");
-    String commitId = awaitQueueCommit(number, "one");
+  void upToDateRebaseKeepsItsCommitAndStaysInTheQueueDuringItsBuild() {
+    String firstId = awaitQueueCommit(enqueueReview(fixture.replica, "one", "merge"), "one");
+    // The first entry delays the merge until CI has reported `pending` for the second.
+    fixture.git.run("switch", "--create", "bangalore/two", firstId);
+    String headId = fixture.git.commitFile("two", "text", "Add two");
+    int number = fixture.push(fixture.replica, "-o", "review.create", "HEAD").getFirst();
+    reportStatus(fixture.replica, headId, "success");
+    fixture
+        .replica
+        .api(fixture.asha)
+        .put(fixture.formatReviewPath(number, "/auto-merge"), Map.of("merge_method", "rebase"));
+    assertThat(awaitQueueCommit(number, "one", "two")).isEqualTo(headId);
 
-    assertThat(commitId).isNotEqualTo(fixture.git.resolveRevision("HEAD"));
-    reportStatus(fixture.replica, commitId, "pending");
-    reportStatus(fixture.replica, commitId, "success");
-    awaitEmptyQueue(commitId);
+    reportStatus(fixture.replica, headId, "pending");
+    reportStatus(fixture.replica, firstId, "success");
+
+    fixture.awaitText(number, "blockers", "the merge queue is testing " + headId.substring(0, 7));
+    reportStatus(fixture.replica, headId, "success");
+    awaitEmptyQueue(headId);
   }
 
   @Test

@@ -96,7 +96,11 @@ public final class MergeRules {
     blockers.addAll(
         listVoteBlockers(
             rule, tally, new ImportView(view.project()).listUnknownContributors(review)));
-    blockers.addAll(RequiredStatuses.listBlockers(view, review, Reviews.getHeadId(review), tally));
+    // After a fast-forward, the queue's blocker covers the head, and its build must not remove it.
+    if (!(rule.getMergeQueue() && new MergeQueueView(view).isTestingHead(review))) {
+      blockers.addAll(
+          RequiredStatuses.listBlockers(view, review, Reviews.getHeadId(review), tally));
+    }
     if (rule.getRequireResolvedThreads()
         && !view.listThreads(review.getNumber()).stream().allMatch(CommentThread::isResolved)) {
       blockers.add(new MergeBlocker(Kind.THREADS, "all threads must be resolved"));
