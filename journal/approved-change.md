@@ -14,14 +14,19 @@ saw another one. `MergeExecutor` commits only that tree, for a direct merge, eac
 A tree is the result of a change if replaying the change on the target gives it, with two restrictions:
 
 - **A union has only the two sides' edits.** Both must have replaced every line of the conflict, as when both append to a changelog.
-- **A rename is the target's.** If the target lacks the change's base, the rename must also appear from the head's merge base, or from a parent's merge.
+- **A rename is the target's.** Unless the target had the content of the change's base, the rename must also appear from a former tip, or lead to a path
+  that is new since that base arrived.
 
 An approval also holds in two cases where the direct replay fails:
 
 | Case | Why it is safe |
 |---|---|
-| The target has the approved base, has gained some approved commits, and has then edited them | The approved part did reach the target, and the later edit had its own review. |
-| The revision's base is in the target, and the two changes replay into each other | The reverse replay shows that no part was absorbed. |
+| The target has the approved base, has had the content of some approved commits, and has then edited them | The approved part did reach the target, and the later edit had its own review. |
+| The target has had the content of the revision's base, and the two changes replay into each other | The reverse replay shows that no part was absorbed. |
+
+Ancestry does not prove that the target had a commit's content. Our first version assumed it, and [lost an edit](bugs/approval-survives-discarded-commit.md)
+and [followed a hidden move](bugs/approval-follows-hidden-move.md). `TargetHistory` finds the update of the branch that brought the commit, by a binary search of the
+ref's history or from a review's merge. The commit must be that update's new tip, or the tip must have its edits and its merge base must pass the same test.
 
 ## Options that we rejected, without building them
 
@@ -30,11 +35,14 @@ An approval also holds in two cases where the direct replay fails:
 | Compare patch IDs | They match a hunk that has moved. |
 | Require the merge's paths to be among the approved ones | It ends the approval at every rename by the target. |
 | Ignore all attributes | Two entries in a changelog would always conflict. |
+| Trust the target's first parents | The method `rebase` puts a review's inner commits there. |
+| Trust only tips | A branch that merged with a merge commit was never a tip. |
 | Only the direct replay | It would undo a revert by the target, which `SquashedParentTest` forbids. |
 
 ## Limits
 
 - The report of a stack does not predict this check for its upper reviews. The stack's merge applies it, and refuses as a whole.
 - A hunk applies wherever Git's three-way merge puts it, so a dropped parent can change what its surroundings mean.
-- A rename counts as the target's wherever its history has it, also if a merged branch moved a file and moved it back.
-- `ChangeVerifierTest` tries 600 seeded histories with dropped parents, former targets, renames and unions against a model. It has no merge commits.
+- The commits that a branch had at its creation or rename are trusted, so a commit that was hidden before then still counts.
+- An approval ends if one update of the target brings some of its commits and also edits their lines, even without bad intent.
+- `ChangeVerifierTest` tries 600 seeded histories with dropped parents, former targets, renames and unions against a model. Only its examples have merge commits.

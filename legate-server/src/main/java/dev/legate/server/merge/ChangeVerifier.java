@@ -1,7 +1,11 @@
 package dev.legate.server.merge;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.base.Utf8;
+import com.google.common.collect.Iterables;
 import dev.legate.server.merge.threeway.ThreeWayMerge;
 import dev.legate.server.review.CommitGraph;
 import dev.legate.server.review.RevisionChange;
@@ -12,6 +16,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import org.eclipse.jgit.lib.ObjectId;
+import org.eclipse.jgit.treewalk.TreeWalk;
 
 /**
  * Decides whether the difference between a target and a merged tree is a change that a reviewer
@@ -20,7 +25,11 @@ import org.eclipse.jgit.lib.ObjectId;
  *
  * @param parentMergeIds the commits with which the review's parents merged
  */
-record ChangeVerifier(TreeMerger merger, AncestryLookup ancestries, List<ObjectId> parentMergeIds) {
+record ChangeVerifier(
+    TreeMerger merger,
+    AncestryLookup ancestries,
+    TargetHistory history,
+    List<ObjectId> parentMergeIds) {
   /** Returns what a head shares with a target by ancestry, also for a review of one commit. */
   interface AncestryLookup {
     TargetAncestry computeAncestry(ObjectId head, ObjectId target) throws IOException;
@@ -58,6 +67,7 @@ record ChangeVerifier(TreeMerger merger, AncestryLookup ancestries, List<ObjectI
     TargetAncestry ancestry = ancestries.computeAncestry(approved.head(), target);
     return hasBasesInTarget(approved, ancestry)
         && merger.isReplay(approved, ancestry.change())
+        && history.hadContent(ancestry.change().bases(), approved.bases())
         && isResultOf(ancestry.change(), target, treeId);
   }
 
@@ -70,13 +80,14 @@ record ChangeVerifier(TreeMerger merger, AncestryLookup ancestries, List<ObjectI
     try {
       return hasBasesInTarget(shown, ancestries.computeAncestry(shown.head(), target))
           && merger.isReplay(shown, approved)
+          && history.hadContent(shown.bases(), List.of())
           && isResultOf(approved, resolveBase(shown), merger.readTreeId(shown.head()));
     } catch (MergeConflictException _) {
       return false;
     }
   }
 
-  /** A move in a base that never reached the target looks like the target's move back. */
+  /** A move in a base whose content never reached the target looks like the target's move back. */
   private boolean areRenamesOfTarget(
       List<ThreeWayMerge.Rename> renames, RevisionChange change, ObjectId target)
       throws IOException, MergeConflictException {
@@ -84,15 +95,14 @@ record ChangeVerifier(TreeMerger merger, AncestryLookup ancestries, List<ObjectI
       return true;
     }
     TargetAncestry ancestry = ancestries.computeAncestry(change.head(), target);
-    if (hasBasesInTarget(change, ancestry)) {
+    if (hasBasesInTarget(change, ancestry)
+        && (history.hadContent(change.bases(), List.of()) || areFilesNew(renames, change))) {
       return true;
     }
-    List<ObjectId> formerTipIds = new ArrayList<>();
-    if (!ancestry.change().bases().isEmpty()) {
-      formerTipIds.add(resolveBase(ancestry.change()));
-    }
+    Set<ObjectId> formerTipIds = listFormerTips(ancestry.change());
     for (ObjectId mergeId : parentMergeIds) {
-      if (CommitGraph.isAncestor(merger.reader(), mergeId, target)) {
+      if (CommitGraph.isAncestor(merger.reader(), mergeId, target)
+          && history.hadContent(List.of(mergeId), List.of())) {
         formerTipIds.add(mergeId);
       }
     }
@@ -101,6 +111,65 @@ record ChangeVerifier(TreeMerger merger, AncestryLookup ancestries, List<ObjectI
       targetRenames.addAll(merger.listFollowedRenames(tipId, change.head(), target));
     }
     return targetRenames.containsAll(renames);
+  }
+
+  /** Returns the states of the target that are closest to the bases of {@code change}. */
+  private Set<ObjectId> listFormerTips(RevisionChange change)
+      throws IOException, MergeConflictException {
+    Set<ObjectId> tipIds = new HashSet<>();
+    if (!change.bases().isEmpty() && history.hadContent(change.bases(), List.of())) {
+      tipIds.add(resolveBase(change));
+      return tipIds;
+    }
+    for (ObjectId baseId : change.bases()) {
+      for (TargetHistory.Update update : history.listUpdates(baseId)) {
+        tipIds.add(update.newId());
+        if (update.oldId() != null) {
+          for (ObjectId forkId :
+              CommitGraph.listMergeBases(merger.reader(), baseId, update.oldId())) {
+            if (history.hadContent(List.of(forkId), List.of())) {
+              tipIds.add(forkId);
+            }
+          }
+        }
+      }
+    }
+    return tipIds;
+  }
+
+  /**
+   * A branch can add a file and rename it before it merges, so that no tip has the first name. An
+   * edit then follows only to a path that the target lacked before that merge.
+   */
+  private boolean areFilesNew(List<ThreeWayMerge.Rename> renames, RevisionChange change)
+      throws IOException, MergeConflictException {
+    List<TargetHistory.Update> updates = new ArrayList<>();
+    for (ObjectId baseId : change.bases()) {
+      updates.addAll(history.listUpdates(baseId));
+    }
+    for (TargetHistory.Update update : updates) {
+      for (ThreeWayMerge.Rename rename :
+          Iterables.concat(
+              renames,
+              merger.listFollowedRenames(resolveBase(change), change.head(), update.newId()))) {
+        if (update.oldId() != null && mayHavePath(update.oldId(), rename.destination())) {
+          return false;
+        }
+      }
+    }
+    return !updates.isEmpty();
+  }
+
+  /** JGit finds only paths that are valid UTF-8. {@code rawPath} has one character a byte. */
+  private boolean mayHavePath(ObjectId commitId, String rawPath) throws IOException {
+    byte[] bytes = rawPath.getBytes(ISO_8859_1);
+    if (!Utf8.isWellFormed(bytes)) {
+      return true;
+    }
+    try (TreeWalk walk =
+        TreeWalk.forPath(merger.reader(), new String(bytes, UTF_8), merger.readTreeId(commitId))) {
+      return walk != null;
+    }
   }
 
   private boolean hasBasesInTarget(RevisionChange change, TargetAncestry ancestry)

@@ -1,7 +1,9 @@
 package dev.legate.server.merge;
 
+import com.google.common.collect.Iterators;
 import dev.legate.core.RefusedException;
 import dev.legate.core.proto.MergeOptions;
+import dev.legate.core.proto.RefHistoryEntry;
 import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.proto.Review;
 import dev.legate.core.proto.Revision;
@@ -17,6 +19,7 @@ import dev.legate.server.review.RevisionChange;
 import dev.legate.server.review.TargetAncestry;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -95,17 +98,21 @@ final class MergeBuilder implements AutoCloseable {
   /** Returns the commits with which the parents of {@code revision} have merged, to any branch. */
   static List<ObjectId> listParentMergeIds(
       ReviewSnapshot snapshot, Review review, Revision revision) throws IOException {
-    ReviewView reviews = snapshot.reviews();
     return CommitGraph.listPresent(
         snapshot.reader(),
-        Stream.concat(
-                Stream.of(revision.getParentReview()),
-                snapshot.getFacts(review, revision).getParentReviewsList().stream())
-            .flatMap(number -> reviews.findReview(number).stream())
-            .flatMap(
-                parent -> Stream.concat(Stream.of(parent), reviews.listDuplicates(parent).stream()))
-            .map(Review::getMergeCommitId)
-            .toList());
+        listParents(snapshot, review, revision).stream().map(Review::getMergeCommitId).toList());
+  }
+
+  private static List<Review> listParents(ReviewSnapshot snapshot, Review review, Revision revision)
+      throws IOException {
+    ReviewView reviews = snapshot.reviews();
+    return Stream.concat(
+            Stream.of(revision.getParentReview()),
+            snapshot.getFacts(review, revision).getParentReviewsList().stream())
+        .flatMap(number -> reviews.findReview(number).stream())
+        .flatMap(
+            parent -> Stream.concat(Stream.of(parent), reviews.listDuplicates(parent).stream()))
+        .toList();
   }
 
   /** Returns the files in which {@code treeId} differs from the target. */
@@ -174,7 +181,46 @@ final class MergeBuilder implements AutoCloseable {
         (headId, targetId) ->
             TargetAncestry.compute(
                 snapshot.reviews(), reader, parentNumbers, headId, List.of(targetId)),
+        new TargetHistory(merger, iterateTips(), commitId -> listMerges(commitId, revision)),
         List.copyOf(mergeIds));
+  }
+
+  private Iterator<ObjectId> iterateTips() {
+    Stream<ObjectId> formerIds =
+        snapshot
+            .project()
+            .refs()
+            .streamHistoryBackward(Reviews.getTargetRef(review))
+            .map(RefHistoryEntry::getNewId)
+            .takeWhile(id -> !id.isEmpty())
+            .map(ObjectId::fromString);
+    return Iterators.concat(Iterators.singletonIterator(target.copy()), formerIds.iterator());
+  }
+
+  /** The branch's history lacks the steps of a stack, and a squash does not contain its head. */
+  private List<TargetHistory.Update> listMerges(ObjectId commitId, Revision revision)
+      throws IOException {
+    Set<Review> candidates = new LinkedHashSet<>(listParents(snapshot, review, revision));
+    candidates.addAll(listParents(snapshot, review, review.getCurrentRevision()));
+    snapshot.reviews().streamMergedByHead(commitId.name()).forEach(candidates::add);
+    List<TargetHistory.Update> updates = new ArrayList<>();
+    for (Review merged : candidates) {
+      if (!CommitGraph.isPresent(reader, merged.getMergeCommitId())) {
+        continue;
+      }
+      ObjectId mergeId = ObjectId.fromString(merged.getMergeCommitId());
+      if (merged.getTargetBranch().equals(review.getTargetBranch())
+          && CommitGraph.isPresent(reader, merged.getMergedOntoId())
+          && isInTarget(mergeId)) {
+        updates.add(
+            new TargetHistory.Update(ObjectId.fromString(merged.getMergedOntoId()), mergeId));
+      } else {
+        new TargetHistory(merger, iterateTips(), _ -> List.of())
+            .findUpdate(mergeId)
+            .ifPresent(updates::add);
+      }
+    }
+    return updates;
   }
 
   private boolean isInTarget(ObjectId commitId) throws IOException {

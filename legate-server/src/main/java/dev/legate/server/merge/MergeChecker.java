@@ -52,7 +52,10 @@ public final class MergeChecker {
 
   private static final int CACHE_WEIGHT = 50_000;
 
+  /** The project and the branch stand for the target's former tips. */
   private record TrialKey(
+      long projectId,
+      String targetBranch,
       ObjectId targetId,
       RevisionChange shown,
       TargetAncestry ancestry,
@@ -63,7 +66,7 @@ public final class MergeChecker {
   private record ApprovalKey(TrialKey trial, RevisionChange approved, List<ObjectId> mergeIds) {}
 
   /**
-   * The outcome of merging in memory. It depends only on Git objects, so it never expires.
+   * The outcome of merging in memory. It depends only on its key, so it never expires.
    *
    * @param treeId the merged tree, which is not stored; empty after a conflict
    */
@@ -452,6 +455,8 @@ public final class MergeChecker {
     Revision revision = review.getCurrentRevision();
     boolean isTip = snapshot.findBranchTip(review.getTargetBranch()).equals(Optional.of(targetId));
     return new TrialKey(
+        snapshot.project().projectId(),
+        review.getTargetBranch(),
         targetId,
         ranges.findChange(snapshot, review, revision).orElseThrow(),
         isTip

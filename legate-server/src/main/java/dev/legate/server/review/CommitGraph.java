@@ -69,7 +69,7 @@ public final class CommitGraph {
   }
 
   /** Returns whether one of {@code tipIds} reaches {@code commitId}. */
-  static boolean isReachable(ObjectReader reader, ObjectId commitId, List<ObjectId> tipIds)
+  public static boolean isReachable(ObjectReader reader, ObjectId commitId, List<ObjectId> tipIds)
       throws IOException {
     for (ObjectId tipId : tipIds) {
       if (isAncestor(reader, commitId, tipId)) {

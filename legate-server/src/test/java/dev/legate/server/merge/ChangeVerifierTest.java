@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Maps;
 import com.google.common.collect.Multiset;
 import com.google.common.collect.Multisets;
 import dev.legate.server.ScratchRepository;
@@ -25,12 +26,15 @@ import org.eclipse.jgit.treewalk.TreeWalk;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Compares the verifier with a model that knows which lines and files each commit changed. */
 class ChangeVerifierTest {
   private static final int SEED_COUNT = 600;
   private static final int FILE_COUNT = 2;
   private static final int SETTING_COUNT = 3;
+  private static final String TEXT = "one line\ntwo lines\nthree lines\nfour lines\nfive lines\n";
 
   /** One editable passage of a file, between constant lines. */
   private record Setting(int fileIndex, int index) {}
@@ -42,23 +46,12 @@ class ChangeVerifierTest {
 
   @AutoClose private final ScratchRepository repository;
   private final TreeMerger merger;
-  private final ChangeVerifier verifier;
   private SplittableRandom random = new SplittableRandom(0);
   private int nameCount;
 
   ChangeVerifierTest(@TempDir Path directory) throws IOException {
     repository = new ScratchRepository(directory);
     merger = new TreeMerger(repository.reader(), repository.inserter());
-    verifier =
-        new ChangeVerifier(
-            merger,
-            (head, target) ->
-                new TargetAncestry(
-                    new RevisionChange(
-                        CommitGraph.listMergeBases(repository.reader(), head, target), head),
-                    List.of(),
-                    List.of()),
-            List.of());
   }
 
   @Test
@@ -85,7 +78,7 @@ class ChangeVerifierTest {
         continue;
       }
       ObjectId treeId = merger.readTreeId(merged.get().head());
-      if (!isAccepted(approved, shown.orElseThrow(), target, treeId)) {
+      if (!isAccepted(approved, shown.orElseThrow(), history, treeId)) {
         refusedCount++;
         continue;
       }
@@ -124,17 +117,130 @@ class ChangeVerifierTest {
               .orElseThrow();
       ObjectId treeId = merger.readTreeId(rebaseChange(shown, target).orElseThrow().head());
 
-      assertThat(merger.isReplay(approved, shown) && isAccepted(approved, shown, target, treeId))
+      assertThat(merger.isReplay(approved, shown) && isAccepted(approved, shown, history, treeId))
           .as("seed %d", seed)
           .isTrue();
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void remainderKeepsTheApprovalOnlyIfATipHadTheGainedPart(boolean hadContent)
+      throws IOException, MergeConflictException {
+    ObjectId root = commitFiles(Map.of("a", "old", "b", "old", "c", "old"));
+    ObjectId first = commitFiles(Map.of("a", "new", "b", "old", "c", "old"), root);
+    ObjectId second = commitFiles(Map.of("a", "new", "b", "new", "c", "old"), first);
+    ObjectId head = commitFiles(Map.of("a", "new", "b", "new", "c", "new"), second);
+    String text = hadContent ? "new" : "old";
+    ObjectId firstTip = commitFiles(Map.of("a", text, "b", "old", "c", "old"), root, first);
+    ObjectId secondTip = commitFiles(Map.of("a", text, "b", "new", "c", "old"), firstTip, second);
+    Map<String, String> edited = Map.of("a", "later", "b", "new", "c", "old");
+
+    assertThat(
+            isMergeAccepted(
+                root, head, head, root, firstTip, secondTip, commitFiles(edited, secondTip)))
+        .isEqualTo(hadContent);
+  }
+
+  @Test
+  void revertInsideOneUpdateEndsTheApproval() throws IOException, MergeConflictException {
+    ObjectId root = commitFiles(Map.of("a", "old", "b", "old"));
+    ObjectId first = commitFiles(Map.of("a", "new", "b", "old"), root);
+    ObjectId head = commitFiles(Map.of("a", "new", "b", "new"), first);
+    ObjectId revert = commitFiles(Map.of("a", "old", "b", "old"), first);
+
+    assertThat(isMergeAccepted(root, head, head, root, first, revert)).isTrue();
+    assertThat(isMergeAccepted(root, head, head, root, revert)).isFalse();
+  }
+
+  @Test
+  void rebaseOntoADiscardedMoveEndsTheApproval() throws IOException, MergeConflictException {
+    ObjectId root = commitFiles(Map.of("example", TEXT));
+    Map<String, String> files = Map.of("example", TEXT, "production", "# Production\n" + TEXT);
+    ObjectId tip = commitFiles(files, root);
+    ObjectId move = commitFiles(Map.of("production", "# Production\n" + TEXT), root);
+    ObjectId approved = commitFiles(Map.of("example", TEXT + "edit\n"), root);
+    ObjectId head = commitFiles(Map.of("production", "# Production\n" + TEXT + "edit\n"), move);
+
+    assertThat(isMergeAccepted(root, approved, head, root, tip, commitFiles(files, tip, move)))
+        .isFalse();
+  }
+
+  @Test
+  void editDoesNotFollowADiscardedMoveBackward() throws IOException, MergeConflictException {
+    ObjectId root = commitFiles(Map.of("production", TEXT));
+    ObjectId move = commitFiles(Map.of("example", TEXT), root);
+    ObjectId head = commitFiles(Map.of("example", TEXT + "edit\n"), move);
+    ObjectId tip = commitFiles(Map.of("production", TEXT), root, move);
+
+    assertThat(isMergeAccepted(move, head, head, root, tip)).isFalse();
+  }
+
+  @Test
+  void editFollowsAFileThatItsParentAddedAndThenRenamed()
+      throws IOException, MergeConflictException {
+    ObjectId root = commitFiles(Map.of("a", "old"));
+    ObjectId base = commitFiles(Map.of("a", "old", "added", TEXT), root);
+    ObjectId head = commitFiles(Map.of("a", "old", "added", TEXT + "edit\n"), base);
+    Map<String, String> files = Map.of("a", "old", "renamed", TEXT);
+    ObjectId tip = commitFiles(files, root, commitFiles(files, base));
+
+    assertThat(isMergeAccepted(base, head, head, root, tip)).isTrue();
+  }
+
+  @Test
+  void editFollowsTheTargetsRenameFromABaseThatItsParentRevised()
+      throws IOException, MergeConflictException {
+    ObjectId root = commitFiles(Map.of("a", "old", "file", TEXT));
+    ObjectId base = commitFiles(Map.of("a", "draft", "file", TEXT), root);
+    ObjectId head = commitFiles(Map.of("a", "draft", "file", TEXT + "edit\n"), base);
+    ObjectId parent = commitFiles(Map.of("a", "new", "file", TEXT), base);
+    ObjectId rename = commitFiles(Map.of("a", "old", "renamed", TEXT), root);
+    ObjectId tip = commitFiles(Map.of("a", "new", "renamed", TEXT), rename, parent);
+
+    assertThat(isMergeAccepted(base, head, head, root, rename, tip)).isTrue();
+  }
+
   private boolean isAccepted(
-      RevisionChange approved, RevisionChange shown, Commit target, ObjectId treeId)
+      RevisionChange approved, RevisionChange shown, List<Commit> history, ObjectId treeId)
       throws IOException {
-    return verifier.isResultOf(shown, target.id(), treeId)
-        && verifier.isApproved(approved, shown, target.id(), treeId);
+    return isAcceptedAtTips(approved, shown, history.stream().map(Commit::id).toList(), treeId);
+  }
+
+  /** {@code tipIds} are the target's, oldest first. */
+  private boolean isAcceptedAtTips(
+      RevisionChange approved, RevisionChange shown, List<ObjectId> tipIds, ObjectId treeId)
+      throws IOException {
+    ChangeVerifier verifier =
+        new ChangeVerifier(
+            merger,
+            (head, target) -> new TargetAncestry(findChange(head, target), List.of(), List.of()),
+            new TargetHistory(merger, tipIds.reversed().iterator(), _ -> List.of()),
+            List.of());
+    return verifier.isResultOf(shown, tipIds.getLast(), treeId)
+        && verifier.isApproved(approved, shown, tipIds.getLast(), treeId);
+  }
+
+  /** Returns whether the approval holds for Git's merge of {@code headId} into the last tip. */
+  private boolean isMergeAccepted(
+      ObjectId approvedBaseId, ObjectId approvedId, ObjectId headId, ObjectId... tipIds)
+      throws IOException, MergeConflictException {
+    ObjectId target = tipIds[tipIds.length - 1];
+    return isAcceptedAtTips(
+        new RevisionChange(List.of(approvedBaseId), approvedId),
+        findChange(headId, target),
+        List.of(tipIds),
+        merger.mergeCommits(target, headId));
+  }
+
+  private RevisionChange findChange(ObjectId head, ObjectId target) throws IOException {
+    return new RevisionChange(CommitGraph.listMergeBases(repository.reader(), head, target), head);
+  }
+
+  private ObjectId commitFiles(Map<String, String> contents, ObjectId... parents)
+      throws IOException {
+    return repository.insertCommit(
+        new TreeMap<>(Maps.transformValues(contents, TestFile::new)), parents);
   }
 
   /** Returns what {@code git cherry-pick} gives, or empty after a conflict. */

@@ -266,6 +266,26 @@ class ApprovedChangeTest {
     assertRefused(tryMerge(child), 405, "main no longer contains");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"merge", "rebase"})
+  void approvalEndsWhenAnotherReviewBringsOneOfItsCommitsWithoutItsContent(String method) {
+    int number = fixture.openReview(replica, "work", "check.txt", "check\n");
+    String firstId = git.resolveRevision("HEAD");
+    git.commitFile("app.txt", EDITED_TEXT, "Edit");
+    fixture.push(replica, "HEAD");
+    fixture.approveReview(replica, fixture.ben, number);
+    git.run("switch", "--create", "bangalore/other", firstId);
+    git.run("rm", "check.txt");
+    git.commitFile("notes.txt", "notes\n", "Add notes");
+    int other = openReviewOfHead("main");
+    fixture.approveReview(replica, fixture.chen, other);
+
+    fixture.tryMerge(replica, other, Map.of("merge_method", method)).requireSuccess();
+
+    assertRefused(tryMerge(number), 405, "0 of 1");
+    assertThat(listValidities(number)).containsExactly("outdated");
+  }
+
   private void commitToMain(String path, String content) {
     git.run("switch", "main");
     git.commitFile(path, content, "Advance main");
