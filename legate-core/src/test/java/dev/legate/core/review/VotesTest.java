@@ -178,6 +178,26 @@ class VotesTest extends VoteFixture {
   }
 
   @Test
+  void vetoOfAnEarlierRevisionDoesNotLetItsApprovalLiftALaterVeto() {
+    String changeId = getReview(frankfurt).getChangeId();
+    frankfurt.accept(ReviewCommands.buildUpload(ReviewCommands.createCommit(30, changeId)));
+    castVote(frankfurt, REQUEST_CHANGES);
+
+    frankfurt.accept(buildVoteOnFirstRevision(REQUEST_CHANGES));
+
+    frankfurt.expectRefusal(buildVoteOnFirstRevision(APPROVE), Code.CONFLICT);
+    assertVerdictsAfterDelivery(REQUEST_CHANGES);
+    castVote(bangalore, APPROVE);
+    assertVerdictsAfterDelivery(APPROVE);
+  }
+
+  private Command.Builder buildVoteOnFirstRevision(Verdict verdict) {
+    Command.Builder command = ReviewCommands.buildVote(ReviewCommands.BEN, number, verdict);
+    command.getReviewBuilder().getPublishBuilder().setRevision(1);
+    return command;
+  }
+
+  @Test
   void voteDoesNotNameEquallyNumberedRevisionOfAnotherHistory() {
     MemoryStore backup = frankfurt.store.copy();
     String changeId = getReview(frankfurt).getChangeId();

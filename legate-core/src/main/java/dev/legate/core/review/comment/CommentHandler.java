@@ -63,7 +63,25 @@ public final class CommentHandler {
     if (command.getVerdict() == Verdict.APPROVE) {
       requireNoLaterVote(view.getRevision(review, command.getRevision()).getNumber());
     }
-    publish(command, vote -> ReviewRegisters.castVote(context, review, vote));
+    publish(command, vote -> ReviewRegisters.castVote(context, review, keepLaterRevision(vote)));
+  }
+
+  /** A late veto must not lower the revision that {@link #requireNoLaterVote} compares. */
+  private Vote keepLaterRevision(Vote vote) {
+    return Reviews.findVote(review, actor.getId())
+        .filter(replaced ->
+            vote.getVerdict() == Verdict.REQUEST_CHANGES
+                && replaced.getVerdict() == Verdict.REQUEST_CHANGES
+                && replaced.getRevision() > vote.getRevision())
+        .flatMap(replaced ->
+            view.findVotedRevision(review, replaced)
+                .map(revision ->
+                    vote.toBuilder()
+                        .setRevision(revision.getNumber())
+                        .setRevisionCreated(revision.getCreated())
+                        .setBaseId(replaced.getBaseId())
+                        .build()))
+        .orElse(vote);
   }
 
   /** A user has one vote, so a late approval would lift their veto on a later revision. */
