@@ -19,8 +19,9 @@ Each file records one decision: the problem, the options with their numbers, and
 | [One request table](request-table.md) | |
 | [One specification for each project](project-specification.md) | |
 | [Bounding what one command reads](command-cost.md) | |
-| [Upgrading without the old rules](format-upgrade.md) | For formats after 6: the next entry |
-| [Upgrading one node at a time](format-levels.md) | |
+| [Upgrading without the old rules](format-upgrade.md) | For formats after 7: the next entry |
+| [Upgrading one node at a time](format-levels.md) | It starts with format 7, not 6: the next entry |
+| [Format 7](format-7.md) | |
 
 ## Between sites
 
@@ -54,6 +55,7 @@ Each file records one decision: the problem, the options with their numbers, and
 | [Switchover, promotion and rejoin under load](site-roles-under-load.md) | |
 | [Following the runbook](runbook-exercise.md) | |
 | [One rescue](rescue.md) | |
+| [The authority of a rescued write](rescue-authority.md) | |
 | [Repeated requests after a seal or an erasure](repeats-after-a-seal.md) | |
 | [The time of a rejoin under the history checker](rejoin-time.md) | |
 | [The history checker with orphans](checking-orphans.md) | |
@@ -119,6 +121,7 @@ Each file records one decision: the problem, the options with their numbers, and
 |---|---|
 | [Reviews: convergence, merging and search](reviews.md) | Its votes: [registers](vote-registers.md) |
 | [A review's facts are stored when they happen](review-facts.md) | |
+| [What is merged is what was approved](approved-change.md) | |
 | [Votes, labels and reviewers are multi-value registers](vote-registers.md) | |
 | [A merge equals Git's, or is refused](exact-merges.md) | |
 | [What is merged is what was shown](shown-and-merged.md) | Facts inferred at read time: [stored facts](review-facts.md) |

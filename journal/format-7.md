@@ -33,6 +33,19 @@ a change of a site or of the catalog, occurred once. The test failed before the 
 The release wrote `format-6.zip` and `backups-6.zip` (three nodes a site, killed in a cut with a backlog), and `rejoin-6.zip` (a former primary in mid-rejoin, with an orphaned branch and review, an alias, and a backlog
 with a revocation).
 
+## The cost of the fixes on a push
+
+`scripts/benchmark latency --servers legate --unconfined --warm-up 8000 --pushes 300` on an otherwise idle machine with 32 cores, in three alternating runs, before and after the bug fixes that followed the new version. Times are in ms.
+
+| | Before | After |
+|---|---|---|
+| Local p50 | 38.8, 35.6, 36.0 | 38.0, 38.1, 37.6 |
+| Local p99 | 52.3, 50.7, 53.4 | 71.2, 57.5, 50.8 |
+| With the link, p50 | 41.1, 37.9, 38.5 | 42.3, 40.2, 39.7 |
+| With the link, p99 | 56.5, 50.0, 49.5 | 54.8, 51.0, 77.3 |
+
+The median with the link is 1.2 to 2.3 ms higher in every pair. The ranges overlap, and no single fix was measured. These pushes open no review.
+
 ## Not covered
 
 The comparison has only the records that the release's unit tests and simulator write, and no site-local rows.

@@ -1,24 +1,44 @@
 # Open problems
 
 What is open today, worst first in each section. All were found by models. "Read" marks what was seen in the source and not run.
+[The README](../README.md#known-issues) lists the bugs that were reproduced, most with a test that is expected to fail, and this page the rest.
 [Guarantees](../docs/guarantees.md#limits) has the limits that are by design, and [bugs/](bugs) the history of each bug.
 
 ## Found by the last checker runs
 
 [These](final-checker-runs.md#on-the-final-code) are undiagnosed, and have no test.
 
-- **After purges under faults, six projects could not be listed or cloned at either site** for the remaining 16 to 19 minutes of a run with short retention.
-- **With five sites and changing subscriptions, a rejoin did not end** within eight minutes, although all links were up.
+- **With five sites and changing subscriptions, a rejoin did not end** within eight minutes, although all links were up. Two defects with that symptom are fixed, and a shorter run has passed since.
+- The simulator's `runWithFailovers(566)` never finishes a promotion's collection from a detached site with a later term. It is the only failure in the seeds 200 to 2199.
 - With five nodes, one node failed local writes in a cut just after its site's rejoin had ended. The check of merges in a cut also reports those while the only replica is rejoining.
 
-## With a test that is expected to fail
+## Further tests that are expected to fail
 
 - [An equal push that is run again can fail once](bugs/reruns-never-succeed.md).
 - [A proxied body above 256 MiB gets no second attempt](bugs/proxied-write-fails.md).
 - [Two leftovers of format 3](bugs/inexact-upgrade.md): a thread stays resolved despite an earlier, unseen reply, and sites store one comment in two layouts.
 
+## Left by the upgrade from format 6
+
+All were read.
+
+- A rejoin that format 6 began does not know that its catalog began empty, so the site can be promoted with a part of the catalog.
+- An unanswered attempt of format 6 has no incarnation, so a callee that was promoted or has rejoined counts as sealed, and a repeat does not cancel the attempt.
+- Format 6 stored no times of forks, so a vote that names only the number of an earlier revision needs no `commit_id`.
+- Contributors that format 6 stored wrongly, for a review that was opened during a drain or retargeted, are not computed again.
+
 ## Losing a site
 
+- Read: an admitted replica whose copy a snapshot replaces, because a purge overtook its backlog, saves no rows. The primary's loss meanwhile leaves that site without the project.
+- Read: a node that kept running beside two rolled-back ones serves until one of them has stored the result. A node's first write to the witness omits the shards that do not serve yet, so a second rollback in that time can be missed.
+- Read: a node that loses its disk after writing the witness, while both other members are unconfirmed, marks a healthy site as outdated.
+- Read: a promotion waits, and says why, if a survivor has a project's seal but not the catalog's, and the retired site's orphan arrives first. A refused recreation of a project stops a rejoin.
+  `site rejoin` shows the reason of a failing step, but keeps waiting instead of exiting with 1, and a project that only waits has no reason.
+- Read: a second rescue from rows turns a published release into a draft. A rescued draft can name the identity of another branch. A user who was renamed only in the orphan's history loses their approvals.
+  Deferred orphans are compared by sequence number without hashes, and their protected refs return as rescue refs. A claim may wait for good after an abandoned rejoin.
+- A rescue replays revocations, archivings and added protection [whatever their author's present role](rescue-authority.md). From rows, it counts a token that was revoked [up to an hour before a write](bugs/old-revocation-drops-rebuilt-orphans.md).
+- Seen once each: a leaving site erased a final push that a disconnected replica lacked, and after that replica's promotion the push was missing until the former primary's rejoin. After `--allow-missing-projects`, a first push made another
+  branch the default, and the rejoin kept it.
 - A request that is repeated at another site than its first attempt [can exist twice](repeats-after-a-seal.md) after a rescue. So can one whose first attempt the rescue had to change, such as an
   inline comment on a lost revision. A repeat at the same site is unknown until the sealed site rejoins, and for 30 days if the primary had passed the attempt to a third site.
 - Nothing stops a push from an orphaned project's clone to its namesake before the rescue, or, for a user who had not pushed, if the namesake is empty or has the same first commit.
@@ -34,7 +54,6 @@ What is open today, worst first in each section. All were found by models. "Read
   and so can miss their revocations.
 - The witness misses a rollback of the last 200 ms before a crash of the whole site, or of a time in which it could not be written. An old node
   that reaches neither the witness nor any other node still acknowledges writes.
-- The return of a copy that a rejoin had set aside is tested in the state machine and the simulator, but not on processes.
 - A rejoin does not take recently active projects first. A project with orphans that is older than `cluster.payloadRetention` [is sent again whole](rejoin-time.md), except its blobs.
   A relayed request can wait for about 30 s around its project's admission. One outbox of 7 MB hardly shrank for a minute of a rejoin, undiagnosed.
 - A promoted primary has 500,000 review numbers in each inherited project until they are renewed. Each rejoin uses one of a project's 45 overflow blocks, and promotions end at incarnation 218, or 136 beyond the ninth site.
@@ -54,6 +73,7 @@ What is open today, worst first in each section. All were found by models. "Read
 ## Many sites
 
 - **No 20-minute run of the history checker has passed with five sites, with five nodes or with short retention.** [The runs](final-checker-runs.md) found defects that are fixed. The last ones found those above.
+- Webhooks that a relayed request created stay at the former primary after a switchover. A relayed `gerrit query` prints the primary's URLs. Five relayed requests once waited for 20 s and failed during an `unsubscribe`.
 - A switchover waited over three minutes for one project's backlog, with short retention under link faults. Undiagnosed; its target's commits still pass the commit gate.
 - Read: a search can miss a site's own write while an admission crosses an `unsubscribe`.
 - [A site that starts or stops relaying](bugs/push-copy-across-relay.md#limits) forgets its refusals of pushes, and a rejoining one its own pushes, so a delayed copy can take effect.
@@ -98,7 +118,10 @@ What is open today, worst first in each section. All were found by models. "Read
 - A merge to an unprotected branch can miss a veto that was acknowledged in a cut.
 - The current revision of an open review [follows its target](review-facts.md) instead of showing the stored base. A push to a review that is 2,000
   commits behind takes 46 to 54 ms instead of 33.
-- Opening a review reads every review with the same head commit: [90 s for a push](independent-check.md#finds) that opened 50 beside 1,500 large ones.
+- The report of a stack does not predict the [check of the approved change](approved-change.md) for its upper reviews, so the page can offer a merge that is then refused.
+- Read: a reviewer can drop a part of a one-commit review through two clean rebases without becoming a contributor. A review that is opened after its target's force push has no blocker for the dropped commit.
+- A request for changes waits, and can answer 504, for a site whose rejoin is running.
+- Seen once: `/stack/merge` on a branch's child merges only into its parent's branch.
 - A site that rejoins from a backup of an earlier format stores the facts of its old reviews only after its next election or restart.
 - An archived project cannot store facts, so its old reviews are analyzed on every request, and a purge can make them unavailable.
 - A parent's review that is opened only after its child was retargeted by a user is not a stored parent.
@@ -110,8 +133,22 @@ What is open today, worst first in each section. All were found by models. "Read
 - Each visible review tab sends one request a second. A review's page shows its latest 10,000 events.
 - Releases send no webhook.
 
+## Pages
+
+These were seen in a browser on format 6, have no test, and were not tried again.
+
+- In a cut, a replica disables the forms for tokens and keys, although the server allows them.
+- "Resolve the thread" is ignored if a reply arrived while the user typed. "Update from main" discards a typed title, and a comment a typed label.
+- After a cut interrupts a merge, the replica says "Cannot merge yet" for a merged review, and promises that a veto will count.
+- The Branches page lists a provisional branch twice, and deleting the apparent duplicate deletes it. After a collision, the review names neither the other branch nor its creator.
+- The Files tab shows no new votes or statuses. An open stack goes stale, and a reopened review gets no merge button.
+- During a rejoin, pages name the wrong site and the primary's SSH port.
+- The dashboard shows an approval beside the same user's veto. Merge when ready ends without a timeline entry. "Delete rule" on an outdated page deletes a newer rule.
+- The audit log omits a hook's URL and which setting changed.
+
 ## Access and events
 
+- Read: a ref whose tip is purged can fail a ruleset's check of other pushes, and an archive that expands `%(describe)`.
 - A purge leaves backups, LFS objects, and text that users or merges copied. A slow clone keeps a purge pending (read).
 - `git fetch --prune` drops a [withheld branch](withheld-refs.md) without a notice if it receives no pack, and `git push --mirror` from such a mirror deletes the branch.
 - A lost object below a tip fails fetches until a walk has found it, also after each restart. A branch that one site has lost is not requested from its peers, and
@@ -132,6 +169,7 @@ What is open today, worst first in each section. All were found by models. "Read
 - A project administrator can import text under any user's name, marked as imported, and push without a webhook event with `-o import`.
 - GitHub: threads arrive unresolved, an edit that leaves `updated_at` alone is missed, and an open pull request from a fork takes no new revision. Gerrit's robot comments and checks are left out.
 - After a switchover, an imported comment that changes at the source fails its review. Pages do not say that a project is a mirror until a write is refused.
+- A Gerrit block of uploads or of `Code-Review` for one group is printed, but not enforced. Read: an import misses a lowered collaborator grant while a team gives that user the former permission.
 - A Gerrit project with a path of one segment needs `--owner`, so its URL changes. `gerrit query` has no `OR`, `label:` or `message:`, and there is no REST API of Gerrit, which Zuul needs.
 - After another account's `Verified` -1, one's own +1 appears as one's own failure in the blocker. Two sites' votes within one replication delay are not compared.
 - Not run: a real GitHub, real access rules of Gerrit, Jenkins, a last pass over large or remote repositories, and 100,000 changes in one uninterrupted import.
@@ -193,12 +231,13 @@ What is open today, worst first in each section. All were found by models. "Read
   - `RollbackTest` no longer asserts the user's notice, or the refusal of a push after the detection. `MissingContentTest` waits for LFS objects that it
     used to require at readiness. `CommandCostTest` exempts two new commands.
 - The simulator [mirrors the drivers](rescue.md) instead of running them.
-- The stored data sets hold one review, and no votes, statuses, releases or redirects. [Upgrades with more](independent-check.md#upgrades) ran once, by a script that is not in the suite.
+- The stored data sets hold few reviews, and no votes, statuses, releases or redirects. [Upgrades with more](independent-check.md#upgrades) ran once, by a script that is not in the suite.
 - The history checker checks tunnels only in runs without faults of sites, creates no rulesets, and promotes only a site whose
   subscription never changed. CI runs neither `BREAK_ONE_LINK` nor `CHANGE_SUBSCRIPTION`. [An independent reader](independent-check.md#changes-to-existing-tests) lists the checks that have become weaker.
 - `OverloadTest` does not run `HistoryReplayer` on its large project, and exempts it from the list of log consumers.
 - The simulator has no objects, so it does not cover a backlog's packs.
-- No test holds a starting node between its [write to the witness and its report](bugs/restart-looks-like-rollback.md).
+- No test on processes: an interrupted snapshot of the catalog, deferred orphans of the catalog or with several nodes, and two concurrent deliveries of one sign-in's groups. No test at all: [a deleted project's handover](bugs/switchover-skips-deleted-project.md).
+- The simulator has no oracle that every rejoin ends, gives every orphan's author the role of an administrator, and lacks the promotion's step that fences sealed sites first.
 - The race in which a restarting sealed site detached its new incarnation was [fixed from its log](subscriptions.md#history-checker-runs), and never reproduced.
 - Rolling upgrades were tested with a second build that differs only in its version. Project snapshots between sites [carry no version](format-levels.md#not-covered).
 - No test of their own: leadership among three withdrawn members, the shared pass of `ReceiverDriver`, a repeat of `SiteCalls.callPrimary` before the first handover, a new leader's immediate apply,
@@ -207,10 +246,10 @@ What is open today, worst first in each section. All were found by models. "Read
 - The successors of the tests of queued votes, redirects and delegations were compared by name only. `TestCluster.rejoinSite` always passes `--replace`.
 - The top level of `legate-storage` holds both the store and its maintenance. They share package-private state, which a split would first have to separate.
 - `PruneAcrossSitesTest.prunesAndRepacksAProjectThatIsNeverIdle` also passes without its fix, so only `PruneTest` covers that. Four clock fixes have no test with a skewed clock.
-- No directed test: `site rejoin` answering 504 in a cut, a snapshot that a purge forces during a promotion, and names in a project that is first cloned during a cut.
+- No directed test: a snapshot that a purge forces during a promotion, and names in a project that is first cloned during a cut.
 - The history checker does not check rescued statuses, drafts or notices, or that a replayable push was replayed.
 - Many tests of format 6 were written with their fixes, and never seen to fail.
-- `ExclusionTest`'s set-up [timed out once](test-time.md) at a load average of 130. Undiagnosed.
+- `ExclusionTest`'s set-up [timed out once](test-time.md) at a load average of 130. Its [likely cause](bugs/ready-before-recovery.md) is fixed, but was never reproduced.
 - The [Raft core](raft-core.md) is our own. Its exhaustive search's largest case did not finish.
 - [A node exited once during the fault test](bugs/node-exited-during-fault-test.md); [a hangup from the shell](test-time.md#a-failure-that-the-harness-caused) may explain it.
 - Each kind of change that brings objects must be listed in `Records.listTipIds`, and no test enforces that.
