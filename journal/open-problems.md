@@ -120,6 +120,7 @@ All were read.
   commits behind takes 46 to 54 ms instead of 33.
 - The report of a stack does not predict the [check of the approved change](approved-change.md) for its upper reviews, so the page can offer a merge that is then refused.
 - Read: a reviewer can drop a part of a one-commit review through two clean rebases without becoming a contributor. A review that is opened after its target's force push has no blocker for the dropped commit.
+- An up-to-date review in the merge queue can merge on its head's earlier success. Read: if its target moves and CI cancels the build, the head can stay `pending`.
 - A request for changes waits, and can answer 504, for a site whose rejoin is running.
 - Seen once: `/stack/merge` on a branch's child merges only into its parent's branch.
 - A site that rejoins from a backup of an earlier format stores the facts of its old reviews only after its next election or restart.

@@ -42,10 +42,6 @@ public final class RawCommit {
     return text.substring(text.lastIndexOf('\n', firstVisibleIndex) + 1).stripTrailing();
   }
 
-  boolean hasSameMessage(RawCommit other) {
-    return message.strip().equals(other.message.strip());
-  }
-
   /** Returns UTC if the author's offset is invalid. */
   public ZoneOffset getAuthorZone() {
     return findHeader("author")

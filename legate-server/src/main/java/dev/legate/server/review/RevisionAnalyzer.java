@@ -11,7 +11,6 @@ import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
-import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
@@ -78,7 +77,7 @@ public final class RevisionAnalyzer {
                       && !new ReviewBranches(reviews)
                           .reachesTarget(review, previous, revision, (_, _) -> true)
                   ? List.of()
-                  : removeRebasedIds(lostIds, facts.getParentReviewsList(), revision, ancestry));
+                  : lostIds);
     }
     new Contributions(reviews, merger, review, ancestry)
         .addContributions(facts, previous, revision, Set.copyOf(commits), !lostIds.isEmpty());
@@ -158,64 +157,6 @@ public final class RevisionAnalyzer {
       }
     }
     return List.copyOf(lostIds);
-  }
-
-  /** A commit is not lost if a parent has brought a clean rebase of it to the target. */
-  private List<String> removeRebasedIds(
-      List<String> lostIds, List<Integer> parentNumbers, Revision revision, TargetAncestry ancestry)
-      throws IOException {
-    if (lostIds.isEmpty()) {
-      return lostIds;
-    }
-    List<String> remainingIds = new ArrayList<>(lostIds);
-    List<ObjectId> tipIds = CommitGraph.listPresent(reader, List.of(revision.getTargetTipId()));
-    for (int number : parentNumbers) {
-      Review parent = reviews.findReview(number).orElse(Review.getDefaultInstance());
-      if (!CommitGraph.isPresent(reader, parent.getMergeCommitId())
-          || !CommitGraph.isPresent(reader, Reviews.getHeadId(parent))
-          || !CommitGraph.isReachable(
-              reader, ObjectId.fromString(parent.getMergeCommitId()), tipIds)) {
-        continue;
-      }
-      List<ObjectId> excludedIds = new ArrayList<>(ancestry.listExcludedIds());
-      excludedIds.addAll(
-          CommitGraph.listPresent(reader, RevisionChange.splitBaseId(parent.getMergedBaseId())));
-      List<RevCommit> copies =
-          CommitGraph.listCommits(
-              reader, ObjectId.fromString(Reviews.getHeadId(parent)), excludedIds);
-      for (String lostId : List.copyOf(remainingIds)) {
-        if (containsCopies(
-            copies,
-            CommitGraph.listCommits(
-                reader, ObjectId.fromString(lostId), ancestry.listExcludedIds()))) {
-          remainingIds.remove(lostId);
-        }
-      }
-    }
-    return remainingIds;
-  }
-
-  /** Compares each commit, because a force push can drop a secret and keep the total change. */
-  private boolean containsCopies(List<RevCommit> candidates, List<RevCommit> originals)
-      throws IOException {
-    Iterator<RevCommit> remaining = candidates.iterator();
-    for (RevCommit original : originals) {
-      do {
-        if (!remaining.hasNext()) {
-          return false;
-        }
-      } while (!isCopy(remaining.next(), original));
-    }
-    return true;
-  }
-
-  private boolean isCopy(RevCommit candidate, RevCommit original) throws IOException {
-    return candidate.getParentCount() == 1
-        && original.getParentCount() == 1
-        && new RawCommit(candidate).hasSameMessage(new RawCommit(original))
-        && merger.isReplay(
-            new RevisionChange(List.of(original.getParent(0)), original),
-            new RevisionChange(List.of(candidate.getParent(0)), candidate));
   }
 
   private RevisionFacts.Kind classifyChange(Revision previous, RevisionChange change)

@@ -10,6 +10,7 @@ import dev.legate.cli.client.RestClient;
 import dev.legate.cli.client.RestResponse;
 import dev.legate.testing.client.StockGit;
 import dev.legate.testing.cluster.TestSite;
+import dev.legate.testsupport.ExpectedFailure;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -227,6 +228,9 @@ class ApprovedChangeTest {
 
   @ParameterizedTest
   @ValueSource(strings = {"merge", "squash"})
+  @ExpectedFailure(
+      journal = "bugs/rebased-parent-blocks-child.md",
+      message = "main no longer contains")
   void cleanlyRebasedParentDoesNotBlockItsChildAfterItsMerge(String method) {
     int parent = fixture.openReview(replica, "parent", "a.txt", "a\n");
     String parentId = git.resolveRevision("HEAD");
@@ -247,6 +251,27 @@ class ApprovedChangeTest {
 
     assertThat(listValidities(child)).containsExactly("carried_over");
     tryMerge(child).requireSuccess();
+  }
+
+  @Test
+  void childOfARebasedParentIsNotUpdatedWithoutItsDeletion() {
+    int parent = fixture.openReview(replica, "parent", "a.txt", "a\n");
+    String parentId = git.resolveRevision("HEAD");
+    git.run("switch", "--create", "bangalore/child");
+    git.run("rm", "a.txt");
+    git.commitFile("b.txt", "b\n", "Replace a with b");
+    int child = openReviewOfHead("bangalore/parent");
+    commitToMain("other.txt", "text\n");
+    git.run("cherry-pick", parentId);
+    fixture.push(replica, "HEAD:bangalore/parent");
+    fixture.approveReview(replica, fixture.ben, parent);
+    fixture.tryMerge(replica, parent, Map.of("delete_branch", true)).requireSuccess();
+    fixture.awaitText(child, "target", "main");
+
+    assertRefused(
+        api.send("PUT", fixture.formatPullPath(child, "/update-branch"), Map.of()),
+        422,
+        "main no longer contains");
   }
 
   @Test
