@@ -70,3 +70,9 @@ The rejoin that did not end left no data, so it has no diagnosis. Two defects th
 
 With those fixes, a run of 12 minutes passed with 15,077 operations, 11 lost sites and 71 changes of subscription, at a load average of 100 to 250. Its options were
 `--nodes 1`, five sites, `--clients 10 --projects 4 --seed 3 --faults FAIL_OVER,LOSE_PRIMARY,LOSE_REPLICA,CHANGE_SUBSCRIPTION`. It was shorter than the failed run, and had fewer kinds of fault.
+
+## Short retention after the fix of tags on purged commits
+
+The clones that kept failing had the message of [a tag on a purged commit](bugs/tag-on-purged-commit.md), and the checker's clients create such tags. That run left no data, so the match is inferred.
+With the fix, ten minutes passed with 47,562 operations, 312 acknowledged purges and 167 faults, on a machine that other clusters shared. The options were
+`--short-retention --clients 32 --seed 4501 --faults FAIL_OVER,KILL_NODE,PAUSE_NODE,CUT_LINK,MOVE_PROJECT`. The failed run had more kinds of fault, and showed the failure from its fifth minute.
