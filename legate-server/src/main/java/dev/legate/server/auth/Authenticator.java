@@ -75,6 +75,9 @@ public final class Authenticator {
    * unknown keys on every connection, so a miss does not ask the primary.
    */
   public Optional<Principal> authenticateSshKey(PublicKey key) {
+    if (SshPublicKey.isWeak(key)) {
+      return Optional.empty();
+    }
     return authenticateCredential(
         Credential.newBuilder().setSshKeyFingerprint(SshPublicKey.computeFingerprint(key)).build());
   }

@@ -13,6 +13,7 @@ import java.security.interfaces.RSAPublicKey;
 import java.util.List;
 import java.util.Map;
 import org.apache.sshd.common.config.keys.KeyUtils;
+import org.apache.sshd.common.config.keys.OpenSshCertificate;
 import org.apache.sshd.common.config.keys.PublicKeyEntry;
 import org.apache.sshd.common.config.keys.PublicKeyEntryResolver;
 import org.apache.sshd.common.digest.BuiltinDigests;
@@ -38,8 +39,10 @@ public record SshPublicKey(String encoded, String fingerprint, String comment) {
     List<String> fields =
         Splitter.on(CharMatcher.whitespace()).omitEmptyStrings().limit(3).splitToList(line);
     PublicKey key = decodeKey(fields);
-    if (key instanceof DSAPublicKey
-        || (key instanceof RSAPublicKey rsa && rsa.getModulus().bitLength() < MIN_RSA_BITS)) {
+    if (key instanceof OpenSshCertificate) {
+      throw createRefusal("key is an SSH certificate; send the .pub file without -cert instead");
+    }
+    if (isWeak(key)) {
       throw createRefusal("key is too weak; use Ed25519, ECDSA, or RSA with at least 2048 bits");
     }
     return new SshPublicKey(
@@ -54,6 +57,15 @@ public record SshPublicKey(String encoded, String fingerprint, String comment) {
         .setFingerprint(fingerprint)
         .setPublicKey(encoded)
         .setTitle(title.isBlank() ? comment : title.strip());
+  }
+
+  /** Also checks the key of a certificate, which a format before 7 can have stored. */
+  static boolean isWeak(PublicKey key) {
+    return switch (key) {
+      case OpenSshCertificate certificate -> isWeak(certificate.getCertPubKey());
+      case RSAPublicKey rsa -> rsa.getModulus().bitLength() < MIN_RSA_BITS;
+      default -> key instanceof DSAPublicKey;
+    };
   }
 
   public static String computeFingerprint(PublicKey key) {

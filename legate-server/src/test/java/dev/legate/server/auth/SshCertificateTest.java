@@ -1,9 +1,15 @@
 package dev.legate.server.auth;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.legate.core.RefusedException;
-import dev.legate.testsupport.ExpectedFailure;
+import java.io.IOException;
+import java.security.GeneralSecurityException;
+import java.security.PublicKey;
+import java.util.Map;
+import org.apache.sshd.common.config.keys.PublicKeyEntry;
+import org.apache.sshd.common.config.keys.PublicKeyEntryResolver;
 import org.junit.jupiter.api.Test;
 
 class SshCertificateTest {
@@ -24,19 +30,18 @@ class SshCertificateTest {
           + "TrWdG/3TRS6O";
 
   @Test
-  @ExpectedFailure(
-      journal = "bugs/ssh-certificate-skips-key-checks.md",
-      message = "certificate of 1,024 bits.*but was: \"accepted\"")
   void refusesCertificateOfAWeakKey() {
-    assertThat(tryParse(WEAK_CERTIFICATE)).as("certificate of 1,024 bits").isEqualTo("refused");
+    assertThatThrownBy(() -> SshPublicKey.parse(WEAK_CERTIFICATE))
+        .isInstanceOf(RefusedException.class)
+        .hasMessageContaining("is an SSH certificate");
   }
 
-  private static String tryParse(String line) {
-    try {
-      var _ = SshPublicKey.parse(line);
-      return "accepted";
-    } catch (RefusedException e) {
-      return "refused";
-    }
+  @Test
+  void storedCertificateOfAWeakKeyIsWeak() throws IOException, GeneralSecurityException {
+    PublicKey certificate =
+        PublicKeyEntry.parsePublicKeyEntry(WEAK_CERTIFICATE)
+            .resolvePublicKey(null, Map.of(), PublicKeyEntryResolver.FAILING);
+
+    assertThat(SshPublicKey.isWeak(certificate)).isTrue();
   }
 }
