@@ -106,6 +106,29 @@ public record Authorizations(CatalogView catalog) {
         .toList();
   }
 
+  /**
+   * Returns those of {@link #listLaterRevocations} that can be the reason why {@code actor} {@link
+   * #isRevoked}.
+   */
+  public List<Revocation> listPossibleCauses(Actor actor, long resourceId, long version) {
+    List<Revocation> revocations = listLaterRevocations(actor.getUserId(), resourceId, version);
+    Authorization used = actor.getAuthorization();
+    long credentialId = used.getCredentialId();
+    Predicate<Revocation> namesCredential =
+        revocation -> credentialId != 0 && revocation.getCredentialId() == credentialId;
+    // No revocation names a provisional credential, or any credential before format version 7.
+    if (credentialId != 0
+        && !catalog.credentials().hasCredential(used.getHolderId(), credentialId)
+        && revocations.stream().noneMatch(namesCredential)) {
+      return revocations;
+    }
+    boolean lacksRole =
+        isRevoked(actor.toBuilder().setAuthorization(used.toBuilder().clearCredentialId()).build());
+    return revocations.stream()
+        .filter(namesCredential.or(revocation -> lacksRole && revocation.getCredentialId() == 0))
+        .toList();
+  }
+
   private boolean hasProjectRole(long userId, Authorization used) {
     // A deploy key has its role for as long as it exists.
     return used.getProjectId() == 0

@@ -35,7 +35,7 @@ final class HookEditors {
     return hook.toBuilder().clearEdits().addEdits(edit).addAllEdits(otherEdits).build();
   }
 
-  /** Returns the login of an editor who lacks access, and lost some concurrently with the edit. */
+  /** Returns the login of an editor who lacks access, and lost it concurrently with the edit. */
   static Optional<String> findRevokedEditor(Webhook hook, CatalogView catalog) {
     Authorizations authorizations = new Authorizations(catalog);
     return hook.getEditsList().stream()
@@ -48,8 +48,7 @@ final class HookEditors {
   private static boolean hasConcurrentRevocation(
       Authorizations authorizations, Webhook hook, HookEdit edit) {
     return authorizations
-        .listLaterRevocations(
-            edit.getActor().getUserId(), hook.getTargetId(), edit.getCatalogVersion())
+        .listPossibleCauses(edit.getActor(), hook.getTargetId(), edit.getCatalogVersion())
         .stream()
         .anyMatch(revocation ->
             revocation.getAppliedSequencesOrDefault(edit.getStream(), 0)

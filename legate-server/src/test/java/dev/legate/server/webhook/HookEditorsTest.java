@@ -20,50 +20,110 @@ import dev.legate.core.proto.CatalogCommand;
 import dev.legate.core.proto.Command;
 import dev.legate.core.proto.JoinSites;
 import dev.legate.server.webhook.proto.Webhook;
-import dev.legate.testsupport.ExpectedFailure;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 class HookEditorsTest {
   private final Site frankfurt = new Site("frankfurt", new WriteBuffer(new MemoryStore()));
   private final Site bangalore = new Site("bangalore", new WriteBuffer(new MemoryStore()));
+  private long userId;
+  private long hookTokenId;
+  private long unrelatedTokenId;
 
-  @Test
-  @ExpectedFailure(
-      journal = "bugs/token-rotation-deactivates-hook.md",
-      message = "revoked editor after the rotation.*asha")
-  void hookStaysActiveIfItsTokenIsRotatedAfterTheCut() {
+  @BeforeEach
+  void createUser() {
     frankfurt.apply(
         Command.newBuilder()
             .setJoinSites(JoinSites.newBuilder().addSites("frankfurt").addSites("bangalore")));
-    long userId = executeAtPrimary(command -> command.getCreateUserBuilder().setLogin("asha"));
-    long hookTokenId = createToken(userId, "hook");
-    long unrelatedTokenId = createToken(userId, "unrelated");
+    userId = executeAtPrimary(command -> command.getCreateUserBuilder().setLogin("asha"));
+    hookTokenId = createToken(userId, "hook");
+    unrelatedTokenId = createToken(userId, "unrelated");
     frankfurt.deliverTo(bangalore);
-    Actor editor =
-        Actor.newBuilder()
-            .setUserId(userId)
-            .setLogin("asha")
-            .setAuthorization(
-                Authorization.newBuilder().setHolderId(userId).setCredentialId(hookTokenId))
-            .build();
-    Webhook hook = HookEditors.addEdit(Webhook.getDefaultInstance(), editor, bangalore.view());
+  }
+
+  @Test
+  void hookStaysActiveIfItsTokenIsRotatedAfterTheCut() {
+    Webhook hook = editHookAtReplica(hookTokenId);
+    deleteToken(userId, unrelatedTokenId);
+    assertThat(findRevokedEditorAfterCut(hook)).isEmpty();
+
+    deleteToken(userId, hookTokenId);
+
+    assertThat(findRevokedEditorAfterCut(hook)).as("revoked editor after the rotation").isEmpty();
+  }
+
+  @Test
+  void hookStaysActiveIfItsEditorIsSuspendedAfterTheCut() {
+    Webhook hook = editHookAtReplica(hookTokenId);
+    deleteToken(userId, unrelatedTokenId);
+    assertThat(findRevokedEditorAfterCut(hook)).isEmpty();
+
+    suspendUser();
+
+    assertThat(findRevokedEditorAfterCut(hook)).isEmpty();
+  }
+
+  @Test
+  void revocationOfItsTokenDuringTheCutDeactivatesTheHook() {
+    Webhook hook = editHookAtReplica(hookTokenId);
+    deleteToken(userId, hookTokenId);
+
+    assertThat(findRevokedEditorAfterCut(hook)).contains("asha");
+  }
+
+  @Test
+  void suspensionDuringTheCutDeactivatesTheHook() {
+    Webhook hook = editHookAtReplica(hookTokenId);
+    suspendUser();
+
+    assertThat(findRevokedEditorAfterCut(hook)).contains("asha");
+  }
+
+  @Test
+  void revocationOfTheIssuerOfItsProvisionalTokenDeactivatesTheHook() {
+    Command.Builder command = Command.newBuilder().setActor(createActor(hookTokenId));
+    command
+        .getCatalogBuilder()
+        .setProvisional(true)
+        .getCreateTokenBuilder()
+        .setUserId(userId)
+        .setHash("provisional")
+        .setIssuerId(hookTokenId);
+    Webhook hook = editHookAtReplica(bangalore.apply(command));
+    deleteToken(userId, hookTokenId);
+
+    assertThat(findRevokedEditorAfterCut(hook)).contains("asha");
+  }
+
+  private Actor createActor(long tokenId) {
+    return Actor.newBuilder()
+        .setUserId(userId)
+        .setLogin("asha")
+        .setAuthorization(Authorization.newBuilder().setHolderId(userId).setCredentialId(tokenId))
+        .build();
+  }
+
+  private Webhook editHookAtReplica(long tokenId) {
+    Webhook hook =
+        HookEditors.addEdit(Webhook.getDefaultInstance(), createActor(tokenId), bangalore.view());
     bangalore.apply(
         Command.newBuilder()
             .setWriteSetting(LocalEntries.putValue("hook", ByteString.copyFromUtf8("edited"))));
-    deleteToken(userId, unrelatedTokenId);
+    return hook;
+  }
+
+  private Optional<String> findRevokedEditorAfterCut(Webhook hook) {
     bangalore.deliverTo(frankfurt);
     frankfurt.deliverTo(bangalore);
-    assertThat(HookEditors.findRevokedEditor(hook, new CatalogView(bangalore.view()))).isEmpty();
+    return HookEditors.findRevokedEditor(hook, new CatalogView(bangalore.view()));
+  }
 
-    deleteToken(userId, hookTokenId);
-    frankfurt.deliverTo(bangalore);
-
-    assertThat(HookEditors.findRevokedEditor(hook, new CatalogView(bangalore.view())))
-        .as("revoked editor after the rotation")
-        .isEmpty();
+  private void suspendUser() {
+    executeAtPrimary(command -> command.getUpdateAccountBuilder().setId(userId).setSuspended(true));
   }
 
   private long createToken(long userId, String hash) {
