@@ -8,6 +8,7 @@ import dev.legate.storage.NodeStore;
 import dev.legate.storage.StorageConfig;
 import dev.legate.storage.admission.Admission;
 import dev.legate.storage.io.CorruptDataException;
+import dev.legate.storage.io.Disk;
 import dev.legate.storage.scheduler.Scheduler;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
@@ -22,6 +23,7 @@ public final class DataDirectory {
   private static final Logger logger = LoggerFactory.getLogger(DataDirectory.class);
   private static final String IDENTITY_FILE = "node-identity";
   private static final String SALVAGE_MARKER = "salvaged";
+  private static final String CORRUPT_PREFIX = "corrupt-";
 
   private DataDirectory() {}
 
@@ -54,6 +56,13 @@ public final class DataDirectory {
     }
   }
 
+  /** Returns the directories to which {@link #openStore} has moved corrupt data. */
+  public static List<Path> listCorruptDirectories(NodeSettings settings) throws IOException {
+    return Disk.listDirectory(settings.dataDirectory()).stream()
+        .filter(path -> String.valueOf(path.getFileName()).startsWith(CORRUPT_PREFIX))
+        .toList();
+  }
+
   /**
    * Opens the node's store. If its database is corrupt and the site has a majority without this
    * node, the node's data is set aside, and the other nodes refill it.
@@ -71,7 +80,7 @@ public final class DataDirectory {
       if (settings.seeds().size() < PlacementPlanner.COPY_COUNT) {
         throw e;
       }
-      Path target = Files.createTempDirectory(settings.dataDirectory(), "corrupt-");
+      Path target = Files.createTempDirectory(settings.dataDirectory(), CORRUPT_PREFIX);
       logger.error(
           "{}. Moving this node's data to {}; delete it once the node is ready",
           e.getMessage(),

@@ -28,6 +28,7 @@ import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.eclipse.jgit.lib.ObjectId;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -334,6 +335,24 @@ class RecoveryTest {
 
   @Test
   void corruptDatabaseIsSetAsideAndRefilled() throws IOException {
+    restartCWithCorruptDatabase();
+
+    assertNodesRead("old", "c");
+    assertThat(site.getDataDirectory("c")).isDirectoryContaining("glob:**/corrupt-*");
+  }
+
+  @Test
+  void purgeDeletesDataThatWasSetAside() throws IOException {
+    restartCWithCorruptDatabase();
+    ObjectId objectId = ObjectId.fromString("5e".repeat(20));
+
+    TestSite.waitUntil(() -> site.getNode("a").eraseObject(PROJECT_ID, objectId));
+
+    assertThat(site.getDataDirectory("c")).isDirectoryNotContaining("glob:**/corrupt-*");
+    assertNodesRead("old", "c");
+  }
+
+  private void restartCWithCorruptDatabase() throws IOException {
     site.stop("c");
     // Opening the store turns its write-ahead log into a table file.
     site.openStore("c").close();
@@ -344,9 +363,6 @@ class RecoveryTest {
       }
     }
     site.start("c");
-
-    assertNodesRead("old", "c");
-    assertThat(site.getDataDirectory("c")).isDirectoryContaining("glob:**/corrupt-*");
   }
 
   private static void flipBit(Path file) throws IOException {

@@ -2,6 +2,8 @@ package dev.legate.cluster.shard;
 
 import com.google.common.primitives.Bytes;
 import com.google.protobuf.BoolValue;
+import dev.legate.cluster.DataDirectory;
+import dev.legate.cluster.DurableFiles;
 import dev.legate.cluster.SiteCluster;
 import dev.legate.cluster.concurrent.Parallel;
 import dev.legate.cluster.proto.ErasureRequest;
@@ -15,6 +17,7 @@ import dev.legate.cluster.topology.Placements;
 import dev.legate.core.RefusedException;
 import dev.legate.storage.LogPosition;
 import dev.legate.storage.ObjectEraser;
+import dev.legate.storage.io.Disk;
 import dev.legate.storage.pack.RawIds;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -27,6 +30,8 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
 import org.eclipse.jgit.lib.ObjectId;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Removes the bytes of purged objects from the packs, Raft logs and databases of a site. Every node
@@ -39,6 +44,8 @@ public final class PurgedObjectEraser {
           "legate.Cluster/Erase",
           ErasureRequest.getDefaultInstance(),
           BoolValue.getDefaultInstance());
+
+  private static final Logger logger = LoggerFactory.getLogger(PurgedObjectEraser.class);
 
   private final NodeContext context;
   private final ShardRegistry shards;
@@ -123,11 +130,34 @@ public final class PurgedObjectEraser {
     if (!eraser.eraseCopies(request.getProjectId(), RawIds.decode(request.getObjectId()))) {
       return false;
     }
-    boolean erased = true;
+    boolean erased = deleteCorruptDirectories();
     for (Shard shard : dataShards) {
       erased &= eraseLogEntries(shard, request.getObjectId().toByteArray());
     }
     return erased;
+  }
+
+  /**
+   * A corrupt database cannot be searched, so it is deleted with its logs and packs. Returns false
+   * until the node has copied its shards again.
+   */
+  private boolean deleteCorruptDirectories() throws IOException {
+    for (Path directory : DataDirectory.listCorruptDirectories(context.settings())) {
+      if (!hasRejoinedShards()) {
+        return false;
+      }
+      logger.warn("Deleting {}, which can contain a purged object", directory);
+      Disk.deleteRecursively(directory);
+      DurableFiles.syncDirectory(context.settings().dataDirectory());
+    }
+    return true;
+  }
+
+  private boolean hasRejoinedShards() {
+    return context.topology().get().getShardsList().stream()
+        .filter(placement -> placement.getMembersList().contains(context.nodeName()))
+        .map(placement -> shards.get(placement.getId()))
+        .allMatch(shard -> shard.isServing() && shard.hasJoinedGroup());
   }
 
   /**
