@@ -34,6 +34,38 @@ public record CodeOwners(List<Rule> rules, List<String> errors, List<Rule> inval
 
   private static final Pattern ESCAPE = Pattern.compile("\\\\[^\\p{L}\\p{N}]");
 
+  /** Each describes the text of a pattern in which every escape is replaced by {@code _}. */
+  private static final List<Mistake> MISTAKES =
+      List.of(
+          new Mistake("\\\\", "has a '\\' that escapes nothing; separate directories with '/'"),
+          new Mistake(
+              "\\[",
+              "has a character class, which is not supported; write one line for each name, or '\\[' for a bracket in a name"),
+          new Mistake(
+              "[,|;]|\\*\\.[{(]",
+              "has alternatives, which are not supported; write one line for each, or '\\' before such a character in a name"),
+          new Mistake(
+              "\"|^['`\\p{Pi}\\p{Pf}\u201a\u201e]|['`\\p{Pi}\\p{Pf}]$",
+              "has quotation marks; remove them, and write '\\ ' for a space in a name"),
+          new Mistake(":$", "ends with ':'; separate it from the owners with a space only"),
+          new Mistake(
+              "^\\^|\\$$|^\\.\\*_",
+              "looks like a regular expression; use '*' for any text, or '\\' before a '^' or '$' in a name"),
+          new Mistake("^~/", "starts with '~/'; start it with '/' for the root directory"),
+          // Several scripts need the joiners U+200C and U+200D.
+          new Mistake(
+              "[\\p{Cf}&&[^\u200c\u200d]]",
+              "has an invisible character; type it again, or write '\\' before that character"),
+          new Mistake(
+              "[\uff0a\uff0f]",
+              "has a full-width '*' or '/'; use the ASCII character, or write '\\' before it in a name"));
+
+  private record Mistake(Pattern syntax, String message) {
+    Mistake(String syntax, String message) {
+      this(Pattern.compile(syntax), message);
+    }
+  }
+
   /**
    * One line of the file.
    *
@@ -133,16 +165,10 @@ public record CodeOwners(List<Rule> rules, List<String> errors, List<Rule> inval
   private static Optional<String> findPatternError(List<String> tokens) {
     String pattern = tokens.getFirst();
     String unescaped = ESCAPE.matcher(pattern).replaceAll("_");
-    if (unescaped.contains("\\")) {
-      return Optional.of("has a '\\' that escapes nothing; separate directories with '/'");
-    }
-    if (unescaped.contains("[")) {
-      return Optional.of(
-          "has a character class, which is not supported; write one line for each name, or '\\[' for a bracket in a name");
-    }
-    if (unescaped.contains(",") || unescaped.contains("|")) {
-      return Optional.of(
-          "has alternatives, which are not supported; write one line for each, or '\\,' and '\\|' for these characters in a name");
+    for (Mistake mistake : MISTAKES) {
+      if (mistake.syntax().matcher(unescaped).find()) {
+        return Optional.of(mistake.message());
+      }
     }
     if (PathPattern.splitPath(pattern).stream().anyMatch(Set.of(".", "..")::contains)) {
       return Optional.of("has a segment '.' or '..'; start it with '/' for the root directory");

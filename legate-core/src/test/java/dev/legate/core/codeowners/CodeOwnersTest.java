@@ -13,6 +13,7 @@ import net.jqwik.api.Provide;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class CodeOwnersTest {
   @ParameterizedTest
@@ -95,6 +96,43 @@ class CodeOwnersTest {
     assertThat(file.errors()).singleElement().asString().contains("line 2", expectedCause);
     assertThat(file.findRule("CODEOWNERS").orElseThrow().owners())
         .containsExactly(CodeOwners.ADMINISTRATOR);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "\"src/\"",
+        "'src/'",
+        "`src/`",
+        "\u201csrc/\u201d",
+        "src/\"",
+        "*.c;*.h",
+        "src/;",
+        "src/:",
+        "^src/",
+        ".*\\.c",
+        "*.c$",
+        "*.{c}",
+        "~/src",
+        "src/\u200b",
+        "\uff0a.c",
+        "src\uff0fmain"
+      })
+  void patternWithATypingErrorIsAnError(String pattern) {
+    CodeOwners file = parseText("* @asha\n" + pattern + " @ben");
+
+    assertThat(file.errors()).singleElement().asString().contains("line 2", pattern);
+    assertThat(file.findRule("src/main.c").orElseThrow().owners())
+        .containsExactly(CodeOwners.ADMINISTRATOR);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"it's.txt", "routes/$id.tsx", "a^b", "a:b", ".*", "*~", "\\\"a\\;b\\$"})
+  void punctuationInANameIsLiteral(String pattern) {
+    CodeOwners file = parseText(pattern + " @asha");
+
+    assertThat(file.errors()).isEmpty();
+    assertThat(file.findRule(pattern.replace("\\", ""))).isPresent();
   }
 
   @Test
