@@ -169,6 +169,16 @@ public final class CatalogView {
     return credentials().findToken(hash);
   }
 
+  /** Returns the expiry that a provisional token or key gets at its adoption. */
+  public Optional<Long> findRequestedExpiry(long userId, long id) {
+    return new ProvisionalView(tables)
+        .findIssued(userId, id)
+        .map(issued ->
+            issued.hasToken()
+                ? issued.getToken().getExpiresAtMillis()
+                : issued.getSshKey().getExpiresAtMillis());
+  }
+
   public AccessToken requireToken(long userId, long id) {
     return requireFound(
         listTokens(userId).stream().filter(token -> token.getId() == id).findFirst(), "token", id);

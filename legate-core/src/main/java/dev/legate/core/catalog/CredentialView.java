@@ -143,10 +143,10 @@ final class CredentialView {
   }
 
   private Stream<AccessToken> selectTokens(Stream<ProvisionalCredential> credentials) {
-    return credentials.filter(this::isInForce).flatMap(ProvisionalView::toToken);
+    return credentials.filter(this::isInForce).flatMap(provisional::toToken);
   }
 
   private Stream<SshKey> selectKeys(Stream<ProvisionalCredential> credentials) {
-    return credentials.filter(this::isInForce).flatMap(ProvisionalView::toSshKey);
+    return credentials.filter(this::isInForce).flatMap(provisional::toSshKey);
   }
 }

@@ -4,6 +4,7 @@ import dev.legate.core.kv.Key;
 import dev.legate.core.kv.Table;
 import dev.legate.core.kv.Tables;
 import dev.legate.core.proto.AccessToken;
+import dev.legate.core.proto.Authorization;
 import dev.legate.core.proto.CredentialId;
 import dev.legate.core.proto.ProvisionalCredential;
 import dev.legate.core.proto.SshKey;
@@ -61,23 +62,37 @@ record ProvisionalView(Tables tables) {
   }
 
   /** Returns the token as it is valid until its adoption. */
-  static Stream<AccessToken> toToken(ProvisionalCredential credential) {
+  Stream<AccessToken> toToken(ProvisionalCredential credential) {
     AccessToken token = credential.getToken();
-    long expiry = limitExpiry(token.getCreatedAtMillis(), token.getExpiresAtMillis());
+    long expiry = limitExpiry(credential, token.getExpiresAtMillis());
     return Stream.of(token.toBuilder().setExpiresAtMillis(expiry).build())
         .filter(_ -> credential.hasToken());
   }
 
   /** Returns the key as it is valid until its adoption. */
-  static Stream<SshKey> toSshKey(ProvisionalCredential credential) {
+  Stream<SshKey> toSshKey(ProvisionalCredential credential) {
     SshKey key = credential.getSshKey();
-    long expiry = limitExpiry(key.getCreatedAtMillis(), key.getExpiresAtMillis());
+    long expiry = limitExpiry(credential, key.getExpiresAtMillis());
     return Stream.of(key.toBuilder().setExpiresAtMillis(expiry).build())
         .filter(_ -> credential.hasSshKey());
   }
 
-  private static long limitExpiry(long createdAtMillis, long expiresAtMillis) {
+  /** Counts from the first provisional issuer, so that a chain does not extend the limit. */
+  private long limitExpiry(ProvisionalCredential credential, long expiresAtMillis) {
+    ProvisionalCredential first = credential;
+    for (var issuer = findIssuer(first); issuer.isPresent(); issuer = findIssuer(first)) {
+      first = issuer.get();
+    }
+    long createdAtMillis =
+        first.hasToken()
+            ? first.getToken().getCreatedAtMillis()
+            : first.getSshKey().getCreatedAtMillis();
     long limitMillis = createdAtMillis + MAX_LIFETIME.toMillis();
     return expiresAtMillis == 0 ? limitMillis : Math.min(expiresAtMillis, limitMillis);
+  }
+
+  private Optional<ProvisionalCredential> findIssuer(ProvisionalCredential credential) {
+    Authorization used = credential.getIssuer().getAuthorization();
+    return findIssued(used.getHolderId(), used.getCredentialId());
   }
 }

@@ -62,6 +62,33 @@ class ProvisionalCredentialsTest {
   }
 
   @Test
+  void chainOfTokensLastsSevenDaysUntilItsAdoption() {
+    Authorization.Builder authorization =
+        Authorization.newBuilder()
+            .setHolderId(userId)
+            .setCredentialId(createToken(bangalore, issuerId, "first"));
+    Command.Builder command = Command.newBuilder();
+    command.getActorBuilder().setUserId(userId).setAuthorization(authorization);
+    command
+        .getCatalogBuilder()
+        .setProvisional(true)
+        .getCreateTokenBuilder()
+        .setUserId(userId)
+        .setHash("second")
+        .setExpiresAtMillis(EXPIRY_MILLIS);
+    command.setFormatVersion(FormatVersion.CURRENT).setTimeMillis(Duration.ofDays(6).toMillis());
+    requireAccepted(
+        new ShardStateMachine("bangalore", 0).apply(bangalore.store(), command.build()).result());
+    assertThat(bangalore.catalog().findToken("second").orElseThrow().getExpiresAtMillis())
+        .isEqualTo(NOW_MILLIS + Duration.ofDays(7).toMillis());
+
+    converge();
+
+    assertThat(bangalore.catalog().findToken("second").orElseThrow().getExpiresAtMillis())
+        .isEqualTo(EXPIRY_MILLIS);
+  }
+
+  @Test
   void revocationOfTheIssuerEndsTheWholeChainBeforeTheAdoption() {
     addKey(bangalore, createToken(bangalore, issuerId, "new"), "key");
     deleteToken(frankfurt, issuerId);

@@ -254,23 +254,30 @@ public final class UserService {
 
   private Issuer getIssuer(Principal caller) {
     Credential credential = caller.credential();
+    CatalogView view = catalog.view();
     Optional<Issuer> issuer =
         switch (credential.getKindCase()) {
           case TOKEN_HASH ->
-              catalog
-                  .view()
-                  .findToken(credential.getTokenHash())
-                  .map(token -> new Issuer(token.getId(), token.getExpiresAtMillis()));
+              view.findToken(credential.getTokenHash())
+                  .map(token ->
+                      createIssuer(view, caller, token.getId(), token.getExpiresAtMillis()));
           case SSH_KEY_FINGERPRINT ->
-              catalog
-                  .view()
-                  .findSshKey(credential.getSshKeyFingerprint())
-                  .map(key -> new Issuer(key.getId(), caller.getKeyExpiryMillis(key)));
+              view.findSshKey(credential.getSshKeyFingerprint())
+                  .map(key ->
+                      caller.getKeyExpiryMillis(key) == key.getExpiresAtMillis()
+                          ? createIssuer(view, caller, key.getId(), key.getExpiresAtMillis())
+                          : new Issuer(key.getId(), caller.getKeyExpiryMillis(key)));
           case EXTERNAL_ID -> Optional.of(Issuer.NONE);
           case KIND_NOT_SET -> Optional.empty();
         };
     return issuer.orElseThrow(
         () -> new RefusedException(Code.FORBIDDEN, "the credential was revoked"));
+  }
+
+  /** The shorter lifetime of a provisional credential ends with its adoption. */
+  private static Issuer createIssuer(
+      CatalogView view, Principal caller, long id, long expiresAtMillis) {
+    return new Issuer(id, view.findRequestedExpiry(caller.id(), id).orElse(expiresAtMillis));
   }
 
   private Instant resolveExpiry(TokenRequest request) {

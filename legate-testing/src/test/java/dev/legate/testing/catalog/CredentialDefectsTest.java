@@ -8,7 +8,6 @@ import dev.legate.cli.client.RestClient;
 import dev.legate.testing.cluster.TestCluster;
 import dev.legate.testing.cluster.TestNode;
 import dev.legate.testing.cluster.TestUser;
-import dev.legate.testsupport.ExpectedFailure;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
@@ -17,7 +16,7 @@ import java.util.Map;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
 
-/** Open bugs of tokens that are created during a cut. */
+/** The expiry of tokens that are created during a cut. */
 class CredentialDefectsTest {
   private static final String TOKENS_PATH = "/api/v3/authorizations";
 
@@ -27,9 +26,6 @@ class CredentialDefectsTest {
   private final Instant startTime = Instant.now().truncatedTo(ChronoUnit.SECONDS);
 
   @Test
-  @ExpectedFailure(
-      journal = "bugs/credential-from-cut-expires-early.md",
-      message = "lifetime in days.*expected: 60L.*but was: 7L")
   void tokenThatAProvisionalTokenCreatedKeepsItsRequestedExpiry() {
     cluster.awaitConvergence();
     cluster.cutLinkAndAwaitDetection();
