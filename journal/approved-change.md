@@ -43,6 +43,6 @@ ref's history or from a review's merge. The commit must be that update's new tip
 
 - The report of a stack does not predict this check for its upper reviews. The stack's merge applies it, and refuses as a whole.
 - A hunk applies wherever Git's three-way merge puts it, so a dropped parent can change what its surroundings mean.
-- The commits that a branch had at its creation or rename are trusted, so a commit that was hidden before then still counts.
+- Where [no recorded history](bugs/approval-trusts-new-branch.md) precedes a branch's first tip, as after an import, a file's move among that tip's first parents counts as the target's, even if the next commit undid it.
 - An approval ends if one update of the target brings some of its commits and also edits their lines, even without bad intent.
 - `ChangeVerifierTest` tries 600 seeded histories with dropped parents, former targets, renames and unions against a model. Only its examples have merge commits.

@@ -3,10 +3,10 @@ package dev.legate.server.merge;
 import com.google.common.collect.Iterators;
 import dev.legate.core.RefusedException;
 import dev.legate.core.proto.MergeOptions;
-import dev.legate.core.proto.RefHistoryEntry;
 import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.proto.Review;
 import dev.legate.core.proto.Revision;
+import dev.legate.core.ref.RefNames;
 import dev.legate.core.review.ReviewLimits;
 import dev.legate.core.review.ReviewView;
 import dev.legate.core.review.Reviews;
@@ -36,6 +36,9 @@ import org.eclipse.jgit.revwalk.RevWalk;
 /** Creates the commits that merge one review into one tip of its target. */
 final class MergeBuilder implements AutoCloseable {
   private static final int MAX_REBASED_COMMIT_COUNT = 1000;
+
+  /** Bounds the branches whose histories are searched for one commit. */
+  private static final int MAX_ORIGIN_COUNT = 10;
 
   private final ReviewSnapshot snapshot;
   private final ObjectInserter inserter;
@@ -181,20 +184,30 @@ final class MergeBuilder implements AutoCloseable {
         (headId, targetId) ->
             TargetAncestry.compute(
                 snapshot.reviews(), reader, parentNumbers, headId, List.of(targetId)),
-        new TargetHistory(merger, iterateTips(), commitId -> listMerges(commitId, revision)),
+        createHistory(commitId -> listMerges(commitId, revision)),
         List.copyOf(mergeIds));
   }
 
-  private Iterator<ObjectId> iterateTips() {
-    Stream<ObjectId> formerIds =
-        snapshot
-            .project()
-            .refs()
-            .streamHistoryBackward(Reviews.getTargetRef(review))
-            .map(RefHistoryEntry::getNewId)
-            .takeWhile(id -> !id.isEmpty())
-            .map(ObjectId::fromString);
-    return Iterators.concat(Iterators.singletonIterator(target.copy()), formerIds.iterator());
+  private TargetHistory createHistory(TargetHistory.MergeLookup merges) {
+    String targetRef = Reviews.getTargetRef(review);
+    Iterator<ObjectId> tipIds =
+        Iterators.concat(Iterators.singletonIterator(target.copy()), iterateTips(targetRef));
+    List<TipSequence> origins =
+        snapshot.project().state().getProtectionRulesList().stream()
+            .map(rule -> RefNames.BRANCH_PREFIX + rule.getPattern())
+            .distinct()
+            .filter(ref -> !ref.equals(targetRef))
+            .filter(ref -> snapshot.project().refs().find(ref).isPresent())
+            .limit(MAX_ORIGIN_COUNT)
+            .map(ref -> TipSequence.ofTips(reader, iterateTips(ref)))
+            .toList();
+    return new TargetHistory(merger, TipSequence.ofTips(reader, tipIds), origins, merges);
+  }
+
+  private Iterator<ObjectId> iterateTips(String ref) {
+    return Iterators.transform(
+        new BranchUpdates(snapshot.project().refs(), ref),
+        update -> ObjectId.fromString(update.getNewId()));
   }
 
   /** The branch's history lacks the steps of a stack, and a squash does not contain its head. */
@@ -215,9 +228,7 @@ final class MergeBuilder implements AutoCloseable {
         updates.add(
             new TargetHistory.Update(ObjectId.fromString(merged.getMergedOntoId()), mergeId));
       } else {
-        new TargetHistory(merger, iterateTips(), _ -> List.of())
-            .findUpdate(mergeId)
-            .ifPresent(updates::add);
+        createHistory(_ -> List.of()).findUpdate(mergeId).ifPresent(updates::add);
       }
     }
     return updates;

@@ -5,7 +5,6 @@ import dev.legate.server.review.RevisionChange;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -23,9 +22,15 @@ final class TargetHistory {
   /**
    * A move of the target from one tip to the next.
    *
-   * @param oldId null for the creation of the branch
+   * @param oldId null for the first tip
+   * @param firstTipId set if the update precedes that first recorded tip, and is only inferred from
+   *     its first parents
    */
-  record Update(@Nullable ObjectId oldId, ObjectId newId) {}
+  record Update(@Nullable ObjectId oldId, ObjectId newId, @Nullable ObjectId firstTipId) {
+    Update(@Nullable ObjectId oldId, ObjectId newId) {
+      this(oldId, newId, null);
+    }
+  }
 
   /** Returns the merges of reviews into the target that can have brought {@code commitId}. */
   interface MergeLookup {
@@ -34,17 +39,18 @@ final class TargetHistory {
 
   private final TreeMerger merger;
   private final MergeLookup merges;
-  private final Iterator<ObjectId> unreadTipIds;
-
-  /** Newest first, and a prefix of the branch's history. */
-  private final List<ObjectId> tipIds = new ArrayList<>();
+  private final TipSequence tips;
+  private final List<TipSequence> origins;
 
   /**
-   * @param tipIds the present tip and then the former ones, back to the creation of the branch
+   * @param tips the present tip and then the former ones, back to the creation of the branch
+   * @param origins the tips of protected branches, from which the target can have been created
    */
-  TargetHistory(TreeMerger merger, Iterator<ObjectId> tipIds, MergeLookup merges) {
+  TargetHistory(
+      TreeMerger merger, TipSequence tips, List<TipSequence> origins, MergeLookup merges) {
     this.merger = merger;
-    this.unreadTipIds = tipIds;
+    this.tips = tips;
+    this.origins = origins;
     this.merges = merges;
   }
 
@@ -69,29 +75,27 @@ final class TargetHistory {
     return updates;
   }
 
-  /** Returns the update of the branch that made {@code commitId} an ancestor of its tip. */
+  /**
+   * Returns the update that made {@code commitId} an ancestor of the tip. For a commit that the
+   * target had at its creation, that is an update of its origin, or else an inferred one.
+   */
   Optional<Update> findUpdate(ObjectId commitId) throws IOException {
-    if (!isInTip(commitId, 0)) {
-      return Optional.empty();
+    Optional<Update> update = tips.findUpdate(commitId);
+    if (update.isEmpty() || update.get().oldId() != null || update.get().newId().equals(commitId)) {
+      return update;
     }
-    int containingIndex = 0;
-    int lackingIndex = 1;
-    while (isInTip(commitId, lackingIndex)) {
-      containingIndex = lackingIndex;
-      lackingIndex *= 2;
-    }
-    while (lackingIndex - containingIndex > 1) {
-      int middleIndex = (containingIndex + lackingIndex) / 2;
-      if (isInTip(commitId, middleIndex)) {
-        containingIndex = middleIndex;
-      } else {
-        lackingIndex = middleIndex;
+    ObjectId firstTipId = update.get().newId();
+    for (TipSequence origin : origins) {
+      Optional<Update> inherited = origin.findUpdate(commitId);
+      if (inherited.isPresent()
+          && inherited.get().oldId() != null
+          && isAncestor(inherited.get().newId(), firstTipId)) {
+        return inherited;
       }
     }
-    return Optional.of(
-        new Update(
-            lackingIndex < tipIds.size() ? tipIds.get(lackingIndex) : null,
-            tipIds.get(containingIndex)));
+    return TipSequence.ofFirstParents(merger.reader(), firstTipId)
+        .findUpdate(commitId)
+        .map(inferred -> new Update(inferred.oldId(), inferred.newId(), firstTipId));
   }
 
   private boolean hadContent(
@@ -115,6 +119,13 @@ final class TargetHistory {
       return true;
     }
     for (Update update : listUpdates(commitId)) {
+      // The author of a merge chooses its first parent, so that proves no approved edit.
+      if (update.firstTipId() != null && !trustedIds.isEmpty()) {
+        if (hasEdits(update.firstTipId(), commitId, trustedIds)) {
+          return true;
+        }
+        continue;
+      }
       ObjectId oldId = update.oldId();
       if (oldId == null || update.newId().equals(commitId)) {
         return true;
@@ -137,15 +148,10 @@ final class TargetHistory {
     return merger.isReplay(change, new RevisionChange(List.of(ontoId), expectedId));
   }
 
-  private boolean isInTip(ObjectId commitId, int index) throws IOException {
-    while (tipIds.size() <= index && unreadTipIds.hasNext()) {
-      ObjectId tipId = unreadTipIds.next();
-      // A purge can remove a tip that a force push has dropped.
-      if (merger.reader().has(tipId)) {
-        tipIds.add(tipId);
-      }
-    }
-    return index < tipIds.size() && isAncestor(commitId, tipIds.get(index));
+  /** Returns whether {@code tipId} has what {@code commitId} changed since {@code baseIds}. */
+  private boolean hasEdits(ObjectId tipId, ObjectId commitId, List<ObjectId> baseIds)
+      throws IOException {
+    return isReplayTo(new RevisionChange(baseIds, commitId), tipId, tipId);
   }
 
   private boolean isAncestor(ObjectId ancestorId, ObjectId descendantId) throws IOException {

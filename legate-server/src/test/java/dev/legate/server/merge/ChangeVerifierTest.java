@@ -142,6 +142,46 @@ class ChangeVerifierTest {
         .isEqualTo(hadContent);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"kept", "hidden", "hidden first parent", "reverted"})
+  void remainderKeepsTheApprovalOnlyIfTheFirstTipHasTheGainedPart(String outcome)
+      throws IOException, MergeConflictException {
+    Map<String, String> files = Map.of("a", "old", "b", "old", "c", "new");
+    ObjectId root = commitFiles(Map.of("a", "old", "b", "old", "c", "old"));
+    ObjectId first = commitFiles(Map.of("a", "new", "b", "old", "c", "old"), root);
+    ObjectId head = commitFiles(Map.of("a", "new", "b", "new", "c", "old"), first);
+    ObjectId other = commitFiles(files, root);
+    ObjectId firstTip =
+        switch (outcome) {
+          case "kept" -> commitFiles(Map.of("a", "new", "b", "old", "c", "new"), other, first);
+          case "hidden" -> commitFiles(files, other, first);
+          case "hidden first parent" -> commitFiles(files, first, other);
+          default -> commitFiles(files, first);
+        };
+
+    assertThat(isMergeAccepted(root, head, head, firstTip)).isEqualTo(outcome.equals("kept"));
+  }
+
+  @Test
+  void editDoesNotFollowAMoveThatWasDiscardedBeforeTheFirstTip()
+      throws IOException, MergeConflictException {
+    ObjectId root = commitFiles(Map.of("production", TEXT));
+    ObjectId move = commitFiles(Map.of("example", TEXT), root);
+    ObjectId head = commitFiles(Map.of("example", TEXT + "edit\n"), move);
+    ObjectId firstTip = commitFiles(Map.of("production", TEXT), root, move);
+
+    assertThat(isMergeAccepted(move, head, head, firstTip)).isFalse();
+  }
+
+  @Test
+  void editFollowsARenameThatPrecedesTheFirstTip() throws IOException, MergeConflictException {
+    ObjectId base = commitFiles(Map.of("file", TEXT), commitFiles(Map.of("a", "old")));
+    ObjectId head = commitFiles(Map.of("file", TEXT + "edit\n"), base);
+
+    assertThat(isMergeAccepted(base, head, head, commitFiles(Map.of("renamed", TEXT), base)))
+        .isTrue();
+  }
+
   @Test
   void revertInsideOneUpdateEndsTheApproval() throws IOException, MergeConflictException {
     ObjectId root = commitFiles(Map.of("a", "old", "b", "old"));
@@ -215,7 +255,11 @@ class ChangeVerifierTest {
         new ChangeVerifier(
             merger,
             (head, target) -> new TargetAncestry(findChange(head, target), List.of(), List.of()),
-            new TargetHistory(merger, tipIds.reversed().iterator(), _ -> List.of()),
+            new TargetHistory(
+                merger,
+                TipSequence.ofTips(repository.reader(), tipIds.reversed().iterator()),
+                List.of(),
+                _ -> List.of()),
             List.of());
     return verifier.isResultOf(shown, tipIds.getLast(), treeId)
         && verifier.isApproved(approved, shown, tipIds.getLast(), treeId);

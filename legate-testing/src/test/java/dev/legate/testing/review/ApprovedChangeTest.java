@@ -311,6 +311,44 @@ class ApprovedChangeTest {
     assertThat(listValidities(number)).containsExactly("outdated");
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "rename, true, outdated",
+    "rename, false, current",
+    "creation, true, outdated",
+    "creation, false, current"
+  })
+  void newBranchInheritsTheHistoryOfItsCommits(
+      String origin, boolean isHidden, String expectedValidity) {
+    fixture.push(replica, "main:refs/heads/release");
+    git.run("switch", "--create", "bangalore/work");
+    String firstId = git.commitFile("check.txt", "check\n", "Add a check");
+    git.commitFile("app.txt", EDITED_TEXT, "Edit");
+    String target = origin.equals("rename") ? "release" : "next";
+    if (origin.equals("creation")) {
+      api.put(fixture.project.apiPath("/branches/release/protection"), Map.of());
+      fixture.push(replica, "main:refs/heads/next");
+    }
+    int number = openReviewOfHead(target);
+    fixture.approveReview(replica, fixture.ben, number);
+    git.run("switch", "--detach", "main");
+    git.run("merge", "--no-ff", "--strategy", isHidden ? "ours" : "ort", "-m", "Merge", firstId);
+    git.run("push", "origin", "HEAD:release");
+    git.run("rm", "--ignore-unmatch", "check.txt");
+    git.commitFile("notes.txt", "notes\n", "Replace the check with notes");
+    git.run("push", "origin", "HEAD:release");
+
+    if (origin.equals("rename")) {
+      api.post(fixture.project.apiPath("/branches/release/rename"), Map.of("new_name", "next"));
+    } else {
+      git.run("push", "origin", ":next");
+      git.run("push", "origin", "HEAD:refs/heads/next");
+    }
+    fixture.cluster.awaitConvergence();
+
+    assertThat(listValidities(number)).containsExactly(expectedValidity);
+  }
+
   private void commitToMain(String path, String content) {
     git.run("switch", "main");
     git.commitFile(path, content, "Advance main");
