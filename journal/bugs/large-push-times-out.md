@@ -42,8 +42,19 @@ The rest is mostly encoding, copying and hashing keys of 1 KB, for which the qui
 With only the quick compiler the same push took 958 to 1,088 ms instead of 1,215 to 1,731, in one run of seven pushes each on a busy machine. The changes were not timed apart. By their shares of the
 profile, the lease lookups gave 16 points of 86, and the aliases 8. Between two real nodes with that compiler it is acknowledged after 2.3 to 3.2 s, and after 4.5 s as their first such push. With names of 25 characters it takes 0.6 s.
 
+**Reduced a third time.** A `Key` caches the hashes of its prefixes, and `Key.of` the last long names. The footprint's hashes are no longer boxed, one more lease lookup is gone, and a
+large record is hashed once instead of three times. With the quick compiler and one node a site, in samples of the applying thread for five pushes, one run each on a busy machine:
+
+| | Before | After |
+|---|---|---|
+| The origin | 880 | 750 |
+| The receiver | 611 | 395 |
+
+The changes were not timed apart. The client still waited 1.1 to 1.4 s. No step is superlinear in the number of refs, and the limit of 64 MiB of reads bounds names with many components.
+We rejected a cache of absent lease rows across lookups: it would change what counts against that limit, and could do so differently on each node.
+
 **Open.** The goal was milliseconds, and what remains is flat. A ref needs about 50 point reads and three rows, each with a key of up to 1 KB that is encoded, hashed for the record's footprint and compared in two
-write buffers. SHA-256 of the record and of the ref checksum alone takes 90 ms without an intrinsic. The receiver hashes a record in parts three times, which is an eighth of its evaluation.
+write buffers. SHA-256 of the record and of the ref checksum alone takes 90 ms without an intrinsic.
 
 The shard still applies nothing else meanwhile. An atomic push cannot be split into several entries, and a longer timeout would weaken the promise.
 

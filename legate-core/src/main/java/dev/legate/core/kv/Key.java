@@ -9,9 +9,11 @@ import com.google.common.primitives.Ints;
 import com.google.common.primitives.Longs;
 import dev.legate.core.RefusedException;
 import dev.legate.core.proto.Refusal.Code;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
-import java.util.function.IntConsumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** An immutable tuple of strings and non-negative numbers whose encoding sorts like the tuple. */
@@ -19,6 +21,18 @@ public final class Key {
   public static final Key EMPTY = new Key(new byte[0], new int[] {0});
 
   private static final byte[] TERMINATOR = {0};
+
+  /** Shorter texts are encoded faster than they are looked up. */
+  private static final int MIN_CACHED_LENGTH = 64;
+
+  private static final int MAX_CACHED_LENGTH = 4096;
+  private static final int CACHE_SLOT_COUNT = 64;
+
+  private record CachedKey(String text, Key key) {}
+
+  /** Each update of a ref uses its name as a key many times. A lost race only costs a miss. */
+  private static final List<@Nullable CachedKey> cachedKeys =
+      new ArrayList<>(Collections.<@Nullable CachedKey>nCopies(CACHE_SLOT_COUNT, null));
 
   private final byte[] encoded;
 
@@ -28,13 +42,26 @@ public final class Key {
   /** Caches {@link #hashPrefix} of the whole key. Zero means not yet computed. */
   private int wholeKeyHash;
 
+  /** Caches {@link #hashBoundaries}. */
+  private volatile int @Nullable [] boundaryHashes;
+
   private Key(byte[] encoded, int[] elementEnds) {
     this.encoded = encoded;
     this.elementEnds = elementEnds;
   }
 
+  @SuppressWarnings("ReferenceEquality") // Comparing the characters costs as much as a miss.
   public static Key of(String text) {
-    return EMPTY.add(text);
+    if (text.length() < MIN_CACHED_LENGTH || text.length() > MAX_CACHED_LENGTH) {
+      return EMPTY.add(text);
+    }
+    int index = Math.floorMod(System.identityHashCode(text), CACHE_SLOT_COUNT);
+    CachedKey cached = cachedKeys.get(index);
+    if (cached == null || cached.text() != text) {
+      cached = new CachedKey(text, EMPTY.add(text));
+      cachedKeys.set(index, cached);
+    }
+    return cached.key();
   }
 
   public static Key of(long number) {
@@ -88,16 +115,23 @@ public final class Key {
     return Ints.contains(elementEnds, length) || encoded[length - 1] == '/';
   }
 
-  /** Calls {@code action} with each length for which {@link #hasBoundaryAt} holds. */
-  void forEachBoundary(IntConsumer action) {
-    for (int length : elementEnds) {
-      action.accept(length);
-    }
-    for (int index = 0; index < encoded.length; index++) {
-      if (encoded[index] == '/') {
-        action.accept(index + 1);
+  /** Returns {@link #hashPrefix} of each length for which {@link #hasBoundaryAt} holds. */
+  int[] hashBoundaries() {
+    int[] hashes = boundaryHashes;
+    if (hashes == null) {
+      IntStream.Builder builder = IntStream.builder();
+      for (int length : elementEnds) {
+        builder.add(hashPrefix(length));
       }
+      for (int index = 0; index < encoded.length; index++) {
+        if (encoded[index] == '/') {
+          builder.add(hashPrefix(index + 1));
+        }
+      }
+      hashes = builder.build().toArray();
+      boundaryHashes = hashes;
     }
+    return hashes;
   }
 
   /** Hashes the first {@code length} bytes. Records store these hashes. */

@@ -1,14 +1,13 @@
 package dev.legate.core.kv;
 
-import com.google.common.collect.Sets;
 import com.google.common.primitives.Ints;
 import dev.legate.core.proto.Footprint;
 import java.util.Arrays;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 
 /**
  * Records which keys of the shared tables one command reads and writes, as 32-bit hashes.
@@ -21,9 +20,9 @@ public final class KeyTracker {
   /** Bounds the memory of a command and the size of its record. */
   private static final int MAX_HASH_COUNT = 100_000;
 
-  private final Set<Integer> read = new HashSet<>();
-  private final Set<Integer> verified = new HashSet<>();
-  private final Set<Integer> written = new HashSet<>();
+  private final KeyHashes read = new KeyHashes();
+  private final KeyHashes verified = new KeyHashes();
+  private final KeyHashes written = new KeyHashes();
   private boolean applying;
 
   KeyTracker() {}
@@ -62,14 +61,18 @@ public final class KeyTracker {
     if (!isTracked(table)) {
       return;
     }
-    key.forEachBoundary(length -> written.add(hashPrefix(table, key, length)));
+    for (int hash : key.hashBoundaries()) {
+      written.add(hash + table.id());
+    }
     // Keeps two writes of one key in order.
     verified.add(hashPrefix(table, key, key.getEncoded().length));
   }
 
   /** Returns the reads that decided the command's result, unless there were too many. */
   public Optional<Set<Integer>> getReads() {
-    return isOverflowed() ? Optional.empty() : Optional.of(Set.copyOf(read));
+    return isOverflowed()
+        ? Optional.empty()
+        : Optional.of(Set.copyOf(read.stream().boxed().toList()));
   }
 
   /** Returns the accesses except those to the one row of {@code excluded}, unless too many. */
@@ -78,19 +81,13 @@ public final class KeyTracker {
       return Optional.empty();
     }
     int excludedHash = hashPrefix(excluded, Key.EMPTY, 0);
-    Function<Set<Integer>, List<Integer>> toList =
-        hashes ->
-            Ints.asList(
-                hashes.stream()
-                    .mapToInt(Integer::intValue)
-                    .filter(hash -> hash != excludedHash)
-                    .sorted()
-                    .toArray());
+    Function<IntStream, List<Integer>> toList =
+        hashes -> Ints.asList(hashes.filter(hash -> hash != excludedHash).sorted().toArray());
     return Optional.of(
         Footprint.newBuilder()
-            .addAllWritten(toList.apply(written))
-            .addAllVerified(toList.apply(verified))
-            .addAllRead(toList.apply(Sets.difference(read, verified))));
+            .addAllWritten(toList.apply(written.stream()))
+            .addAllVerified(toList.apply(verified.stream()))
+            .addAllRead(toList.apply(read.stream().filter(hash -> !verified.contains(hash)))));
   }
 
   private boolean isTracked(Table<?> table) {

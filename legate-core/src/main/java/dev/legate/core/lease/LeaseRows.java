@@ -21,15 +21,22 @@ public final class LeaseRows {
 
   /**
    * Gives a new branch a permanent row, without which it would move with an enclosing scope. {@code
-   * homeSite} is empty unless the name is on loan.
+   * homeSite} is empty unless the name is on loan, and {@code current} is the name's longest match.
    */
-  public static void setBranchRow(CommandContext context, String name, String homeSite) {
-    setRow(
-        context, Lease.newBuilder().setScope(name).setSite(context.site()).setHomeSite(homeSite));
+  public static void setBranchRow(
+      CommandContext context, String name, String homeSite, Lease current) {
+    replaceRow(
+        context,
+        Lease.newBuilder().setScope(name).setSite(context.site()).setHomeSite(homeSite),
+        current);
   }
 
   static void setRow(CommandContext context, Lease.Builder row) {
-    long epoch = context.view().leases().findLongestMatch(row.getScope()).getEpoch() + 1;
+    replaceRow(context, row, context.view().leases().findLongestMatch(row.getScope()));
+  }
+
+  private static void replaceRow(CommandContext context, Lease.Builder row, Lease current) {
+    long epoch = current.getEpoch() + 1;
     context.emit(
         Change.newBuilder()
             .setLease(

@@ -69,7 +69,7 @@ public final class Refs {
         Change.newBuilder()
             .setRef(change.setVersion(current.getVersion() + 1).setLeaseEpoch(lease.getEpoch())));
     if (RefNames.isBranch(name) && (!lease.getScope().equals(name) || lease.getTemporary())) {
-      LeaseRows.setBranchRow(context, name, Protection.findLender(context.view(), lease));
+      LeaseRows.setBranchRow(context, name, Protection.findLender(context.view(), lease), lease);
     }
   }
 

@@ -1,5 +1,6 @@
 package dev.legate.core.stream;
 
+import com.google.common.collect.MapMaker;
 import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
@@ -8,6 +9,7 @@ import dev.legate.core.proto.ProjectRecord;
 import dev.legate.core.proto.RecordHeader;
 import dev.legate.core.proto.StreamHead;
 import java.io.UncheckedIOException;
+import java.util.Map;
 
 /**
  * A record at its position in the local log.
@@ -23,6 +25,10 @@ public record LoggedRecord(
     long transferBytes,
     boolean withoutFiles,
     ArrivalStamp arrival) {
+  /** By identity. Sending or receiving one large record needs its hash three times. */
+  private static final Map<ByteString, ByteString> largeRecordHashes =
+      new MapMaker().weakKeys().makeMap();
+
   static LoggedRecord fromEntry(LogEntry entry) {
     try {
       return new LoggedRecord(
@@ -47,6 +53,12 @@ public record LoggedRecord(
   }
 
   public static ByteString computeHash(ByteString encodedRecord) {
+    return encodedRecord.size() > RecordParts.PART_BYTES
+        ? largeRecordHashes.computeIfAbsent(encodedRecord, LoggedRecord::computeSha256)
+        : computeSha256(encodedRecord);
+  }
+
+  private static ByteString computeSha256(ByteString encodedRecord) {
     return ByteString.copyFrom(Hashing.sha256().hashBytes(encodedRecord.toByteArray()).asBytes());
   }
 
