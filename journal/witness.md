@@ -44,13 +44,22 @@ the answer. Under load it lags by up to 200 ms plus one write to the witness. Th
 A rollback is missed only if all that it loses is in that window: the snapshot is less than 200 ms older than a crash of the whole site. That takes
 continuous replication of the disks, or disks that lose their write cache.
 
-| Way to close it | Why not |
+The lost writes cannot be saved, but their numbers must not return. At first I left that open, because it seemed to put the witness on the path of every write.
+
+| Way to close it | Result |
 |---|---|
-| Wait for the witness before acknowledging a review | It puts an NFS server on the path of writes, and its loss would stop them. |
-| Reserve a count ahead, and skip it after a crash of the whole site | A count is safe only if writes stop when it is used up, which is the same dependency. Without that bound it must be large, and every project's review numbers would jump after each power failure. |
+| Reserve IDs in blocks of 1,024 | Chosen. The entry with a block's first ID is in the witness before it is applied, so a rollback to before it is found. Rolled-back disks need an election, and each new term skips the rest of the block. That needs no command and no new file, and an idle shard skips nothing. |
+| Reserve review numbers in the same way | Rejected on paper. Users see the gaps, and each election would skip a block in every project. A replica's reserve of 20 would be gone after a few. |
+| Reserve only in projects with a recent review, and skip only after a crash of the whole site | Rejected on paper. With 150 reviews an hour in 14,000 projects, nearly every review is its project's first for a long time, and would wait for its reservation. |
+| Delay only the acknowledgement of a review | Reads, webhooks and the streams would show the number earlier. |
+| Write the witness before applying an entry that uses or grants a review number | Chosen. It leaves no gaps, and also covers a block that the primary has just granted to a replica. |
 | A new incarnation after each such crash | A replica could not take one in a cut, which is when it must keep writing. |
 
-So the window stays, and docs/witness.md states it. A peer that has one of the lost records still detaches the site.
+The cost is one write of the witness, with two syncs, for a new review, a grant of numbers, a new webhook, and one in 1,024 other IDs. The shard applies nothing else
+meanwhile, so a push can wait behind it. A node's shards share a write. The design load has about 600 such entries an hour.
+
+A shard waits for a second at most, and then not again until the witness has taken a write. Stopping instead would let the loss of one NFS server end all reviews at a site, so a rollback to a
+time without a witness stays a limit.
 
 ## Requests during a rejoin
 

@@ -55,6 +55,7 @@ class SnapshotMembershipTest {
             store.openShard(SHARD_ID),
             (_, _) -> {},
             (_, _, _) -> {},
+            _ -> {},
             () -> {},
             () -> {});
     SiteTopology topology =

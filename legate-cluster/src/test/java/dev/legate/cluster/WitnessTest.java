@@ -11,7 +11,10 @@ import dev.legate.cluster.witness.DiskIdentities;
 import dev.legate.cluster.witness.DiskStatus;
 import dev.legate.cluster.witness.DiskStatus.State;
 import dev.legate.cluster.witness.SiteWitness;
+import dev.legate.core.LocalEntries;
 import dev.legate.core.RefusedException;
+import dev.legate.core.SiteSettings;
+import dev.legate.core.proto.Command;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.io.UncheckedIOException;
@@ -215,6 +218,32 @@ class WitnessTest {
   }
 
   @Test
+  void witnessHasEachIssuedNumberBeforeItsAcknowledgement() throws IOException {
+    try (TestSite site = createSite("a")) {
+      for (int counter = 0; counter < 5; counter++) {
+        long previousIndex = readWitnessedIndex();
+
+        issueWebhookId(site, counter);
+
+        assertThat(readWitnessedIndex() > previousIndex || countBypasses(site) > 0)
+            .as("the witness has the entry, unless its write has timed out")
+            .isTrue();
+      }
+    }
+  }
+
+  @Test
+  void siteIssuesNumbersWhileItsWitnessIsUnavailable() throws IOException {
+    try (TestSite site = createSite("a")) {
+      var _ = unmountWitness();
+
+      issueWebhookId(site, /* counter= */ 0);
+
+      assertThat(countBypasses(site)).isPositive();
+    }
+  }
+
+  @Test
   void emptyDisksAreOutdated() throws IOException {
     try (TestSite site = createSite("a")) {
       site.stop("a");
@@ -327,6 +356,26 @@ class WitnessTest {
     awaitState(site, State.CURRENT, nodes);
     waitUntil(() -> DiskIdentities.read(site.getNode(nodes[0]).syncCatalog()).getWitnessed());
     return site;
+  }
+
+  private static void issueWebhookId(TestSite site, long counter) {
+    Command.Builder command = Command.newBuilder();
+    command
+        .getLocalWriteBuilder()
+        .addMutations(
+            LocalEntries.replaceCounter(SiteSettings.HOOK_COUNTER_KEY, counter, counter + 1));
+    RefusedException.requireAccepted(site.getNode("a").submit(command.build()));
+  }
+
+  private long readWitnessedIndex() throws IOException {
+    return ShardPositions.parseFrom(
+            Files.readAllBytes(witness.resolve("frankfurt/incarnation-0/a.positions")))
+        .getShardsOrThrow(SiteCluster.METADATA_SHARD_ID)
+        .getIndex();
+  }
+
+  private static double countBypasses(TestSite site) {
+    return site.getMeters("a").get("legate.witness.bypasses").counter().count();
   }
 
   private void startWithWitnessOnFirstNode(TestSite site) throws IOException {

@@ -71,7 +71,7 @@ final class OfflineNode {
           }
         };
     return new ShardApplier(
-        settings.site(), shardId, shard, localFiles, (_, _, _) -> {}, () -> {}, () -> {});
+        settings.site(), shardId, shard, localFiles, (_, _, _) -> {}, _ -> {}, () -> {}, () -> {});
   }
 
   /**

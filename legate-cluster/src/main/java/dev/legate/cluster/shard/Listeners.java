@@ -5,9 +5,11 @@ import dev.legate.cluster.LeadershipListener;
 import dev.legate.cluster.RecordListener;
 import dev.legate.cluster.SiteCluster;
 import dev.legate.core.stream.LoggedRecord;
+import dev.legate.storage.LogPosition;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
+import java.util.function.ObjIntConsumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -18,6 +20,7 @@ public final class Listeners {
   private final List<RecordListener> recordListeners = new CopyOnWriteArrayList<>();
   private final List<LeadershipListener> leadershipListeners = new CopyOnWriteArrayList<>();
   private final List<Runnable> catalogListeners = new CopyOnWriteArrayList<>();
+  private final List<ObjIntConsumer<LogPosition>> issueListeners = new CopyOnWriteArrayList<>();
   private final Executor leadershipExecutor =
       MoreExecutors.newSequentialExecutor(Thread::startVirtualThread);
 
@@ -31,6 +34,21 @@ public final class Listeners {
 
   public void addCatalogListener(Runnable listener) {
     catalogListeners.add(listener);
+  }
+
+  /** The shard with the given ID shows no entry that issues numbers until the listener returns. */
+  public void addIssueListener(ObjIntConsumer<LogPosition> listener) {
+    issueListeners.add(listener);
+  }
+
+  void notifyIssue(int shardId, LogPosition position) {
+    for (ObjIntConsumer<LogPosition> listener : issueListeners) {
+      try {
+        listener.accept(position, shardId);
+      } catch (RuntimeException e) {
+        logger.error("An issue listener failed: shardId={}", shardId, e);
+      }
+    }
   }
 
   void notifyShardChange(int shardId) {

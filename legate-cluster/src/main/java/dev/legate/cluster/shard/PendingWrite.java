@@ -2,11 +2,15 @@ package dev.legate.cluster.shard;
 
 import dev.legate.core.Outcome;
 import dev.legate.core.ShardView;
+import dev.legate.core.SiteSettings;
 import dev.legate.core.kv.KeyValueReader;
 import dev.legate.core.kv.MutableTables;
 import dev.legate.core.kv.ScanOrder;
 import dev.legate.core.kv.WriteBuffer;
+import dev.legate.core.number.UniqueIds;
+import dev.legate.core.proto.Change;
 import dev.legate.core.proto.Command;
+import dev.legate.core.stream.LoggedRecord;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.locks.ReentrantLock;
@@ -51,6 +55,23 @@ final class PendingWrite implements AutoCloseable {
   void addEvaluation(Command command, Outcome outcome) {
     evaluations.add(new Evaluation(command, outcome));
     outcome.records().forEach(logged -> countBytes(logged.encoded().size()));
+  }
+
+  /** Returns whether the write issues a number or an ID that the witness does not cover yet. */
+  boolean needsWitness(String site) {
+    return UniqueIds.entersBlock(buffer, cache)
+        || evaluations.stream().anyMatch(evaluation -> issuesNumber(evaluation, site));
+  }
+
+  private static boolean issuesNumber(Evaluation evaluation, String site) {
+    for (LoggedRecord logged : evaluation.outcome().records()) {
+      if (logged.record().getOrigin().equals(site)
+          && logged.record().getChangesList().stream().anyMatch(Change::hasNumbers)) {
+        return true;
+      }
+    }
+    return evaluation.command().getLocalWrite().getMutationsList().stream()
+        .anyMatch(mutation -> mutation.getKey().equals(SiteSettings.HOOK_COUNTER_KEY));
   }
 
   boolean isFull() {

@@ -49,6 +49,7 @@ final class ReadCopy implements LocalCopy, AutoCloseable {
             store,
             downloads::ensurePresent,
             (_, _, _) -> {},
+            _ -> {},
             () -> {},
             context.meters().counter("legate.cluster.internal.errors")::increment);
     follower = new NonVotingFollower(downloads, applier, this::findSource);

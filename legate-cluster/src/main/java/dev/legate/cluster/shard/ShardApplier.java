@@ -26,6 +26,7 @@ import dev.legate.core.kv.MutableTables;
 import dev.legate.core.kv.Table;
 import dev.legate.core.kv.Tables;
 import dev.legate.core.kv.WriteBuffer;
+import dev.legate.core.number.UniqueIds;
 import dev.legate.core.proto.Command;
 import dev.legate.core.proto.CommandResult;
 import dev.legate.core.proto.PlacementStep;
@@ -40,6 +41,7 @@ import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.Condition;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -65,11 +67,16 @@ public final class ShardApplier implements LogApplier {
   private static final Table<PartialEntry> PARTIAL_ENTRY =
       Table.ofMessages(0xd1, PartialEntry.parser());
 
+  private final String site;
   private final int shardId;
   private final ShardStore store;
   private final ShardStateMachine stateMachine;
   private final FileProvider files;
   private final RecordListener listener;
+
+  /** Gets the position of an entry that issues numbers or IDs, before anybody can read those. */
+  private final Consumer<LogPosition> witness;
+
   private final Runnable positionListener;
   private final Runnable defectListener;
   private final ReentrantLock lock = new ReentrantLock();
@@ -85,8 +92,11 @@ public final class ShardApplier implements LogApplier {
       ShardStore store,
       FileProvider files,
       RecordListener listener,
+      Consumer<LogPosition> witness,
       Runnable positionListener,
       Runnable defectListener) {
+    this.site = site;
+    this.witness = witness;
     this.shardId = shardId;
     this.store = store;
     this.files = files;
@@ -161,15 +171,22 @@ public final class ShardApplier implements LogApplier {
         results.add(evaluateEntry(entry, position, write).toByteString());
         position = new LogPosition(entry.getTerm(), entry.getIndex());
       }
-      commitWrite(write, position);
+      commitWrite(write, position, position);
     }
     entries.forEach(entry ->
         appliedBytes.addAndGet(Math.max(MIN_COUNTED_ENTRY_BYTES, entry.getContent().size())));
     return results;
   }
 
-  /** Stores {@code write}, whose last complete entry is at {@code position}, and clears it. */
-  private void commitWrite(PendingWrite write, LogPosition position) throws IOException {
+  /**
+   * Stores {@code write}, whose last complete entry is at {@code position}, and clears it. Its last
+   * command is part of the entry at {@code evaluated}.
+   */
+  private void commitWrite(PendingWrite write, LogPosition position, LogPosition evaluated)
+      throws IOException {
+    if (write.needsWitness(site)) {
+      witness.accept(evaluated);
+    }
     List<Command> storingCommands =
         write.getEvaluations().stream()
             .filter(evaluation -> evaluation.outcome().storesObjects())
@@ -231,6 +248,15 @@ public final class ShardApplier implements LogApplier {
   private BatchResult evaluateEntry(CommittedEntry entry, LogPosition previous, PendingWrite write)
       throws IOException {
     CommandBatch batch = CommandBatch.parseFrom(entry.getContent());
+    // Rolled-back disks continue in a new term. A resumed entry has skipped the blocks already.
+    if (entry.getTerm() != previous.term()
+        && write
+            .getShardTables()
+            .find(PARTIAL_ENTRY, Key.EMPTY)
+            .filter(partial -> partial.getTerm() == entry.getTerm())
+            .isEmpty()) {
+      UniqueIds.skipBlocks(write.getBuffer());
+    }
     if (batch.hasExclusion()) {
       write.getShardTables().put(EXCLUSION, Key.EMPTY, batch.getExclusion());
     }
@@ -266,7 +292,7 @@ public final class ShardApplier implements LogApplier {
                     .setResult(result)
                     .build());
         tables.put(PARTIAL_ENTRY, Key.EMPTY, partial.get());
-        commitWrite(write, previous);
+        commitWrite(write, previous, new LogPosition(entry.getTerm(), entry.getIndex()));
       }
       result.addResults(evaluateCommand(command, write));
     }

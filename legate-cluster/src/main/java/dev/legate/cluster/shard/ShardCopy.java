@@ -72,6 +72,7 @@ final class ShardCopy implements LocalCopy, AutoCloseable {
             store,
             downloads::ensurePresent,
             context.listeners()::notifyRecords,
+            position -> context.listeners().notifyIssue(shardId, position),
             () -> context.listeners().notifyShardChange(shardId),
             context.meters().counter("legate.cluster.internal.errors")::increment);
     holds = new RetentionHolds(context, store);

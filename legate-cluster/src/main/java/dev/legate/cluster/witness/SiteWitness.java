@@ -15,7 +15,9 @@ import dev.legate.core.RefusedException;
 import dev.legate.core.proto.Command;
 import dev.legate.core.proto.LocalMutation;
 import dev.legate.core.proto.Refusal;
+import dev.legate.storage.LogPosition;
 import dev.legate.storage.scheduler.PeriodicTask;
+import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Gauge;
 import java.io.IOException;
 import java.time.Duration;
@@ -32,7 +34,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * A site's witness, as one node sees it: it allocates the ordinals of incarnations, and tells
- * whether the site's disks may continue their streams. No write of a user waits for it.
+ * whether the site's disks may continue their streams. Only an entry that issues a review number,
+ * or the first ID of a block, waits for it.
  */
 public final class SiteWitness implements AutoCloseable {
   private static final Logger logger = LoggerFactory.getLogger(SiteWitness.class);
@@ -43,6 +46,9 @@ public final class SiteWitness implements AutoCloseable {
   /** Bounds the delay for a seal, and for commits that append no record. */
   private static final Duration MAX_INTERVAL = Duration.ofSeconds(1);
 
+  /** Bounds the time for which a hanging witness stops a shard. */
+  private static final Duration ISSUE_TIMEOUT = Duration.ofSeconds(1);
+
   private final SiteCluster cluster;
   private final WitnessClient client;
   private final PositionRecorder recorder;
@@ -50,7 +56,11 @@ public final class SiteWitness implements AutoCloseable {
   private final PeriodicTask worker;
   private final PeriodicTask ticker;
   private final CountDownLatch firstResult = new CountDownLatch(1);
+  private final Counter unwitnessedIssues;
   private volatile String failure = "";
+
+  /** Set from a failed wait until the worker's next write succeeds. No shard waits meanwhile. */
+  private volatile boolean isBypassed;
 
   /** Must run before the node opens its logs. */
   public SiteWitness(SiteCluster cluster, NodeContext context, ShardRegistry shards)
@@ -65,6 +75,8 @@ public final class SiteWitness implements AutoCloseable {
     worker = context.scheduler().createWorker("witness", MIN_INTERVAL, this::advance);
     ticker = context.scheduler().createTask("witness-tick", MAX_INTERVAL, worker::signal);
     cluster.addRecordListener((_, _, _) -> worker.signal());
+    unwitnessedIssues = context.meters().counter("legate.witness.bypasses");
+    context.listeners().addIssueListener(this::recordIssue);
     Gauge.builder("legate.witness.failing", () -> failure.isEmpty() ? 0 : 1)
         .register(context.meters());
     for (State state : State.values()) {
@@ -241,6 +253,27 @@ public final class SiteWitness implements AutoCloseable {
     return false;
   }
 
+  /** Makes every copy of the disks that lacks the entry at {@code position} count as outdated. */
+  private void recordIssue(LogPosition position, int shardId) {
+    if (!isConfigured() || !confirmation.getStatus().isCurrent()) {
+      return;
+    }
+    DiskIdentity identity = readIdentity();
+    if (!identity.getOutdatedReason().isEmpty()) {
+      return;
+    }
+    if (!isBypassed && failure.isEmpty()) {
+      try {
+        recorder.recordEntry(identity, shardId, position, ISSUE_TIMEOUT);
+        return;
+      } catch (RefusedException e) {
+        logger.warn("Shard {} issues numbers without the witness: {}", shardId, e.getMessage());
+        isBypassed = true;
+      }
+    }
+    unwitnessedIssues.increment();
+  }
+
   private OptionalInt findAdmittedOrdinal() {
     try {
       return OptionalInt.of(client.query(WitnessDirectory::readAdmittedOrdinal));
@@ -255,6 +288,7 @@ public final class SiteWitness implements AutoCloseable {
     try {
       recorder.recordPositions(identity);
       setFailure("");
+      isBypassed = false;
     } catch (RefusedException e) {
       setFailure(e.getRefusal().getMessage());
       return;

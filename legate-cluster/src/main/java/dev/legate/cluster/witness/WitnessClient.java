@@ -46,6 +46,11 @@ final class WitnessClient implements AutoCloseable {
   /** Throws {@link RefusedException} if the witness is not configured, fails or does not answer. */
   @CanIgnoreReturnValue
   <T> T query(Query<T> query) {
+    return query(query, TIMEOUT);
+  }
+
+  @CanIgnoreReturnValue
+  private <T> T query(Query<T> query, Duration timeout) {
     WitnessDirectory witness =
         directory.orElseThrow(() ->
             new RefusedException(
@@ -54,7 +59,7 @@ final class WitnessClient implements AutoCloseable {
     Future<T> result = executor.submit(() -> query.run(witness));
     try {
       return requireNonNull(
-          Uninterruptibles.getUninterruptibly(result, TIMEOUT.toMillis(), MILLISECONDS));
+          Uninterruptibles.getUninterruptibly(result, timeout.toMillis(), MILLISECONDS));
     } catch (ExecutionException | TimeoutException e) {
       result.cancel(/* mayInterruptIfRunning= */ false);
       throw new RefusedException(
@@ -63,10 +68,16 @@ final class WitnessClient implements AutoCloseable {
   }
 
   void update(Update update) {
-    query(witness -> {
-      update.run(witness);
-      return true;
-    });
+    update(update, TIMEOUT);
+  }
+
+  void update(Update update, Duration timeout) {
+    query(
+        witness -> {
+          update.run(witness);
+          return true;
+        },
+        timeout);
   }
 
   @Override

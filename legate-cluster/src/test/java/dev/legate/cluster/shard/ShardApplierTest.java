@@ -3,6 +3,7 @@ package dev.legate.cluster.shard;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.ByteString;
 import dev.legate.cluster.RecordListener;
 import dev.legate.cluster.proto.BatchResult;
@@ -10,6 +11,8 @@ import dev.legate.cluster.proto.CommandBatch;
 import dev.legate.cluster.proto.CommittedEntry;
 import dev.legate.core.FormatVersion;
 import dev.legate.core.ProjectView;
+import dev.legate.core.RefusedException;
+import dev.legate.core.number.UniqueIds;
 import dev.legate.core.proto.Actor;
 import dev.legate.core.proto.Command;
 import dev.legate.core.proto.CommandResult;
@@ -18,6 +21,7 @@ import dev.legate.core.proto.Push;
 import dev.legate.core.proto.RefUpdate;
 import dev.legate.core.proto.ReviewEdit;
 import dev.legate.core.proto.UploadedCommit;
+import dev.legate.storage.LogPosition;
 import dev.legate.storage.NodeStore;
 import dev.legate.storage.ShardSnapshot;
 import dev.legate.storage.StorageConfig;
@@ -30,6 +34,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -46,6 +51,7 @@ class ShardApplierTest {
   private static final int DESCRIPTION_BYTES = 60_000;
 
   private NodeStore store;
+  private Consumer<LogPosition> witness = _ -> {};
 
   @BeforeEach
   void openStore(@TempDir Path directory) throws IOException {
@@ -57,14 +63,11 @@ class ShardApplierTest {
             new Admission(AdmissionConfig.defaults(), meters),
             Scheduler.withSystemClock(),
             meters);
-    Command.Builder upload = createPush("topic", 0, 1);
+    Command.Builder upload = createUpload("topic", 0, 1);
     upload
         .getPushBuilder()
         .getUpdatesBuilder(0)
         .getReviewUploadBuilder()
-        .setCreate(true)
-        .setTargetBranch("main")
-        .addCommits(UploadedCommit.newBuilder().setId(formatId(1)).setSubject("Subject"))
         .setEdit(ReviewEdit.newBuilder().setDescription("x".repeat(DESCRIPTION_BYTES)));
     Stream<Command.Builder> commands =
         Stream.of(
@@ -125,6 +128,75 @@ class ShardApplierTest {
     assertThat(getLogPosition()).isEqualTo(initialPosition);
   }
 
+  @Test
+  void witnessGetsAReviewNumberBeforeTheStore() throws IOException {
+    long initialPosition = getLogPosition();
+    List<Long> witnessedIndexes = new ArrayList<>();
+    witness =
+        position -> {
+          witnessedIndexes.add(position.index());
+          assertThat(getLogPosition()).isEqualTo(initialPosition + 1);
+        };
+
+    applyCommand(/* term= */ 1, createPush("other", 0, 2));
+    applyCommand(/* term= */ 1, createUpload("other", 2, 3));
+
+    assertThat(witnessedIndexes).containsExactly(2L);
+    assertThat(getLogPosition()).isEqualTo(initialPosition + 2);
+  }
+
+  @Test
+  void witnessGetsOnlyTheFirstIdOfEachBlock() throws IOException {
+    List<Long> witnessedIndexes = new ArrayList<>();
+    witness = position -> witnessedIndexes.add(position.index());
+
+    // The review has the first ID.
+    for (int count = 1; count <= UniqueIds.BLOCK_SIZE + 1; count++) {
+      var _ = issueId(/* term= */ 1);
+    }
+
+    assertThat(witnessedIndexes).containsExactly((long) UniqueIds.BLOCK_SIZE);
+  }
+
+  @Test
+  void rollbackWithinABlockIssuesNoIdAgain() throws IOException {
+    ByteString.Output content = ByteString.newOutput();
+    try (ShardSnapshot snapshot = store.openShard(SHARD_ID).openSnapshot()) {
+      snapshot.writeTo(content);
+    }
+    long lostId = issueId(/* term= */ 1);
+    store.openShard(SHARD_ID).importSnapshot(content.toByteString().newInput());
+
+    assertThat(issueId(/* term= */ 2)).isGreaterThan(lostId);
+  }
+
+  private long issueId(long term) throws IOException {
+    Command.Builder command = Command.newBuilder();
+    command.setLockLfsPath("file-" + store.openShard(SHARD_ID).getAppliedPosition().index());
+    return applyCommand(term, command).getLfsLock().getId();
+  }
+
+  @CanIgnoreReturnValue
+  private CommandResult applyCommand(long term, Command.Builder command) throws IOException {
+    long index = store.openShard(SHARD_ID).getAppliedPosition().index() + 1;
+    CommittedEntry entry =
+        createEntries(index, Stream.of(command)).getFirst().toBuilder().setTerm(term).build();
+    ByteString result = createApplier((_, _, _) -> {}).applyEntries(List.of(entry)).getFirst();
+    return RefusedException.requireAccepted(BatchResult.parseFrom(result).getResults(0));
+  }
+
+  private static Command.Builder createUpload(String branch, int oldId, int newId) {
+    Command.Builder upload = createPush(branch, oldId, newId);
+    upload
+        .getPushBuilder()
+        .getUpdatesBuilder(0)
+        .getReviewUploadBuilder()
+        .setCreate(true)
+        .setTargetBranch("main")
+        .addCommits(UploadedCommit.newBuilder().setId(formatId(newId)).setSubject("Subject"));
+    return upload;
+  }
+
   private void assertEntryCompletes(long initialPosition) throws IOException {
     List<ByteString> results = createApplier((_, _, _) -> {}).applyEntries(createPushes());
 
@@ -137,7 +209,14 @@ class ShardApplierTest {
 
   private ShardApplier createApplier(RecordListener listener) {
     return new ShardApplier(
-        SITE, SHARD_ID, store.openShard(SHARD_ID), (_, _) -> {}, listener, () -> {}, () -> {});
+        SITE,
+        SHARD_ID,
+        store.openShard(SHARD_ID),
+        (_, _) -> {},
+        listener,
+        witness,
+        () -> {},
+        () -> {});
   }
 
   private long getLogPosition() {

@@ -2,12 +2,19 @@ package dev.legate.core.number;
 
 import static dev.legate.core.InvariantViolationException.checkInvariant;
 
+import com.google.common.collect.Streams;
 import dev.legate.core.ShardView;
 import dev.legate.core.kv.Key;
+import dev.legate.core.kv.KeyValueReader;
 import dev.legate.core.kv.MutableTables;
+import dev.legate.core.kv.ScanOrder;
 import dev.legate.core.kv.Table;
+import dev.legate.core.kv.Tables;
+import dev.legate.core.kv.WriteBuffer;
 import dev.legate.core.proto.SiteState;
 import dev.legate.core.site.Incarnations;
+import java.util.ArrayList;
+import java.util.List;
 
 /**
  * IDs that are unique across the installation without a round trip, and fit a JSON number.
@@ -28,6 +35,9 @@ public final class UniqueIds {
   /** Formats before 6 issued IDs for this many incarnations. */
   private static final int FIRST_STREAM_INCARNATION_COUNT = 21;
 
+  /** A counter reserves this many IDs at the witness with one write. */
+  public static final int BLOCK_SIZE = 1024;
+
   private static final Table<Long> COUNTER = Table.ofLongs(0x94);
 
   private UniqueIds() {}
@@ -43,6 +53,37 @@ public final class UniqueIds {
     return ((long) computePrefix(site) << (SHARD_BITS + COUNTER_BITS))
         + ((long) shardId << counterBits)
         + counter;
+  }
+
+  /** Returns whether a counter is in a later block in {@code buffer} than in its {@code base}. */
+  public static boolean entersBlock(WriteBuffer buffer, KeyValueReader base) {
+    return Streams.stream(buffer.listMutatedKeys(encodeBound(0), encodeBound(1)))
+        .map(UniqueIds::decodeKey)
+        .anyMatch(key -> readBlockEnd(buffer, key) > readBlockEnd(base, key));
+  }
+
+  /** Skips the rest of each counter's block, which a lost part of the log may have issued. */
+  public static void skipBlocks(WriteBuffer buffer) {
+    List<Key> keys = new ArrayList<>();
+    buffer.scan(
+        encodeBound(0), encodeBound(1), ScanOrder.ASCENDING, (key, _) -> keys.add(decodeKey(key)));
+    MutableTables tables = new MutableTables(buffer, ShardView.SHARD_TABLES_ID);
+    keys.forEach(key -> tables.put(COUNTER, key, readBlockEnd(buffer, key)));
+  }
+
+  private static long readBlockEnd(KeyValueReader shard, Key key) {
+    long counter = new Tables(shard, ShardView.SHARD_TABLES_ID).find(COUNTER, key).orElse(0L);
+    return Math.ceilDiv(counter, BLOCK_SIZE) * BLOCK_SIZE;
+  }
+
+  private static byte[] encodeBound(int tableOffset) {
+    return Table.encodeBound(ShardView.SHARD_TABLES_ID, COUNTER.id() + tableOffset);
+  }
+
+  private static Key decodeKey(byte[] shardKey) {
+    return shardKey.length == encodeBound(0).length
+        ? Key.EMPTY
+        : Key.of(COUNTER.findLeadingNumber(shardKey).orElseThrow());
   }
 
   /** Returns 15 bits that identify the site and its incarnation. */
