@@ -1,14 +1,15 @@
-# After two competing promotions, a rescue replays the push of a revoked token (open)
+# After two competing promotions, a rescue replayed the push of a revoked token
 
 **Found by** a tester (a model), on real processes.
 
 **Symptom.** Two replicas are promoted without each other. One revokes a token. The other changes its catalog, and then takes a push with that token.
-Its rejoin replays the push to the branch instead of keeping it as a rescue ref.
+Its rejoin replayed the push to the branch instead of keeping it as a rescue ref.
 
-**Likely cause.** Both promotions take one incarnation, so their catalog versions have one range. `OrphanAuthority.getRole` lists only the revocations
-above the orphan's version, which belongs to the other history.
+**Cause.** `OrphanAuthority` listed only the revocations above the orphan's catalog version, which belonged to the other history.
 
-**Fix.** No fix tried.
+**Fix.** The rescue of a catalog whose promotion is an orphan stores the version before that promotion, for each stream that can have followed it (`CatalogForks`).
+Every revocation after that version counts against their orphans. A separate range of versions for each promotion would not do: the lost one can have the higher range.
 
-**Test.** `OrphanAuthorityTest.revocationCountsWhateverTheCatalogVersionOfTheOtherHistory` is expected to fail. It forks one catalog and runs no
-promotion, so a fix that gives each promotion its own range must adapt it.
+**Cost.** If the log of that catalog no longer has the promotion, every revocation of the author's credentials counts.
+
+**Test.** `OrphanAuthorityTest`, with an equal and a higher incarnation.

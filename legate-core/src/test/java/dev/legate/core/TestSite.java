@@ -27,6 +27,7 @@ public final class TestSite {
       Actor.newBuilder().setUserId(1).setLogin("admin").setAdmin(true).build();
 
   public final String name;
+  public long projectId = PROJECT_ID;
   public MemoryStore store = new MemoryStore();
   public long timeMillis = 1000;
   public int incarnation;
@@ -49,7 +50,7 @@ public final class TestSite {
   }
 
   public ProjectView view() {
-    return new ProjectView(store, name, PROJECT_ID);
+    return new ProjectView(store, name, projectId);
   }
 
   public String getOwner(String branch) {
@@ -98,7 +99,7 @@ public final class TestSite {
             .apply(
                 buffer,
                 command
-                    .setProjectId(PROJECT_ID)
+                    .setProjectId(projectId)
                     .setTimeMillis(timeMillis)
                     .setIncarnation(incarnation)
                     .setFormatVersion(FormatVersion.CURRENT)

@@ -9,6 +9,7 @@ import dev.legate.core.proto.Account;
 import dev.legate.core.proto.Grant.Role;
 import dev.legate.core.proto.Orphan;
 import dev.legate.core.proto.Revocation;
+import dev.legate.core.stream.Streams;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -22,22 +23,44 @@ public final class OrphanAuthority {
   private final Orphan orphan;
   private final long userId;
 
+  /** The orphan's site has seen no later version of this catalog, whichever version it names. */
+  private final long sharedVersion;
+
   public OrphanAuthority(ProjectView catalog, Orphan orphan) {
     this.view = catalog;
     this.catalog = new CatalogView(catalog);
     this.orphan = orphan;
     this.userId = orphan.getActor().getUserId();
+    this.sharedVersion =
+        CatalogForks.getSharedVersion(
+            catalog, Streams.getName(orphan.getSite(), orphan.getSequence()));
   }
 
   /** A record does not name its credential, so any that the author has lost since counts. */
   public Role getRole(long projectId) {
     boolean hasLostCredential =
         findAccount().isPresent()
-            && catalog.listRevocationsAfter(userId, orphan.getCatalogVersion()).stream()
+            && catalog.listRevocationsAfter(userId, getSeenVersion()).stream()
                 .filter(this::mayFollowOrphan)
                 .map(Revocation::getReason)
                 .anyMatch(Set.of("token_revoked", "key_removed")::contains);
     return hasLostCredential ? Role.NONE : getAccountRole(projectId);
+  }
+
+  /** Returns the value of {@code Orphan.missed_revocation_version} in {@code projectId}. */
+  public long getMissedRevocationVersion(long projectId) {
+    long resourceId =
+        orphan.getSettingsCount() > 0
+            ? SiteSettings.getEntityId(orphan.getSettings(0).getSetting())
+            : projectId;
+    return userId == 0
+        ? 0
+        : new Authorizations(catalog)
+            .listLaterRevocations(userId, resourceId, getSeenVersion()).stream()
+                .filter(this::mayFollowOrphan)
+                .mapToLong(Revocation::getCatalogVersion)
+                .min()
+                .orElse(0);
   }
 
   /** Like {@link #getRole}, whatever has happened to the author's credentials. */
@@ -74,9 +97,14 @@ public final class OrphanAuthority {
         || catalog.findMembership(userId, ownerId, /* teamId= */ 0).isPresent();
   }
 
+  private long getSeenVersion() {
+    return Math.min(orphan.getCatalogVersion(), sharedVersion);
+  }
+
   /** An orphan that was rebuilt from rows has no catalog version, so only clocks order it. */
   private boolean mayFollowOrphan(Revocation revocation) {
     return orphan.getCatalogVersion() > 0
+        || revocation.getCatalogVersion() > sharedVersion
         || revocation.getTimeMillis() > orphan.getTimeMillis() - MAX_CLOCK_SKEW_MILLIS;
   }
 

@@ -92,7 +92,7 @@ final class OrphanConverter {
                 .setActor(record.getActor())
                 .setTimeMillis(record.getTimeMillis())
                 .setLogicalTime(record.getLogicalTime())
-                .setCatalogVersion(record.getCatalogVersion())
+                .setCatalogVersion(RescueMarkers.getAuthorizingVersion(record))
                 .build());
   }
 

@@ -43,6 +43,7 @@ public final class Orphans {
    */
   void forEachAppliedOrphan(Consumer<Orphan> visitor) {
     if (copy.exists() && fork.countOrphans(copy.log()) > 0) {
+      CatalogForks.findOrphan(copy, fork).ifPresent(visitor);
       convertOrphans(
           orphan -> visitor.accept(orphan.toBuilder().setWholeHistory(fork.isAtStart()).build()));
     }

@@ -53,7 +53,8 @@ public final class Rescue {
   public static void rescueOrphan(MutableTables tables, CommandContext context, Orphan orphan) {
     context.requirePrimary("a rescue");
     RescueContext rescue = new RescueContext(tables, context, orphan);
-    RescueMarkers.emit(context, orphan.getId(), /* copyId= */ 0);
+    RescueMarkers.emitFirst(context, orphan);
+    CatalogForks.storeFork(context, orphan.getCatalogFork());
     orphan.getSettingsList().forEach(setting -> rescueSetting(rescue, setting));
     orphan.getAddedRulesList().forEach(rule -> ProtectionRescue.replayRule(rescue, rule));
     new RevocationReplay(rescue).replayRevocations(orphan.getRevocationsList());

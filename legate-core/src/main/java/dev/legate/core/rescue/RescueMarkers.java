@@ -6,6 +6,8 @@ import dev.legate.core.ProjectView;
 import dev.legate.core.kv.Key;
 import dev.legate.core.kv.Table;
 import dev.legate.core.proto.Change;
+import dev.legate.core.proto.Orphan;
+import dev.legate.core.proto.ProjectRecord;
 import dev.legate.core.proto.RescueMarker;
 import java.util.List;
 import java.util.Optional;
@@ -32,6 +34,28 @@ public final class RescueMarkers {
   public static void emit(CommandContext context, String id, long copyId) {
     context.emit(
         Change.newBuilder().setRescueMarker(RescueMarker.newBuilder().setId(id).setCopyId(copyId)));
+  }
+
+  /** Emits the first change of the record that rescues {@code orphan}. */
+  static void emitFirst(CommandContext context, Orphan orphan) {
+    context.emit(
+        Change.newBuilder()
+            .setRescueMarker(
+                RescueMarker.newBuilder()
+                    .setId(orphan.getId())
+                    .setMissedRevocationVersion(orphan.getMissedRevocationVersion())));
+  }
+
+  /**
+   * Returns the catalog version that has authorized {@code record}. That of a rescue precedes the
+   * revocations which its orphan has missed.
+   */
+  public static long getAuthorizingVersion(ProjectRecord record) {
+    long missedVersion =
+        record.getChangesCount() == 0
+            ? 0
+            : record.getChanges(0).getRescueMarker().getMissedRevocationVersion();
+    return missedVersion == 0 ? record.getCatalogVersion() : missedVersion - 1;
   }
 
   public static void apply(ChangeContext context, RescueMarker marker) {

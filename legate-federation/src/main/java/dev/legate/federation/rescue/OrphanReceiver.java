@@ -154,7 +154,9 @@ public final class OrphanReceiver {
       if (orphan.getWholeHistory()) {
         orphan.setNameHolderId(ProjectRescue.getNameHolderId(catalog, projectId));
       }
-      orphan.setAuthorRole(new OrphanAuthority(catalog, orphan.build()).getRole(projectId));
+      OrphanAuthority authority = new OrphanAuthority(catalog, orphan.build());
+      orphan.setAuthorRole(authority.getRole(projectId));
+      orphan.setMissedRevocationVersion(authority.getMissedRevocationVersion(projectId));
       orphan.setWritePermitted(
           orphan.getAuthorRoleValue() >= Grant.Role.WRITE_VALUE
               && !(hasPurgedObject && orphan.getRefChangesCount() > 0));

@@ -9,6 +9,7 @@ import dev.legate.core.catalog.CatalogView;
 import dev.legate.core.proto.Change;
 import dev.legate.core.proto.ProjectRecord;
 import dev.legate.core.proto.Revocation;
+import dev.legate.core.rescue.RescueMarkers;
 import dev.legate.core.stream.ArrivalStamp;
 import dev.legate.core.stream.LogView;
 import java.util.HashMap;
@@ -66,12 +67,16 @@ public final class RevokedWrites {
     return laterRevocations
         .computeIfAbsent(
             new Authorization(
-                record.getActor().getUserId(), getResourceId(record), record.getCatalogVersion()),
+                record.getActor().getUserId(),
+                getResourceId(record),
+                RescueMarkers.getAuthorizingVersion(record)),
             this::listLaterRevocations)
         .stream()
-        // Clocks only add flags: for the primary's own records, and across formats and terms.
+        // Only a rescue names a version that has the revocation. Clocks only add flags: for the
+        // primary's own records, and across formats and terms.
         .filter(revocation ->
-            revocation.getTimeMillis() <= record.getTimeMillis()
+            revocation.getCatalogVersion() <= record.getCatalogVersion()
+                || revocation.getTimeMillis() <= record.getTimeMillis()
                 || concurrentWrites.isUnknownAtRevocation(record, arrival, revocation))
         .filter(revocation ->
             !revocation.getReason().equals("visibility_reduced") || mayRelyOnVisibility(record))

@@ -86,6 +86,13 @@ class RescueAuthorityTest {
   }
 
   @Test
+  void auditLogFlagsOnlyTheWriteOfTheRevokedToken() {
+    assertThat(bangalore.api(cluster.admin()).get(project.legateApiPath("/audit-log?flagged=true")))
+        .singleElement()
+        .satisfies(entry -> assertThat(entry.toString()).contains(leaver.login(), "token_revoked"));
+  }
+
+  @Test
   void approvalOfAnAuthorWhoseAccountWasCreatedAgainDoesNotCount() {
     approveReview(bangalore, createWriter(bangalore), carolsNumber);
     approveReview(bangalore, ben, carolsNumber);
