@@ -1,12 +1,18 @@
-# A push silently recreates a branch that a colleague renamed (open)
+# A push silently recreated a branch that a colleague had renamed
 
 **Found by** a tester (a model), on real processes.
 
 **Symptom.** After a colleague has renamed a branch, its author's next push creates the old name again. The review follows the new name and misses the
 commit, and the push does not mention the rename.
 
-**Likely cause.** A push that creates a branch does not look for a rename of that name.
+**Cause.** A push that creates a branch does not look for a rename of that name.
 
-**Fix.** No fix tried.
+**Fix.** While the renamed branch exists, a Git push that creates its former name is refused with the current name. That includes the alias of a provisional branch. These state their intent, and
+still create the name: `-o exclusive`, the API, an import, a push that deletes the renamed branch, and a push by the user who renamed it.
 
-**Test.** `BranchNameDefectsTest.pushToABranchThatAColleagueRenamedNamesTheNewBranch` is expected to fail.
+**Rejected.** Redirecting the push: the clone would keep tracking a name that does not exist. Refusing only descendants of the renamed tip: a rebased branch would pass.
+
+**Cost.** Unrelated work under the former name needs `-o exclusive` once. Each new branch reads its user's aliases of that name once more.
+
+**Tests.** `BranchNameDefectsTest.pushToABranchThatAColleagueRenamedNamesTheNewBranch`, `AliasDefectsTest.pushOfAnOldNameIsRefusedWhileTheRenamedBranchExists` and
+`pushOfAProvisionalNameIsRefusedAfterAColleaguesRename`. All failed before the fix.

@@ -1,9 +1,13 @@
 package dev.legate.core.alias;
 
 import dev.legate.core.CommandContext;
+import dev.legate.core.RefusedException;
+import dev.legate.core.proto.BranchAlias;
+import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.proto.ReviewCommand;
 import dev.legate.core.proto.ReviewEdit;
 import dev.legate.core.proto.ReviewUpload;
+import dev.legate.core.ref.RefNames;
 import dev.legate.core.review.ReviewView;
 
 /**
@@ -25,6 +29,29 @@ public final class AliasResolver {
       resolveTarget(aliases, resolved.getEditBuilder());
     }
     return resolved.build();
+  }
+
+  /**
+   * Refuses a request that names {@code branch} for everybody, if that name means another branch to
+   * the actor.
+   */
+  public static void requireSharedName(CommandContext context, String branch) {
+    AliasRows.openActorView(context)
+        .findOverlappingAlias(RefNames.BRANCH_PREFIX + branch)
+        .ifPresent(alias -> {
+          String name = RefNames.shortenBranch(alias.getName());
+          String stored =
+              alias.getRescueRef().isEmpty()
+                  ? RefNames.shortenBranch(alias.getStoredRef())
+                  : alias.getRescueRef();
+          throw new RefusedException(
+              Code.CONFLICT,
+              alias.getState() == BranchAlias.State.PROVISIONAL
+                  ? "your branch %s is provisional, and is stored as %s; repeat the request when it has its name"
+                      .formatted(name, stored)
+                  : "%s is your alias of %s, and hides any other branch %s; rename your branch and use that name, or dismiss the alias to select the other"
+                      .formatted(name, stored, branch));
+        });
   }
 
   /**

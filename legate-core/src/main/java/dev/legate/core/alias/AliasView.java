@@ -9,6 +9,8 @@ import dev.legate.core.kv.ScanOrder;
 import dev.legate.core.kv.Table;
 import dev.legate.core.proto.BranchAlias;
 import dev.legate.core.proto.BranchAlias.State;
+import dev.legate.core.proto.RefState;
+import dev.legate.core.ref.BranchPattern;
 import dev.legate.core.ref.RefNames;
 import dev.legate.core.ref.RefView;
 import java.util.ArrayList;
@@ -58,11 +60,31 @@ public record AliasView(ProjectView view, long userId, String site) {
   }
 
   /**
-   * Returns whether a protected branch has the alias's name. That name must show only what passed
-   * the branch's rules, so the alias cannot stand for the user's own branch.
+   * Returns whether a protected branch overlaps the alias's name. Everybody must see that branch,
+   * so the alias cannot stand for the user's own.
    */
   public boolean isOverridden(BranchAlias alias) {
-    return view.isProtected(alias.getName()) && view.refs().find(alias.getName()).isPresent();
+    return findOverridingRef(alias).isPresent();
+  }
+
+  /** Returns a protected branch that has the alias's name, is a directory of it, or is in it. */
+  public Optional<String> findOverridingRef(BranchAlias alias) {
+    String directory = alias.getName() + "/";
+    Stream<RefState> selfAndAncestors =
+        RefNames.listSelfAndAncestors(alias.getName()).stream()
+            .filter(view::isProtected)
+            .flatMap(name -> view.refs().find(name).stream());
+    // The directory can hold many branches, so only the part that a rule can match is read.
+    Stream<RefState> descendants =
+        view.state().getProtectionRulesList().stream()
+            .map(rule -> new BranchPattern(rule.getPattern()))
+            .filter(pattern -> pattern.matchesBelow(alias.getName()))
+            .map(BranchPattern::getLiteralPrefix)
+            .map(prefix -> prefix.startsWith(directory) ? prefix : directory)
+            .distinct()
+            .flatMap(view.refs()::stream)
+            .filter(ref -> view.isProtected(ref.getName()));
+    return selfAndAncestors.findFirst().or(descendants::findFirst).map(RefState::getName);
   }
 
   public Optional<BranchAlias> findAlias(String name) {

@@ -2,6 +2,7 @@ package dev.legate.core.alias;
 
 import dev.legate.core.ProjectView;
 import dev.legate.core.lease.SiteScopes;
+import dev.legate.core.proto.BranchAlias;
 import dev.legate.core.proto.RefHistoryEntry;
 import dev.legate.core.proto.RefState;
 import dev.legate.core.ref.RefNames;
@@ -47,6 +48,25 @@ public final class StoredNames {
                 .findFirst());
   }
 
+  /**
+   * Returns the stored ref of a user's deleted branch at this site, which a new branch of that name
+   * takes again. It can then be a restoration, and the closed reviews still name it.
+   */
+  static Optional<String> findFormerName(
+      AliasView aliases, String name, NavigableSet<String> excludedNames) {
+    ProjectView view = aliases.view();
+    return aliases.listRows(name).stream()
+        .filter(alias ->
+            alias.getState() == BranchAlias.State.DELETED
+                && alias.getRescueRef().isEmpty()
+                && alias.getSite().equals(view.site()))
+        .map(BranchAlias::getStoredRef)
+        .filter(storedRef ->
+            RefNames.findOverlappingName(excludedNames, storedRef).isEmpty()
+                && isCreatable(view, storedRef))
+        .findFirst();
+  }
+
   /** Returns the claim that renamed {@code storedRef}, while a branch has the claimed name. */
   static Optional<RefHistoryEntry> findClaim(ProjectView view, String storedRef) {
     RefState state = view.refs().getState(storedRef);
@@ -59,10 +79,13 @@ public final class StoredNames {
   }
 
   private static boolean isUsable(ProjectView view, String name) {
+    return isCreatable(view, name) && AliasView.findByStoredRef(view, name).isEmpty();
+  }
+
+  private static boolean isCreatable(ProjectView view, String name) {
     return name.length() <= RefNames.MAX_LENGTH
         && NameAvailability.isAvailable(view, name, view.site())
         && NameAvailability.listMissingScopes(view, name, view.site()).isEmpty()
-        && AliasView.findByStoredRef(view, name).isEmpty()
         && findClaim(view, name).isEmpty();
   }
 }

@@ -4,6 +4,7 @@ import dev.legate.core.ChangeContext;
 import dev.legate.core.CommandContext;
 import dev.legate.core.ProjectView;
 import dev.legate.core.RefusedException;
+import dev.legate.core.alias.AliasResolver;
 import dev.legate.core.lease.LeaseRows;
 import dev.legate.core.lease.LeaseView;
 import dev.legate.core.lease.ScopeQueries;
@@ -43,6 +44,10 @@ public final class Protection {
               .formatted(MAX_PATTERN_LENGTH));
     }
     requireExpectedRule(context, text, rule);
+    if (context.command().hasProtect()
+        && context.view().refs().find(RefNames.BRANCH_PREFIX + text).isPresent()) {
+      AliasResolver.requireSharedName(context, text);
+    }
     List<ProtectionRule> otherRules = listOtherRules(context.view(), text);
     if (otherRules.stream().filter(Protection::isOwnRule).count() >= MAX_RULE_COUNT) {
       throw new RefusedException(
@@ -124,6 +129,7 @@ public final class Protection {
       throw new RefusedException(
           Code.ALREADY_EXISTS, "the default branch exists: " + missingBranch);
     }
+    AliasResolver.requireSharedName(context, branch);
     if (refs.find(refName).isEmpty()
         && !refs.listNames(RefNames.BRANCH_PREFIX, _ -> true, 1).isEmpty()) {
       throw new RefusedException(Code.INVALID, "default_branch does not exist: " + branch);

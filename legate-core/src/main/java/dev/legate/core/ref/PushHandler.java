@@ -51,6 +51,10 @@ public final class PushHandler {
               update.getNewId().isEmpty() && context.command().getActor().getAdmin();
           requireWritableName(
               context.view(), update.getName(), push.getImported() || isDeletionByAdmin);
+          // An import keeps the names that another host has accepted.
+          if (update.getOldId().isEmpty() && !update.getNewId().isEmpty() && !push.getImported()) {
+            requireUnambiguousName(update.getName());
+          }
         });
     PushNames storedNames = new PushNames(context, push);
     checkEach(push.getUpdatesList(), storedNames::resolveUpdate);
@@ -184,6 +188,20 @@ public final class PushHandler {
           Code.FORBIDDEN,
           "the branch name %1$s is reserved for the site; use %1$s/NAME"
               .formatted(RefNames.shortenBranch(name)));
+    }
+  }
+
+  /** Git reads such a short name as another ref or as an option. */
+  private static void requireUnambiguousName(String name) {
+    for (String prefix : List.of(RefNames.BRANCH_PREFIX, RefNames.TAG_PREFIX, "refs/")) {
+      if (name.equals(prefix + "HEAD")
+          || name.startsWith(prefix + "refs/")
+          || name.startsWith(prefix + "-")) {
+        throw new RefusedException(
+            Code.INVALID,
+            "the name \"%s\" is ambiguous; a new name must not be HEAD, or start with refs/ or -"
+                .formatted(name.substring(prefix.length())));
+      }
     }
   }
 

@@ -5,6 +5,7 @@ import dev.legate.core.ProjectView;
 import dev.legate.core.alias.AliasView;
 import dev.legate.core.alias.RescueAliases;
 import dev.legate.core.lease.ScopeQueries;
+import dev.legate.core.proto.BranchAlias;
 import dev.legate.core.proto.Change;
 import dev.legate.core.proto.RefChange;
 import dev.legate.core.proto.RefState;
@@ -49,7 +50,7 @@ final class RefRescue {
       rescue.orphan().getAliasesList().stream()
           .filter(alias ->
               changes.stream().anyMatch(change -> change.getName().equals(alias.getStoredRef())))
-          .filter(alias -> AliasView.findByStoredRef(view, alias.getStoredRef()).isEmpty())
+          .filter(this::isStoredRefFree)
           .forEach(alias -> context.emit(Change.newBuilder().setAlias(alias)));
       return true;
     }
@@ -70,6 +71,15 @@ final class RefRescue {
                 .build());
       }
     }
+  }
+
+  /** A user who pushes a deleted provisional branch again keeps its stored ref. */
+  private boolean isStoredRefFree(BranchAlias alias) {
+    return AliasView.findByStoredRef(view, alias.getStoredRef()).stream()
+        .allMatch(row ->
+            row.getState() == BranchAlias.State.DELETED
+                && row.getUserId() == alias.getUserId()
+                && row.getName().equals(alias.getName()));
   }
 
   private void replayChange(RefChange change) {

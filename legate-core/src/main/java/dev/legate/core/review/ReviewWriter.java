@@ -20,6 +20,7 @@ import dev.legate.core.proto.ReviewUser;
 import dev.legate.core.proto.Revision;
 import dev.legate.core.ref.Branch;
 import dev.legate.core.ref.Branches;
+import dev.legate.core.review.branch.RecreatedSources;
 import dev.legate.core.review.branch.ReviewBranches;
 import dev.legate.core.review.branch.ReviewTargets;
 import dev.legate.core.review.vote.RegisterEditor;
@@ -358,9 +359,13 @@ public final class ReviewWriter {
     }
     if (Reviews.followsBranch(review)) {
       Branch source = getBranches().getSource(previous, previous.getCurrentRevision());
-      if (source.exists() && !source.getName().equals(review.getSourceBranch())) {
+      String name =
+          source.exists()
+              ? source.getName()
+              : RecreatedSources.selectBranch(context.view(), review, source);
+      if (!name.equals(review.getSourceBranch())) {
         addEvent(Kind.BRANCH_RENAMED, review.getSourceBranch());
-        review.setSourceBranch(source.getName());
+        review.setSourceBranch(name);
       }
     }
   }

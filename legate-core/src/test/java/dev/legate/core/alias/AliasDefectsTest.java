@@ -4,27 +4,29 @@ import static dev.legate.core.TestSite.formatId;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.legate.core.TestSite;
+import dev.legate.core.proto.Actor;
 import dev.legate.core.proto.Command;
 import dev.legate.core.proto.CommandResult;
 import dev.legate.core.proto.HandoffPolicy;
 import dev.legate.core.proto.Lease;
 import dev.legate.core.proto.ProtectionRule;
 import dev.legate.core.proto.Push;
+import dev.legate.core.proto.RefUpdate;
 import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.proto.Review;
+import dev.legate.core.rescue.TestRescues;
 import dev.legate.core.review.ReviewView;
 import dev.legate.testsupport.ExpectedFailure;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** Open bugs of provisional branches and their aliases. */
+/** A name keeps meaning one branch through collisions, renames and restorations. */
 class AliasDefectsTest extends AliasFixture {
   @ParameterizedTest
   @CsvSource({"stable/fix, stable", "release, release/1.0"})
-  @ExpectedFailure(
-      journal = "bugs/alias-hides-protected-branch.md",
-      message = "commit of the protected branch.*but was: \"\"")
   void aliasDoesNotHideAProtectedBranchThatItOverlaps(String aliasName, String protectedName) {
     push(bangalore, ASHA, aliasName, 2);
     push(frankfurt, BEN, protectedName, 3);
@@ -39,9 +41,6 @@ class AliasDefectsTest extends AliasFixture {
   }
 
   @Test
-  @ExpectedFailure(
-      journal = "bugs/restored-branch-loses-review.md",
-      message = "refusal of the reopening.*the source branch bangalore/fix was deleted")
   void reviewReopensAfterItsProvisionalBranchIsPushedAgain() {
     int number = openReviewAndRecreateBranch();
     finishClaims();
@@ -52,9 +51,6 @@ class AliasDefectsTest extends AliasFixture {
   }
 
   @Test
-  @ExpectedFailure(
-      journal = "bugs/restored-branch-loses-review.md",
-      message = "commit of the review's branch.*but was: \"0+3\"")
   void reopenedReviewDoesNotTakeAnotherUsersBranch() {
     int number = openReviewAndRecreateBranch();
     bangalore.timeMillis++;
@@ -124,8 +120,172 @@ class AliasDefectsTest extends AliasFixture {
         .isEqualTo("bangalore");
   }
 
-  /** Returns the number of the review that the deletion of Asha's branch "fix" has closed. */
+  @Test
+  void aliasStillHidesUnprotectedBranchesBelowItsName() {
+    push(bangalore, ASHA, "release", 2);
+    push(frankfurt, BEN, "release/notes", 3);
+    frankfurt.accept(
+        Command.newBuilder().setProtect(ProtectionRule.newBuilder().setPattern("release/v*")));
+
+    finishClaims();
+
+    assertThat(getVisibleId(bangalore, ASHA, "release")).isEqualTo(formatId(2));
+    assertThat(getVisibleId(bangalore, ASHA, "release/notes")).isEmpty();
+  }
+
+  @Test
+  void hiddenBranchIsProtectedOnlyAfterTheAliasIsDismissed() {
+    push(bangalore, ASHA, "develop", 2);
+    push(frankfurt, BEN, "develop", 3);
+    finishClaims();
+    Command.Builder rule = Command.newBuilder().setActor(ASHA);
+    rule.getProtectBuilder().setPattern("develop");
+    Command.Builder selection =
+        Command.newBuilder().setActor(ASHA).setProtectDefaultBranch("develop");
+
+    for (Command.Builder command : List.of(rule, selection)) {
+      assertThat(frankfurt.expectRefusal(command, Code.CONFLICT).getMessage())
+          .contains("bangalore/develop");
+    }
+
+    bangalore.accept(Command.newBuilder().setActor(ASHA).setDismissAlias("refs/heads/develop"));
+    exchangeRecords();
+    frankfurt.accept(selection);
+    assertThat(frankfurt.view().isProtected("refs/heads/develop")).isTrue();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, false", "false, true", "true, false"})
+  void reviewFollowsItsAuthorsNewBranchAtAnotherCommit(boolean atPrimary, boolean collides) {
+    int number = openReviewAndDeleteBranch();
+    if (collides) {
+      push(bangalore, BEN, "fix", 3);
+      bangalore.timeMillis++;
+    }
+    push(atPrimary ? frankfurt : bangalore, ASHA, "fix", 4);
+    finishClaims();
+    frankfurt.grant("refs/heads/fix", bangalore);
+    exchangeRecords();
+
+    assertThat(reopenReview(number).getRefusal().getMessage()).isEmpty();
+
+    Review review = new ReviewView(bangalore.view()).getReview(number);
+    assertThat(review.getSourceBranch()).isEqualTo(collides ? "bangalore/fix" : "fix");
+    assertThat(review.getCurrentRevision().getHeadId()).isEqualTo(formatId(4));
+  }
+
+  @Test
+  void reviewDoesNotReopenWithAnotherUsersProvisionalBranch() {
+    int number = openReviewAndDeleteBranch();
+    frankfurt.grant("refs/heads/fix", bangalore);
+    exchangeRecords();
+    push(bangalore, ASHA, "fix", 4);
+    push(bangalore, ASHA, "fix", 0);
+    bangalore.accept(Command.newBuilder().setReleaseScope("refs/heads/fix"));
+    push(bangalore, BEN, "fix", 3);
+    assertThat(listBranches(bangalore)).containsOnlyKeys("bangalore/fix");
+
+    assertThat(reopenReview(number).getRefusal().getMessage()).contains("was deleted", "ben");
+  }
+
+  @Test
+  void restoredProvisionalBranchKeepsItsAliasInARescue() {
+    push(bangalore, ASHA, "fix", 2);
+    push(bangalore, ASHA, "fix", 0);
+    bangalore.deliverTo(frankfurt);
+    push(bangalore, ASHA, "fix", 3);
+    frankfurt.accept(Command.newBuilder().setRetireSite("bangalore"));
+
+    TestRescues.rescueSite(bangalore, frankfurt);
+
+    assertThat(getVisibleId(frankfurt, ASHA, "fix")).isEqualTo(formatId(3));
+  }
+
+  @Test
+  void pushOfAnOldNameIsRefusedWhileTheRenamedBranchExists() {
+    push(frankfurt, ASHA, "fix", 2);
+    frankfurt.accept(buildRename(frankfurt, BEN, "fix", "login"));
+    frankfurt.accept(buildRename(frankfurt, BEN, "login", "login-form"));
+
+    assertThat(frankfurt.expectRefusal(buildGitPush(frankfurt, ASHA), Code.CONFLICT).getMessage())
+        .contains("ben renamed fix", "login-form");
+
+    push(frankfurt, BEN, "login-form", 0);
+    frankfurt.accept(buildGitPush(frankfurt, ASHA));
+  }
+
+  @Test
+  void pushOfAProvisionalNameIsRefusedAfterAColleaguesRename() {
+    push(bangalore, ASHA, "fix", 2);
+    bangalore.accept(buildRename(bangalore, BEN, "bangalore/fix", "bangalore/login"));
+
+    assertThat(bangalore.expectRefusal(buildGitPush(bangalore, ASHA), Code.CONFLICT).getMessage())
+        .contains("bangalore/login");
+  }
+
+  @Test
+  void userWhoRenamedABranchCanReuseItsName() {
+    push(frankfurt, ASHA, "fix", 2);
+    frankfurt.accept(buildRename(frankfurt, ASHA, "fix", "abandoned"));
+
+    frankfurt.accept(buildGitPush(frankfurt, ASHA));
+
+    assertThat(listBranches(frankfurt)).containsOnlyKeys("fix", "abandoned");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "refs/heads/refs/heads/main",
+        "refs/heads/HEAD",
+        "refs/heads/-x",
+        "refs/tags/refs/heads/main",
+        "refs/tags/HEAD",
+        "refs/tags/-x",
+        "refs/refs/heads/main"
+      })
+  void ambiguousNameIsCreatedOnlyByAnImportAndStaysWritable(String name) {
+    Command.Builder command = Command.newBuilder().setActor(ASHA);
+    Push.Builder push = command.getPushBuilder();
+    RefUpdate.Builder update = push.addUpdatesBuilder().setName(name).setNewId(formatId(2));
+    frankfurt.expectRefusal(command, Code.INVALID);
+
+    push.setImported(true);
+    frankfurt.accept(command);
+
+    push.setImported(false);
+    update.setOldId(formatId(2)).setNewId(formatId(3));
+    frankfurt.accept(command);
+    update.setOldId(formatId(3)).clearNewId();
+    frankfurt.accept(command);
+    assertThat(frankfurt.view().refs().find(name)).isEmpty();
+  }
+
+  private static Command.Builder buildGitPush(TestSite site, Actor actor) {
+    Command.Builder command = buildPush(site, actor, "fix", 3);
+    command.getPushBuilder().setRefusesFormerNames(true);
+    return command;
+  }
+
+  private static Command.Builder buildRename(
+      TestSite site, Actor actor, String oldName, String newName) {
+    Command.Builder command = buildPush(site, actor, oldName, 0);
+    Push.Builder push = command.getPushBuilder().setAtomic(true).setAllowsProvisional(false);
+    push.getUpdatesBuilder(0).setRenamedTo("refs/heads/" + newName);
+    push.addUpdatesBuilder()
+        .setName("refs/heads/" + newName)
+        .setNewId(getVisibleId(site, actor, oldName));
+    return command;
+  }
+
   private int openReviewAndRecreateBranch() {
+    int number = openReviewAndDeleteBranch();
+    push(bangalore, ASHA, "fix", 2);
+    return number;
+  }
+
+  /** Returns the number of the review that the deletion of Asha's branch "fix" has closed. */
+  private int openReviewAndDeleteBranch() {
     Command.Builder creation = buildPush(bangalore, ASHA, "fix", 2);
     creation
         .getPushBuilder()
@@ -135,7 +295,6 @@ class AliasDefectsTest extends AliasFixture {
         .setTargetBranch("main");
     int number = bangalore.accept(creation).getReviews(0).getNumber();
     push(bangalore, ASHA, "fix", 0);
-    push(bangalore, ASHA, "fix", 2);
     return number;
   }
 

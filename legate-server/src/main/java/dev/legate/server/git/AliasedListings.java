@@ -39,7 +39,12 @@ final class AliasedListings {
     String defaultRef = RefNames.BRANCH_PREFIX + access.project().getDefaultBranch();
     List<BranchAlias> effective =
         aliases.listAllAliases().values().stream()
-            .filter(alias -> !(alias.getName().equals(defaultRef) && aliases.isOverridden(alias)))
+            // A pull reaches the protected branch only if that has exactly the alias's name.
+            .filter(alias ->
+                aliases
+                    .findOverridingRef(alias)
+                    .map(ref -> ref.equals(alias.getName()) && !ref.equals(defaultRef))
+                    .orElse(true))
             .toList();
     if (effective.isEmpty()) {
       return listing;

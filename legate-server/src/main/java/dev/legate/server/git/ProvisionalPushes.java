@@ -26,12 +26,16 @@ record ProvisionalPushes(SiteLog cluster, Federation federation) {
 
   private static final int MAX_LISTED_ALIAS_COUNT = 5;
 
+  static boolean isExclusive(IncomingPush push) {
+    return push.request().options().contains(EXCLUSIVE_OPTION);
+  }
+
   /**
    * The first branch of a project becomes its default and is protected, which needs the primary.
    */
   boolean allowsProvisional(IncomingPush push, ProjectView staleView) {
     String defaultRef = RefNames.BRANCH_PREFIX + push.access().project().getDefaultBranch();
-    return !push.request().options().contains(EXCLUSIVE_OPTION)
+    return !isExclusive(push)
         && (staleView.refs().find(defaultRef).isPresent()
             || !federation.isConnected(federation.primary()));
   }

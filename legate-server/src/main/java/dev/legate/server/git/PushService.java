@@ -201,6 +201,7 @@ public final class PushService {
           .setAtomic(request.isAtomic())
           .addAllBypassedRulesetIds(rules.listBypassedIds())
           .setImported(request.options().contains("import") && push.access().has(Permission.ADMIN))
+          .setRefusesFormerNames(!ProvisionalPushes.isExclusive(push))
           .setAllowsProvisional(provisionalPushes.allowsProvisional(push, project.view()));
       if (quarantine != null) {
         template.setObjects(quarantine.payload());

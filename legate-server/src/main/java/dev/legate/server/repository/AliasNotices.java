@@ -7,6 +7,7 @@ import dev.legate.core.alias.AliasView;
 import dev.legate.core.alias.NameAvailability;
 import dev.legate.core.proto.BranchAlias;
 import dev.legate.core.ref.RefView;
+import java.util.Optional;
 
 /** Explains an alias to its user, in the output of a push, in the API and on the pages. */
 public final class AliasNotices {
@@ -24,9 +25,14 @@ public final class AliasNotices {
     String stored = getStoredName(alias);
     boolean isSaved =
         alias.getState() != BranchAlias.State.DELETED || !alias.getRescueRef().isEmpty();
-    if (aliases.isOverridden(alias)) {
-      return "Your branch %s could not get its name, which a protected branch has, and %s. Unless that is the default branch, Git does not list it for you."
-          .formatted(name, isSaved ? "is saved as " + stored : "no longer exists");
+    Optional<String> overridingRef = aliases.findOverridingRef(alias);
+    if (overridingRef.isPresent()) {
+      String fate = isSaved ? "is saved as " + stored : "no longer exists";
+      return overridingRef.get().equals(alias.getName())
+          ? "Your branch %s could not get its name, which a protected branch has, and %s. Unless that is the default branch, Git does not list it for you."
+              .formatted(name, fate)
+          : "Your branch %s could not get its name, because the protected branch %s exists, and %s."
+              .formatted(name, shortenBranch(overridingRef.get()), fate);
     }
     return switch (alias.getState()) {
       case PROVISIONAL ->

@@ -93,8 +93,34 @@ final class ClaimedNames {
             .streamHistory(creation.getName(), creation.getVersion())
             .filter(update -> update.getNewId().isEmpty())
             .findFirst()
-            .filter(RefHistoryEntry::getClaim)
+            .filter(claim -> claim.getClaim() && !overtakesEarlierBranch(creation, claim))
             .isPresent();
+  }
+
+  /**
+   * Returns whether the log has an update of an earlier branch with the claimed name after {@code
+   * creation}. Under that name, the events of the two branches would be out of order.
+   */
+  private boolean overtakesEarlierBranch(RefChange creation, RefHistoryEntry claim) {
+    long creationPosition =
+        findPosition(
+            view.refs().listHistory(creation.getName(), creation.getVersion(), 1).getFirst());
+    return view.refs()
+        .streamHistoryBackward(claim.getRenamedTo())
+        .dropWhile(update ->
+            !update.getSite().equals(claim.getSite())
+                || update.getSequence() != claim.getSequence())
+        .skip(1)
+        .limit(1)
+        .anyMatch(previous -> findPosition(previous) > creationPosition);
+  }
+
+  /** Returns 0 if the record of {@code update} is no longer in the log. */
+  private long findPosition(RefHistoryEntry update) {
+    return view.log()
+        .findIndexEntry(update.getSite(), update.getSequence())
+        .map(entry -> entry.getPosition())
+        .orElse(0L);
   }
 
   private void renameInChange(Change.Builder change) {

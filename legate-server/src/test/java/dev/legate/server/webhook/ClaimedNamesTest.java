@@ -17,7 +17,6 @@ import dev.legate.core.proto.JoinSites;
 import dev.legate.core.proto.Lease;
 import dev.legate.core.proto.RefChange;
 import dev.legate.server.webhook.proto.DeliveryCursor;
-import dev.legate.testsupport.ExpectedFailure;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -32,9 +31,6 @@ class ClaimedNamesTest {
   private final Site bangalore = new Site("bangalore", new WriteBuffer(new MemoryStore()));
 
   @Test
-  @ExpectedFailure(
-      journal = "bugs/webhook-reorders-claimed-name.md",
-      message = "new ID of the last event.*but was: \"\"")
   void eventsOfAClaimedBranchFollowThoseOfAnEarlierBranchWithItsName() {
     frankfurt.apply(
         Command.newBuilder()

@@ -15,6 +15,7 @@ import dev.legate.core.proto.RefUpdate;
 import dev.legate.core.proto.Refusal;
 import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.ref.BranchPattern;
+import dev.legate.core.ref.RefNames;
 import dev.legate.core.ref.RefView;
 import java.util.ArrayList;
 import java.util.List;
@@ -161,8 +162,19 @@ final class SimulatedClaims {
         continue;
       }
       // An alias never hides a protected branch.
-      if (site.view().isProtected(alias.getName())
-          && site.view().refs().find(alias.getName()).isPresent()) {
+      List<RefState> protectedBranches = listProtectedOverlaps(site.view(), alias.getName());
+      for (RefState branch : protectedBranches) {
+        Violation.check(
+            new AliasView(site.view(), alias.getUserId())
+                .refs()
+                .getObjectId(branch.getName())
+                .equals(branch.getObjectId()),
+            "P4: the alias %s hides the protected branch %s from %s",
+            alias.getName(),
+            branch.getName(),
+            alias.getLogin());
+      }
+      if (!protectedBranches.isEmpty()) {
         continue;
       }
       findTip(site.view().refs(), alias.getStoredRef(), alias.getFirstVersion())
@@ -177,6 +189,15 @@ final class SimulatedClaims {
                   alias.getLogin(),
                   alias.getStoredRef()));
     }
+  }
+
+  /** Returns the protected branches that Git cannot store beside another branch {@code name}. */
+  private static List<RefState> listProtectedOverlaps(ProjectView view, String name) {
+    return view.refs().stream(RefNames.BRANCH_PREFIX)
+        .filter(ref ->
+            (name + "/").startsWith(ref.getName() + "/") || ref.getName().startsWith(name + "/"))
+        .filter(ref -> view.isProtected(ref.getName()))
+        .toList();
   }
 
   /** Returns those whose records no restore has destroyed. */

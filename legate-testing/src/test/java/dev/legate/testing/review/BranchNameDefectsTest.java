@@ -10,13 +10,12 @@ import dev.legate.testing.client.StockGit;
 import dev.legate.testing.cluster.TestCluster;
 import dev.legate.testing.cluster.TestProject;
 import dev.legate.testing.cluster.TestUser;
-import dev.legate.testsupport.ExpectedFailure;
 import java.nio.file.Path;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Open bugs in the names of branches. */
+/** A request whose branch name could mean another branch is refused. */
 class BranchNameDefectsTest {
   private final TestCluster cluster = TestCluster.shared();
   private final TestUser asha = cluster.createUser("asha");
@@ -31,9 +30,6 @@ class BranchNameDefectsTest {
   }
 
   @Test
-  @ExpectedFailure(
-      journal = "bugs/default-branch-selects-hidden-branch.md",
-      message = "subject of the default branch.*but was: \"Ben's work\"")
   void defaultBranchIsTheOneThatTheAdministratorSees() {
     cluster.cutLinkAndAwaitDetection();
     git.commitFile("a.txt", "a\n", "Asha's work");
@@ -61,9 +57,6 @@ class BranchNameDefectsTest {
   }
 
   @Test
-  @ExpectedFailure(
-      journal = "bugs/ambiguous-branch-names-accepted.md",
-      message = "advertised refs.*not to contain key.*refs/heads/refs/heads/main")
   void refusesBranchWhoseNameIsAnotherBranchesRef() {
     var _ = git.tryRun("push", "origin", "HEAD:refs/heads/refs/heads/main");
 
@@ -73,9 +66,6 @@ class BranchNameDefectsTest {
   }
 
   @Test
-  @ExpectedFailure(
-      journal = "bugs/ambiguous-branch-names-accepted.md",
-      message = "advertised refs.*not to contain key.*refs/heads/HEAD")
   void refusesRenameToHead() {
     git.run("push", "origin", "HEAD:refs/heads/topic");
 
@@ -87,9 +77,6 @@ class BranchNameDefectsTest {
   }
 
   @Test
-  @ExpectedFailure(
-      journal = "bugs/push-recreates-renamed-branch.md",
-      message = "output of the push.*new branch.*to contain:.*login-form")
   void pushToABranchThatAColleagueRenamedNamesTheNewBranch() {
     git.commitFile("a.txt", "a\n", "Start a fix");
     git.run("push", "-o", "review.create", "origin", "HEAD:refs/heads/fix");
@@ -102,6 +89,24 @@ class BranchNameDefectsTest {
     String output = git.tryRun("push", "origin", "HEAD:refs/heads/fix").stderr();
 
     assertThat(output).as("output of the push").contains("login-form");
+    assertThat(git.listRemoteRefs("origin")).doesNotContainKey("refs/heads/fix");
+    git.run("push", "-o", "exclusive", "origin", "HEAD:refs/heads/fix");
+  }
+
+  @Test
+  void cloneHasTheDefaultBranchThatIsADirectoryOfAnAlias(@TempDir Path directory) {
+    cluster.cutLinkAndAwaitDetection();
+    git.run("push", cluster.replica().remoteUrl(ben, project), "HEAD:refs/heads/stable/fix");
+    git.run("push", "origin", "HEAD:refs/heads/stable");
+    api.send("PATCH", project.apiPath(""), Map.of("default_branch", "stable")).requireSuccess();
+    cluster.healLink();
+    cluster.awaitConvergence();
+
+    StockGit clone = StockGit.clone(directory, cluster.primary().remoteUrl(ben, project));
+
+    assertThat(clone.listRemoteRefs("origin"))
+        .containsKeys("refs/heads/stable", "refs/heads/bangalore/stable/fix")
+        .doesNotContainKey("refs/heads/stable/fix");
   }
 
   private String getSubject(RestClient client, String branch) {
