@@ -50,12 +50,29 @@ public final class Handoff {
                         && hasMajority(context.view().refs().getState(name), writer)));
     if (due) {
       boolean stable = unused || tenureMillis >= requiredTenureMillis * STABLE_TENURE_FACTOR;
+      // A replica releases only to the primary, which passes the lease on as it returns a loan.
+      String nextSite = context.view().isPrimary() ? writer : context.view().state().getPrimary();
       LeaseRows.setRow(
           context,
           Lease.newBuilder()
               .setScope(name)
-              .setSite(writer)
+              .setSite(nextSite)
+              .setHomeSite(nextSite.equals(writer) ? "" : writer)
               .setHandoffCount(stable ? 0 : lease.getHandoffCount() + 1));
+    }
+  }
+
+  /**
+   * Makes a renamed branch belong to the site that it belonged to, whichever of its two names is on
+   * loan. A pin or a protection rule decides for itself where {@code newName} belongs.
+   */
+  public static void keepHomeSite(CommandContext context, String oldName, String newName) {
+    LeaseView leases = context.view().leases();
+    String homeSite = leases.findLoan(oldName).map(Lease::getHomeSite).orElse("");
+    if (!homeSite.equals(leases.findLoan(newName).map(Lease::getHomeSite).orElse(""))
+        && !leases.hasStoredPin(newName)
+        && Protection.findPatternBlockingGrant(context.view(), newName).isEmpty()) {
+      LeaseRows.setBranchRow(context, newName, homeSite);
     }
   }
 
@@ -65,16 +82,14 @@ public final class Handoff {
   }
 
   private static boolean canMove(ProjectView view, String name, String writer) {
-    // A replica releases only to the primary.
+    boolean isToPrimary = writer.equals(view.state().getPrimary());
     boolean reachable =
-        view.isPrimary()
-            ? view.findSite(writer).filter(site -> !site.getRetired()).isPresent()
-            : writer.equals(view.state().getPrimary());
+        isToPrimary || view.findSite(writer).filter(site -> !site.getRetired()).isPresent();
     return reachable
         && !writer.equals(view.site())
         && view.refs().find(name).isPresent()
         // A site that returns expects to find its pinned branches at the primary.
-        && (!view.isPrimary()
+        && (isToPrimary
             || view.leases().findPin(name).isPresent()
             || !view.leases().hasStoredPin(name))
         && Protection.findPatternBlockingGrant(view, name).isEmpty();

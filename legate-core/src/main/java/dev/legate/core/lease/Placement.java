@@ -95,7 +95,10 @@ public final class Placement {
           Lease.newBuilder()
               .setScope(scope)
               .setSite(findRetiredLender(context.view(), scope).orElse(move.get().target()))
-              .setTemporary(followsEnclosingScope(context.view(), scope)));
+              .setTemporary(followsEnclosingScope(context.view(), scope))
+              // Only a handoff between two replicas gives a loan a count.
+              .setHandoffCount(
+                  context.view().leases().findLoan(scope).map(Lease::getHandoffCount).orElse(0)));
     } else {
       Leases.recall(context, scope);
     }

@@ -21,7 +21,6 @@ import dev.legate.core.review.ReviewStateMachine;
 import dev.legate.core.review.ReviewView;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -75,7 +74,7 @@ public final class PushHandler {
             .filter(RefNames::isBranch)
             .map(context.view().refs()::getState)
             .toList();
-    Map<String, String> oldNamesByNewName = new HashMap<>();
+    Map<String, String> oldNamesByNewName = new LinkedHashMap<>();
     push.getUpdatesList().stream()
         .filter(update -> !update.getRenamedTo().isEmpty())
         .forEach(update -> oldNamesByNewName.put(update.getRenamedTo(), update.getName()));
@@ -98,8 +97,15 @@ public final class PushHandler {
     causes.addAll(collectRefusals(deferredUpdates, update -> updateReviews(context, update)));
     requireNoRefusal(causes);
     // Leases move last, because creating "a" needs the lease of a deleted "a/b".
+    if (!context.command().hasClaimBranch()) {
+      oldNamesByNewName.forEach(
+          (newName, oldName) -> Handoff.keepHomeSite(context, oldName, newName));
+    }
     for (RefState previous : previousBranches) {
-      Handoff.moveLeaseIfDue(context, previous);
+      // A rename does not show where the branch is pushed.
+      if (!oldNamesByNewName.containsKey(previous.getName())) {
+        Handoff.moveLeaseIfDue(context, previous);
+      }
       if (push.getAtomic() && context.view().leases().findLoan(previous.getName()).isPresent()) {
         Placement.advanceMove(context, previous.getName());
       }

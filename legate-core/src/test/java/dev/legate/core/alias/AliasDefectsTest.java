@@ -9,6 +9,7 @@ import dev.legate.core.proto.Command;
 import dev.legate.core.proto.CommandResult;
 import dev.legate.core.proto.HandoffPolicy;
 import dev.legate.core.proto.Lease;
+import dev.legate.core.proto.LeasePin;
 import dev.legate.core.proto.ProtectionRule;
 import dev.legate.core.proto.Push;
 import dev.legate.core.proto.RefUpdate;
@@ -16,7 +17,6 @@ import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.proto.Review;
 import dev.legate.core.rescue.TestRescues;
 import dev.legate.core.review.ReviewView;
-import dev.legate.testsupport.ExpectedFailure;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -66,9 +66,6 @@ class AliasDefectsTest extends AliasFixture {
   }
 
   @Test
-  @ExpectedFailure(
-      journal = "bugs/rename-gives-branch-to-primary.md",
-      message = "owner of the renamed branch.*but was: \"frankfurt\"")
   void branchThatIsRenamedAtItsReplicaStaysThere() {
     push(bangalore, ASHA, "fxi", 2);
     finishClaims();
@@ -91,9 +88,54 @@ class AliasDefectsTest extends AliasFixture {
   }
 
   @Test
-  @ExpectedFailure(
-      journal = "bugs/branch-stays-at-other-replica.md",
-      message = "owner after ten forwarded pushes.*but was: \"austin\"")
+  void branchThatIsRenamedAtThePrimaryReturnsToItsReplica() {
+    push(bangalore, ASHA, "fxi", 2);
+    finishClaims();
+    bangalore.accept(Command.newBuilder().setReleaseScope("refs/heads/fxi"));
+    exchangeRecords();
+
+    frankfurt.accept(buildRename(frankfurt, BEN, "fxi", "fix"));
+    frankfurt.reconcileLeases(bangalore);
+
+    assertThat(frankfurt.getOwner("fix")).isEqualTo("bangalore");
+  }
+
+  @Test
+  void forwardedRenameLeavesTheBranchWithItsOwner() {
+    frankfurt.grant("refs/heads", bangalore);
+    exchangeRecords();
+    push(bangalore, ASHA, "fxi", 2);
+    Command.Builder rename = buildRename(bangalore, BEN, "fxi", "fix");
+    rename
+        .getForwardingBuilder()
+        .setSite("frankfurt")
+        .getHandoffPolicyBuilder()
+        .setMode(HandoffPolicy.Mode.ADAPTIVE);
+
+    bangalore.accept(rename);
+    frankfurt.reconcileLeases(bangalore);
+
+    assertThat(frankfurt.getOwner("fix")).isEqualTo("bangalore");
+  }
+
+  @Test
+  void branchThatIsRenamedIntoAPinnedScopeMovesToThePinnedSite() {
+    frankfurt.accept(
+        Command.newBuilder()
+            .setPinLease(LeasePin.newBuilder().setScope("refs/heads/core").setSite("frankfurt")));
+    push(bangalore, ASHA, "bangalore/fix", 2);
+    frankfurt.accept(
+        Command.newBuilder()
+            .setLendLease(Lease.newBuilder().setScope("refs/heads/core/fix").setSite("bangalore")));
+    exchangeRecords();
+
+    bangalore.accept(buildRename(bangalore, ASHA, "bangalore/fix", "core/fix"));
+    frankfurt.reconcileLeases(bangalore);
+
+    assertThat(frankfurt.getOwner("core/fix")).isEqualTo("frankfurt");
+  }
+
+  @Test
   void branchMovesToTheReplicaThatPushesIt() {
     TestSite austin = addSite("austin");
     push(austin, BEN, "fix", 2);
@@ -108,7 +150,7 @@ class AliasDefectsTest extends AliasFixture {
           .getHandoffPolicyBuilder()
           .setMode(HandoffPolicy.Mode.ADAPTIVE)
           .setIdleMillis(10_000)
-          .setMinimumTenureMillis(100);
+          .setMinimumTenureMillis(1000);
       austin.accept(command);
       exchangeRecords();
     }
@@ -118,6 +160,9 @@ class AliasDefectsTest extends AliasFixture {
     assertThat(frankfurt.getOwner("fix"))
         .as("owner after ten forwarded pushes")
         .isEqualTo("bangalore");
+    assertThat(frankfurt.view().leases().findLongestMatch("refs/heads/fix").getHandoffCount())
+        .as("count of quick handoffs")
+        .isEqualTo(1);
   }
 
   @Test

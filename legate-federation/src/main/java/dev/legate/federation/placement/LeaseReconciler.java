@@ -5,7 +5,7 @@ import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.mapping;
 import static java.util.stream.Collectors.toList;
 
-import com.google.common.cache.CacheBuilder;
+import com.google.common.base.Ticker;
 import dev.legate.cluster.RecordListener;
 import dev.legate.cluster.SiteCluster;
 import dev.legate.cluster.concurrent.Parallel;
@@ -33,7 +33,6 @@ import dev.legate.storage.scheduler.Scheduler;
 import java.time.Clock;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -52,8 +51,6 @@ public final class LeaseReconciler implements RecordListener {
   private static final int MAX_CONCURRENT_PROJECT_COUNT = 256;
   private static final long SWEEP_FINISHED = -1;
 
-  private record ProjectScope(long projectId, String scope) {}
-
   private final LocalSite site;
   private final SiteCluster cluster;
   private final FederationConfig config;
@@ -67,7 +64,7 @@ public final class LeaseReconciler implements RecordListener {
   private final Set<Long> dirtyProjectIds = ConcurrentHashMap.newKeySet();
   private final Set<Long> runningProjectIds = ConcurrentHashMap.newKeySet();
   private final AtomicLong lastSweptProjectId = new AtomicLong(SWEEP_FINISHED);
-  private final Set<ProjectScope> recentLoans;
+  private final RecentLoans recentLoans;
 
   public LeaseReconciler(
       LocalSite site,
@@ -90,11 +87,7 @@ public final class LeaseReconciler implements RecordListener {
     this.router = router;
     this.activity = activity;
     this.recentLoans =
-        Collections.newSetFromMap(
-            CacheBuilder.newBuilder()
-                .expireAfterWrite(config.linkTimeout())
-                .<ProjectScope, Boolean>build()
-                .asMap());
+        new RecentLoans(config.linkTimeout(), config.progressTimeout(), Ticker.systemTicker());
   }
 
   public void start() {
@@ -117,15 +110,14 @@ public final class LeaseReconciler implements RecordListener {
       }
       records.stream()
           .flatMap(logged -> Records.flatten(logged.record()))
-          .flatMap(record -> record.getChangesList().stream())
-          .forEach(change -> observeChange(projectId, change));
+          .forEach(record -> {
+            recentLoans.observeChanges(projectId, record.getChangesList());
+            record.getChangesList().forEach(change -> observeChange(projectId, change));
+          });
     }
   }
 
   private void observeChange(long projectId, Change change) {
-    if (!change.getLease().getHomeSite().isEmpty()) {
-      recentLoans.add(new ProjectScope(projectId, change.getLease().getScope()));
-    }
     if (change.hasLease()
         || change.hasPin()
         || change.hasProtection()
@@ -257,7 +249,8 @@ public final class LeaseReconciler implements RecordListener {
             .isPresent();
     long ageMillis = clock.millis() - view.leases().findLongestMatch(scope).getSinceMillis();
     // A merge can compute for as long as its caller waits.
-    return recentLoans.contains(new ProjectScope(view.projectId(), scope))
+    return (view.leases().findLoan(scope).isPresent()
+            && recentLoans.isRecent(view.projectId(), scope))
         || (openReview && Math.abs(ageMillis) < config.progressTimeout().toMillis());
   }
 

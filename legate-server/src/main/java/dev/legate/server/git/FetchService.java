@@ -54,6 +54,16 @@ public final class FetchService {
     this.admission = admission;
   }
 
+  /**
+   * Lets a fetch move its user's personal scopes to this site. A request that another site has
+   * relayed must not, because its user works there.
+   */
+  public void recordLocalUser(ProjectAccess access) {
+    if (access.has(Permission.WRITE) && !access.principal().isDeployKey()) {
+      federation.recordUserActivity(access.projectId(), access.principal().login());
+    }
+  }
+
   /** Serves a whole session on a bidirectional transport such as SSH. */
   public void serveConnection(
       ProjectAccess access, ProtocolVersion version, InputStream input, OutputStream output)
@@ -72,9 +82,6 @@ public final class FetchService {
       long startNanos,
       OutputStream output)
       throws IOException {
-    if (access.has(Permission.WRITE) && !access.principal().isDeployKey()) {
-      federation.recordUserActivity(access.projectId(), access.principal().login());
-    }
     if (version == ProtocolVersion.V2) {
       FetchAdvertiser.writeV2Capabilities(output);
       return;

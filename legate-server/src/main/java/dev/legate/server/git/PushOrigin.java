@@ -9,6 +9,7 @@ import java.util.Optional;
  * @param requestId differs between the copies of a push, but not between the attempts of a proxy
  * @param baseUrl the site's URL, for links to reviews
  * @param remoteBaseUrl the prefix of remotes with the transport of this push
+ * @param isRelayed whether the user has sent the push to another site
  * @param relayingSite the replica that has passed the push to this site, if it can have copies
  * @param startNanos the push follows every write that was acknowledged before this
  */
@@ -18,5 +19,6 @@ public record PushOrigin(
     String remoteBaseUrl,
     PushClient client,
     ProxyAttempt attempt,
+    boolean isRelayed,
     Optional<String> relayingSite,
     long startNanos) {}

@@ -133,7 +133,7 @@ public final class PushService {
     }
     provisionalPushes.reportAliases(push);
     sample.stop(report.isFullyAccepted() ? acceptedPushes : rejectedPushes);
-    if (!access.principal().isDeployKey()) {
+    if (!origin.isRelayed() && !access.principal().isDeployKey()) {
       federation.recordUserActivity(access.projectId(), access.principal().login());
     }
     report.addParagraph(defaultBranches.replaceIfMissing(access, request.listCreatedNames()));

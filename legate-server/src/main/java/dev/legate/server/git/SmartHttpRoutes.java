@@ -65,6 +65,9 @@ final class SmartHttpRoutes {
       packets.end();
     }
     if (service.equals(UPLOAD_PACK)) {
+      if (request.findRelayingSite().isEmpty()) {
+        fetches.recordLocalUser(request.access());
+      }
       fetches.advertise(
           request.access(), version, /* stateless= */ true, request.getStartNanos(), output);
     } else {
@@ -99,6 +102,7 @@ final class SmartHttpRoutes {
               request.baseUrl(),
               getClient(request),
               request.getProxyAttempt(),
+              request.findRelayingSite().isPresent(),
               request.findRelayingSite(),
               request.getStartNanos()),
           input,

@@ -138,6 +138,7 @@ final class GitSessions {
           catalog.authorizer().createRevalidator(access).wrapInput(task.watchInput(clientInput));
       OutputStream output = task.watchOutput(clientOutput);
       long projectId = access.projectId();
+      boolean isFromReplica = session.getProjectId() != 0;
       if (!(session.getPush()
           ? federation.writesProject(projectId)
           : federation.servesProject(projectId))) {
@@ -155,7 +156,6 @@ final class GitSessions {
           git.pushes().advertise(access, PushClient.NOT_REPEATING, System.nanoTime(), output);
           output.flush();
         }
-        boolean isFromReplica = session.getProjectId() != 0;
         git.pushes()
             .receive(
                 access,
@@ -165,11 +165,15 @@ final class GitSessions {
                     isFromReplica ? session.getSshBaseUrl() : sshBaseUrl,
                     PushClient.NOT_REPEATING,
                     session.getAttempt(),
+                    isFromReplica,
                     Optional.empty(),
                     System.nanoTime()),
                 input,
                 output);
       } else {
+        if (!isFromReplica) {
+          git.fetches().recordLocalUser(access);
+        }
         git.fetches()
             .serveConnection(access, ProtocolVersion.parse(session.getProtocol()), input, output);
       }

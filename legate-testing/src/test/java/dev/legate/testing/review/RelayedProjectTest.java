@@ -16,10 +16,13 @@ import dev.legate.testing.client.WebSession;
 import dev.legate.testing.cluster.TestCluster;
 import dev.legate.testing.cluster.TestProject;
 import dev.legate.testing.cluster.TestSite;
+import dev.legate.testing.cluster.TestUser;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -266,6 +269,33 @@ class RelayedProjectTest {
             Map.of("scope", "topic", "site", site.name())),
         404,
         site.name());
+  }
+
+  @Test
+  void relayedRequestsMoveNoPersonalScope() throws IOException {
+    TestUser priya = cluster.createUser("priya");
+    TestUser local = cluster.createUser("local");
+    TestProject project = cluster.createProjectWithMain(fixture.asha, priya, local);
+    cluster.awaitConvergence();
+    OpenSsh ssh = OpenSsh.create(directory.resolve("ssh"), "ed25519");
+    ssh.register(site, priya);
+    String sshUrl = site.node(0).sshRemoteUrl(project);
+    StockGit git = ssh.configure(StockGit.init(directory.resolve("work"), sshUrl));
+
+    for (String url : List.of(sshUrl, site.remoteUrl(priya, project))) {
+      git.run("pull", url, "main");
+      git.run("push", url, "HEAD:refs/heads/from-" + url.substring(0, 3));
+    }
+
+    // A later request of the primary's own user shows that such moves have run.
+    git.run("fetch", cluster.primary().remoteUrl(local, project));
+    RestClient primaryApi = cluster.primary().api(fixture.asha);
+    Supplier<List<String>> scopes =
+        () -> primaryApi.get(project.legateApiPath("/leases")).findValuesAsText("scope");
+    await()
+        .atMost(TestCluster.TIMEOUT)
+        .until(() -> scopes.get().contains("refs/heads/" + local.login()));
+    assertThat(scopes.get()).doesNotContain("refs/heads/" + priya.login());
   }
 
   @Test
