@@ -12,17 +12,11 @@ import dev.legate.core.lease.SiteScopes;
 import dev.legate.core.proto.BranchAlias;
 import dev.legate.core.proto.BranchAlias.State;
 import dev.legate.core.proto.Push;
-import dev.legate.core.proto.RefHistoryEntry;
-import dev.legate.core.proto.RefState;
 import dev.legate.core.proto.RefUpdate;
 import dev.legate.core.proto.Refusal;
 import dev.legate.core.proto.Refusal.Code;
-import dev.legate.core.ref.Branch;
-import dev.legate.core.ref.Branches;
 import dev.legate.core.ref.RefNames;
-import java.util.ArrayList;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Optional;
@@ -83,7 +77,6 @@ public final class PushNames {
           "cannot create %s because %s exists".formatted(name, alias.get().getName()));
     } else if (isCreation(update)) {
       requireNotClaimed(name);
-      requireNotRenamed(name);
       if (needsOtherSite(name)) {
         Optional<String> formerRef =
             mayHaveAliases
@@ -172,36 +165,6 @@ public final class PushNames {
               "%s was provisional, and is now named %s; fetch, and push to that name"
                   .formatted(shortenBranch(name), shortenBranch(claim.getRenamedTo())));
         });
-  }
-
-  /** The push would otherwise fork the branch, and miss its reviews. */
-  private void requireNotRenamed(String name) {
-    if (!push.getRefusesFormerNames() || push.getImported()) {
-      return;
-    }
-    List<String> formerRefs = new ArrayList<>(List.of(name));
-    if (mayHaveAliases) {
-      aliases.listRows(name).forEach(alias -> formerRefs.add(alias.getStoredRef()));
-    }
-    for (String formerRef : formerRefs) {
-      RefState state = view.refs().getState(formerRef);
-      if (state.getVersion() == 0) {
-        continue;
-      }
-      RefHistoryEntry last = view.refs().listHistory(formerRef, state.getVersion(), 1).getFirst();
-      if (last.getRenamedTo().isEmpty()
-          || last.getClaim()
-          || last.getUserId() == context.actor().getUserId()) {
-        continue;
-      }
-      Branch branch = new Branches(view.tables()).getBranch(Branches.getIdentity(state));
-      if (branch.exists() && !branch.ref().equals(name) && !deletedNames.contains(branch.ref())) {
-        throw new RefusedException(
-            Code.CONFLICT,
-            "%1$s renamed %2$s, which is now %3$s; fetch, and push to that name, or create a new %2$s with -o exclusive"
-                .formatted(last.getUser(), shortenBranch(name), branch.getName()));
-      }
-    }
   }
 
   /** A name under a site's own prefix is addressed to that site. */

@@ -72,7 +72,7 @@ public final class Handoff {
     if (!homeSite.equals(leases.findLoan(newName).map(Lease::getHomeSite).orElse(""))
         && !leases.hasStoredPin(newName)
         && Protection.findPatternBlockingGrant(context.view(), newName).isEmpty()) {
-      LeaseRows.setBranchRow(context, newName, homeSite);
+      LeaseRows.setBranchRow(context, newName, homeSite, leases.findLongestMatch(newName));
     }
   }
 

@@ -2,6 +2,8 @@ package dev.legate.core.alias;
 
 import static dev.legate.core.TestSite.formatId;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.legate.core.TestSite;
 import dev.legate.core.proto.Actor;
@@ -18,6 +20,7 @@ import dev.legate.core.proto.Review;
 import dev.legate.core.rescue.TestRescues;
 import dev.legate.core.review.ReviewView;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -252,11 +255,11 @@ class AliasDefectsTest extends AliasFixture {
     frankfurt.accept(buildRename(frankfurt, BEN, "fix", "login"));
     frankfurt.accept(buildRename(frankfurt, BEN, "login", "login-form"));
 
-    assertThat(frankfurt.expectRefusal(buildGitPush(frankfurt, ASHA), Code.CONFLICT).getMessage())
-        .contains("ben renamed fix", "login-form");
+    assertThatThrownBy(() -> checkFormerName(frankfurt))
+        .hasMessageContainingAll("ben renamed fix", "login-form");
 
     push(frankfurt, BEN, "login-form", 0);
-    frankfurt.accept(buildGitPush(frankfurt, ASHA));
+    assertThatCode(() -> checkFormerName(frankfurt)).doesNotThrowAnyException();
   }
 
   @Test
@@ -264,8 +267,7 @@ class AliasDefectsTest extends AliasFixture {
     push(bangalore, ASHA, "fix", 2);
     bangalore.accept(buildRename(bangalore, BEN, "bangalore/fix", "bangalore/login"));
 
-    assertThat(bangalore.expectRefusal(buildGitPush(bangalore, ASHA), Code.CONFLICT).getMessage())
-        .contains("bangalore/login");
+    assertThatThrownBy(() -> checkFormerName(bangalore)).hasMessageContainingAll("bangalore/login");
   }
 
   @Test
@@ -273,9 +275,7 @@ class AliasDefectsTest extends AliasFixture {
     push(frankfurt, ASHA, "fix", 2);
     frankfurt.accept(buildRename(frankfurt, ASHA, "fix", "abandoned"));
 
-    frankfurt.accept(buildGitPush(frankfurt, ASHA));
-
-    assertThat(listBranches(frankfurt)).containsOnlyKeys("fix", "abandoned");
+    assertThatCode(() -> checkFormerName(frankfurt)).doesNotThrowAnyException();
   }
 
   @ParameterizedTest
@@ -306,10 +306,8 @@ class AliasDefectsTest extends AliasFixture {
     assertThat(frankfurt.view().refs().find(name)).isEmpty();
   }
 
-  private static Command.Builder buildGitPush(TestSite site, Actor actor) {
-    Command.Builder command = buildPush(site, actor, "fix", 3);
-    command.getPushBuilder().setRefusesFormerNames(true);
-    return command;
+  private static void checkFormerName(TestSite site) {
+    new FormerNames(site.view(), ASHA.getUserId()).requireNotRenamed("refs/heads/fix", Set.of());
   }
 
   private static Command.Builder buildRename(

@@ -4,6 +4,7 @@ import dev.legate.cluster.ProjectHandle;
 import dev.legate.cluster.SiteLog;
 import dev.legate.cluster.shard.UploadCopier;
 import dev.legate.core.RefusedException;
+import dev.legate.core.alias.FormerNames;
 import dev.legate.core.proto.Command;
 import dev.legate.core.proto.CommandResult;
 import dev.legate.core.proto.RefUpdate;
@@ -152,8 +153,12 @@ public final class PushService {
     if (!push.request().mayUploadReview() && pack instanceof ByteArrayInputStream) {
       pack.mark(0);
       try (ProjectHandle project = cluster.readStale(projectId)) {
-        action.run(project);
-        return;
+        // The state machine does not check for a rename, so an outdated snapshot must not decide.
+        FormerNames formerNames = new FormerNames(project.view(), push.access().principal().id());
+        if (push.request().listCreatedNames().stream().noneMatch(formerNames::wasUsed)) {
+          action.run(project);
+          return;
+        }
       } catch (RefusedException e) {
         pack.reset();
       }
@@ -201,7 +206,6 @@ public final class PushService {
           .setAtomic(request.isAtomic())
           .addAllBypassedRulesetIds(rules.listBypassedIds())
           .setImported(request.options().contains("import") && push.access().has(Permission.ADMIN))
-          .setRefusesFormerNames(!ProvisionalPushes.isExclusive(push))
           .setAllowsProvisional(provisionalPushes.allowsProvisional(push, project.view()));
       if (quarantine != null) {
         template.setObjects(quarantine.payload());

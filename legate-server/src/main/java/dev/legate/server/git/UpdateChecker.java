@@ -4,6 +4,7 @@ import com.google.common.collect.Lists;
 import dev.legate.core.ProjectView;
 import dev.legate.core.RefusedException;
 import dev.legate.core.alias.AliasView;
+import dev.legate.core.alias.FormerNames;
 import dev.legate.core.proto.BranchAlias.State;
 import dev.legate.core.proto.RefUpdate;
 import dev.legate.core.proto.RefUpdateOrBuilder;
@@ -15,6 +16,8 @@ import dev.legate.server.ruleset.RuleCheck;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.eclipse.jgit.errors.IncorrectObjectTypeException;
 import org.eclipse.jgit.errors.MissingObjectException;
 import org.eclipse.jgit.lib.ObjectId;
@@ -45,12 +48,22 @@ final class UpdateChecker {
         Lists.transform(push.request().commands(), RefCommand::name),
         push.request().options());
     List<RefUpdate> updates = new ArrayList<>();
+    FormerNames formerNames = new FormerNames(view, push.access().principal().id());
+    Set<String> deletedNames =
+        push.request().commands().stream()
+            .filter(RefCommand::isDeletion)
+            .map(RefCommand::name)
+            .collect(Collectors.toSet());
+    boolean allowsFormerNames = ProvisionalPushes.isExclusive(push);
     try (RevWalk walk = new RevWalk(reader)) {
       walk.setRetainBody(false);
       for (RefCommand command : push.request().commands()) {
         try {
           RefUpdate.Builder update = checkObjects(walk, command);
           requireNoOutdatedCopy(update);
+          if (command.isCreation() && !allowsFormerNames) {
+            formerNames.requireNotRenamed(command.name(), deletedNames);
+          }
           if (!command.isDeletion()) {
             RetryCommands.requireExpectedId(push.request(), update.getNewId());
             uploads
