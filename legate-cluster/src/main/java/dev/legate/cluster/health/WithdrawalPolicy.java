@@ -133,6 +133,10 @@ final class WithdrawalPolicy {
 
   private Optional<String> compareLatency(
       String resource, long ownMicros, Stream<Long> peerMicros, int tolerance) {
+    // No limit is lower, and the links of a site of 30 nodes are too many to sort in each round.
+    if (ownMicros <= MARGIN_MICROS / 2) {
+      return Optional.empty();
+    }
     List<Long> sorted = peerMicros.filter(micros -> micros > 0).sorted().toList();
     if (sorted.isEmpty()) {
       return Optional.empty();

@@ -55,11 +55,14 @@ public final class ChannelPool {
     return channels.stream().filter(RpcChannel::isConnected).toList();
   }
 
-  /** Starts to open up to {@code maxCount} connections, and returns their number. */
-  public int openConnections(int maxCount) {
+  /**
+   * Starts to open the first {@code keptCount} connections, at most {@code maxHandshakeCount} at a
+   * time, and returns how many are opening. The others open when a request takes them.
+   */
+  public int openConnections(int keptCount, int maxHandshakeCount) {
     int count = 0;
-    for (RpcChannel channel : channels) {
-      if (count < maxCount && !channel.checkConnected()) {
+    for (RpcChannel channel : channels.subList(0, keptCount)) {
+      if (count < maxHandshakeCount && !channel.checkConnected()) {
         count++;
       }
     }

@@ -57,6 +57,7 @@ public final class RpcChannel {
       int port,
       ChannelCredentials credentials,
       int windowBytes,
+      Duration keepaliveInterval,
       boolean isOtherSite) {
     this.peer = peer;
     builder =
@@ -70,7 +71,7 @@ public final class RpcChannel {
             .maxInboundMessageSize(RpcMethod.MAX_MESSAGE_BYTES)
             .maxInboundMetadataSize(MAX_TRAILER_BYTES)
             .flowControlWindow(windowBytes)
-            .keepAliveTime(10, SECONDS)
+            .keepAliveTime(keepaliveInterval.toSeconds(), SECONDS)
             .keepAliveTimeout(20, SECONDS)
             .keepAliveWithoutCalls(true);
     Sockets.configureClient(

@@ -4,6 +4,7 @@ import dev.legate.cluster.tls.NodeIdentity;
 import dev.legate.cluster.tls.TlsFiles;
 import io.grpc.ChannelCredentials;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 
@@ -19,6 +20,13 @@ public final class RpcClient implements AutoCloseable {
    * On a busy machine, a round trip takes tens of milliseconds. A node copies few shards at once.
    */
   private static final int SNAPSHOT_WINDOW_BYTES = 4 << 20;
+
+  /** A connection is pinged after it has received nothing for this long. */
+  public static final Duration KEEPALIVE_INTERVAL = Duration.ofSeconds(10);
+
+  /** Beyond this, the server would send pings of its own. */
+  public static final Duration MAX_KEEPALIVE_INTERVAL =
+      RpcServer.KEEPALIVE_INTERVAL.minusSeconds(2);
 
   private record ChannelKey(NodeIdentity peer, String host, int port, String purpose) {}
 
@@ -38,6 +46,12 @@ public final class RpcClient implements AutoCloseable {
    * calls.
    */
   public RpcChannel getChannel(NodeIdentity peer, String host, int port, String purpose) {
+    return getChannel(peer, host, port, purpose, KEEPALIVE_INTERVAL);
+  }
+
+  /** The first call for a channel decides its {@code keepaliveInterval}. */
+  public RpcChannel getChannel(
+      NodeIdentity peer, String host, int port, String purpose, Duration keepaliveInterval) {
     int sameSiteBytes =
         purpose.equals(SNAPSHOT_CHANNEL)
             ? SNAPSHOT_WINDOW_BYTES
@@ -52,7 +66,13 @@ public final class RpcClient implements AutoCloseable {
             new ChannelKey(peer, host, port, purpose),
             _ ->
                 new RpcChannel(
-                    peer, host, port, credentials, windowBytes, !peer.site().equals(site)));
+                    peer,
+                    host,
+                    port,
+                    credentials,
+                    windowBytes,
+                    keepaliveInterval,
+                    !peer.site().equals(site)));
     if (closed) {
       channel.close();
     }

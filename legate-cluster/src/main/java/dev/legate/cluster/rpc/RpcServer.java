@@ -21,6 +21,7 @@ import io.grpc.Status;
 import io.grpc.netty.shaded.io.grpc.netty.NettyServerBuilder;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -39,6 +40,8 @@ import org.slf4j.LoggerFactory;
  * as an {@link RpcException}.
  */
 public final class RpcServer implements AutoCloseable {
+  static final Duration KEEPALIVE_INTERVAL = Duration.ofSeconds(30);
+
   private static final Logger logger = LoggerFactory.getLogger(RpcServer.class);
   private static final int MAX_CALLS_PER_CONNECTION = 4096;
 
@@ -75,7 +78,7 @@ public final class RpcServer implements AutoCloseable {
             .maxInboundMessageSize(RpcMethod.MAX_MESSAGE_BYTES)
             .maxConcurrentCallsPerConnection(MAX_CALLS_PER_CONNECTION)
             .flowControlWindow(RpcChannel.FLOW_CONTROL_WINDOW_BYTES)
-            .keepAliveTime(30, SECONDS)
+            .keepAliveTime(KEEPALIVE_INTERVAL.toSeconds(), SECONDS)
             .permitKeepAliveTime(1, SECONDS)
             .permitKeepAliveWithoutCalls(true);
     Sockets.configureServer(builder, sockets::addSocket);

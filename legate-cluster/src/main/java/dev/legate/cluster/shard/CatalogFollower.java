@@ -7,6 +7,7 @@ import dev.legate.cluster.topology.Placements;
 import dev.legate.storage.LogPosition;
 import java.io.IOException;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Supplier;
 
 /** Paces the {@link NonVotingFollower} of the metadata shard, which nearly every node has. */
@@ -17,8 +18,16 @@ final class CatalogFollower {
   private final RateLimiter readLimiter = RateLimiter.create(MAX_READS_PER_SECOND);
   private final NodeContext context;
   private final ShardApplier applier;
+  private final ShardDownloads downloads;
+  private final Supplier<MemberStatus> sourceFinder;
   private final NonVotingFollower follower;
   private boolean busy;
+
+  /**
+   * The source of the last read, if it had no entries. While the refreshes of the {@link
+   * CatalogCopy} confirm it as the leader, the next read needs no poll of the voters.
+   */
+  private Optional<String> idleSource = Optional.empty();
 
   CatalogFollower(
       NodeContext context,
@@ -27,6 +36,8 @@ final class CatalogFollower {
       Supplier<MemberStatus> sourceFinder) {
     this.context = context;
     this.applier = applier;
+    this.downloads = downloads;
+    this.sourceFinder = sourceFinder;
     this.follower = new NonVotingFollower(downloads, applier, sourceFinder);
   }
 
@@ -34,19 +45,26 @@ final class CatalogFollower {
   boolean advance() throws IOException {
     LogPosition start = applier.getAppliedPosition();
     boolean current = false;
+    Optional<String> source = idleSource.filter(downloads::isLastKnownLeader);
+    idleSource = Optional.empty();
     if (busy) {
       busy = false;
       readLimiter.acquire();
       followAnyVoter();
+    } else if (source.isPresent()) {
+      source = follower.follow(source.get()) ? source : Optional.empty();
     } else {
-      current = follower.catchUp();
+      MemberStatus found = sourceFinder.get();
+      current = follower.catchUpWith(found);
+      source = current ? Optional.of(found.getNode()) : Optional.empty();
     }
     context.topology().reload();
-    busy =
-        !applier.getAppliedPosition().equals(start)
-            && !Placements.listHolders(
-                    context.topology().getPlacement(SiteCluster.METADATA_SHARD_ID))
-                .contains(context.nodeName());
+    // A node that is to become a voter must learn that its topology is current.
+    if (!Placements.listHolders(context.topology().getPlacement(SiteCluster.METADATA_SHARD_ID))
+        .contains(context.nodeName())) {
+      busy = !applier.getAppliedPosition().equals(start);
+      idleSource = busy ? Optional.empty() : source;
+    }
     return current;
   }
 

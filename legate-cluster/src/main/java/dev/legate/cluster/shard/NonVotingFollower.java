@@ -1,5 +1,6 @@
 package dev.legate.cluster.shard;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.legate.cluster.proto.CommittedEntry;
 import dev.legate.cluster.proto.MemberStatus;
 import dev.legate.cluster.proto.ReadLogResponse;
@@ -26,7 +27,11 @@ final class NonVotingFollower {
    * whether the copy is then known to be current.
    */
   boolean catchUp() throws IOException {
-    MemberStatus source = sourceFinder.get();
+    return catchUpWith(sourceFinder.get());
+  }
+
+  /** Like {@link #catchUp}, with a {@code source} that was just found. */
+  boolean catchUpWith(MemberStatus source) throws IOException {
     ReadLogResponse response =
         downloads.readLog(source.getNode(), source.getLineage(), applier.getAppliedPosition());
     if (response.getSnapshotRequired()) {
@@ -45,9 +50,16 @@ final class NonVotingFollower {
         : applier.getAppliedPosition().index() >= source.getCommitIndex();
   }
 
-  /** Applies the next entries of {@code voter}, without asking who leads. */
-  void follow(String voter) throws IOException {
-    applyEntries(downloads.readLog(voter, applier.getLineage(), applier.getAppliedPosition()));
+  /**
+   * Applies the next entries of {@code voter}, without asking who leads. Returns false if it lacks
+   * those entries.
+   */
+  @CanIgnoreReturnValue
+  boolean follow(String voter) throws IOException {
+    ReadLogResponse response =
+        downloads.readLog(voter, applier.getLineage(), applier.getAppliedPosition());
+    applyEntries(response);
+    return !response.getSnapshotRequired();
   }
 
   private void applyEntries(ReadLogResponse response) throws IOException {

@@ -193,6 +193,10 @@ final class ShardDownloads implements AutoCloseable {
         .call(TransferService.READ_LOG, request, TransferService.LONG_POLL_TIME.multipliedBy(8));
   }
 
+  boolean isLastKnownLeader(String node) {
+    return client.findLeader().filter(node::equals).isPresent();
+  }
+
   /**
    * Returns the shard's other holders. Of the healthy ones, {@code preferredSource} is first and
    * the leader next.

@@ -19,6 +19,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -234,6 +235,22 @@ class RpcTest {
     response.complete(request);
     assertThat(call).succeedsWithin(TIMEOUT).isEqualTo(request);
     assertThat(channel.getBytesInTransit()).isZero();
+  }
+
+  @Test
+  void poolOpensOnlyTheConnectionsThatItKeeps() {
+    var node = new NodeIdentity("frankfurt", "a");
+    List<RpcChannel> channels =
+        Stream.of("bulk-0", "bulk-1", "bulk-2", "bulk-3")
+            .map(purpose -> client.getChannel(node, "127.0.0.1", server.getPort(), purpose))
+            .toList();
+    ChannelPool pool = new ChannelPool(channels);
+
+    await()
+        .atMost(TIMEOUT)
+        .until(() -> pool.openConnections(/* keptCount= */ 2, /* maxHandshakeCount= */ 1) == 0);
+
+    assertThat(pool.listOpenChannels()).isEqualTo(channels.subList(0, 2));
   }
 
   private RpcChannel getChannel(RpcClient caller, String expectedNode) {

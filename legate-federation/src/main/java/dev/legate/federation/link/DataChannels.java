@@ -1,8 +1,10 @@
 package dev.legate.federation.link;
 
+import com.google.common.collect.Comparators;
 import dev.legate.cluster.rpc.CallGroup;
 import dev.legate.cluster.rpc.ChannelPool;
 import dev.legate.cluster.rpc.RpcChannel;
+import dev.legate.cluster.rpc.RpcClient;
 import dev.legate.core.RefusedException;
 import dev.legate.core.proto.Refusal.Code;
 import dev.legate.federation.FederationConfig;
@@ -32,7 +34,17 @@ final class DataChannels {
   /** On a busy node, a burst of handshakes can delay a heartbeat until it times out. */
   private static final int MAX_CONCURRENT_HANDSHAKES = 4;
 
+  private static final int MIN_CONCURRENT_HANDSHAKES = 2;
+
+  /**
+   * A node keeps as many bulk connections to a larger peer as to one of this size, and sends about
+   * as many handshakes and keepalives a second (journal/cost-of-many-nodes.md).
+   */
+  private static final int BASE_NODE_COUNT = 3;
+
   private final Duration timeout;
+  private final int maxHandshakeCount;
+  private final int keptBulkCount;
   private final ChannelPool small;
   private final ChannelPool striped;
   private final CallGroup calls = new CallGroup();
@@ -43,12 +55,22 @@ final class DataChannels {
 
   private volatile boolean needsStandby;
 
-  DataChannels(FederationConfig config, Function<String, RpcChannel> channelsByPurpose) {
+  DataChannels(
+      FederationConfig config, int peerNodeCount, Function<String, RpcChannel> channelsByPurpose) {
     this.timeout = config.progressTimeout();
+    this.maxHandshakeCount =
+        Math.max(MIN_CONCURRENT_HANDSHAKES, computeShare(MAX_CONCURRENT_HANDSHAKES, peerNodeCount));
+    this.keptBulkCount = computeShare(config.bulkConnections(), peerNodeCount);
     this.small = createPool(channelsByPurpose, "live-", SMALL_CONNECTION_COUNT);
     this.striped = createPool(channelsByPurpose, "striped-", STRIPED_CONNECTION_COUNT);
     this.bulk = createPool(channelsByPurpose, "bulk-", config.bulkConnections());
     this.standby = createPool(channelsByPurpose, "standby-", config.bulkConnections());
+  }
+
+  static Duration computeKeepaliveInterval(int peerNodeCount) {
+    return Comparators.min(
+        RpcClient.KEEPALIVE_INTERVAL.multipliedBy(Math.max(1, peerNodeCount / BASE_NODE_COUNT)),
+        RpcClient.MAX_KEEPALIVE_INTERVAL);
   }
 
   SiteResponse sendRequest(SiteRequest request, Traffic traffic) {
@@ -62,14 +84,14 @@ final class DataChannels {
    * @param isPeer false for another replica, which gets only the rare requests of a promotion
    */
   void openConnections(boolean isPeer) {
+    int remainingCount = maxHandshakeCount;
+    remainingCount -= small.openConnections(small.size(), remainingCount);
     if (!isPeer) {
-      var _ = small.openConnections(MAX_CONCURRENT_HANDSHAKES);
       return;
     }
-    int remainingCount = MAX_CONCURRENT_HANDSHAKES;
-    for (ChannelPool pool :
-        needsStandby ? List.of(small, striped, bulk, standby) : List.of(small, striped, bulk)) {
-      remainingCount -= pool.openConnections(remainingCount);
+    remainingCount -= striped.openConnections(striped.size(), remainingCount);
+    for (ChannelPool pool : needsStandby ? List.of(bulk, standby) : List.of(bulk)) {
+      remainingCount -= pool.openConnections(keptBulkCount, remainingCount);
     }
   }
 
@@ -129,6 +151,11 @@ final class DataChannels {
         .findAny()
         .orElseThrow(() ->
             new RefusedException(Code.UNAVAILABLE, "the peer discarded a part of the request"));
+  }
+
+  /** Returns the part of {@code count} that each of a peer's nodes gets. */
+  private static int computeShare(int count, int peerNodeCount) {
+    return Math.ceilDiv(count * BASE_NODE_COUNT, Math.max(BASE_NODE_COUNT, peerNodeCount));
   }
 
   private static ChannelPool createPool(

@@ -115,6 +115,7 @@ public final class PeerLink {
                     cluster,
                     config,
                     new NodeIdentity(peer, address.getKey()),
+                    addresses.size(),
                     _ -> HostAndPort.fromString(address.getValue())))
             .toList();
     this.tunnel =

@@ -91,13 +91,16 @@ final class PeerNode {
       SiteRpc cluster,
       FederationConfig config,
       NodeIdentity identity,
+      int peerNodeCount,
       Function<String, HostAndPort> addressesByPurpose) {
+    Duration keepaliveInterval = DataChannels.computeKeepaliveInterval(peerNodeCount);
     Function<String, RpcChannel> channels =
         purpose -> {
           HostAndPort address = addressesByPurpose.apply(purpose);
           return cluster
               .rpcClient()
-              .getChannel(identity, address.getHost(), address.getPort(), purpose);
+              .getChannel(
+                  identity, address.getHost(), address.getPort(), purpose, keepaliveInterval);
         };
     this.site = site;
     this.config = config;
@@ -111,7 +114,7 @@ final class PeerNode {
             .toList();
     this.liveTunnelChannel = channels.apply("tunnel-live");
     this.bulkTunnelChannel = channels.apply("tunnel-bulk");
-    this.dataChannels = new DataChannels(config, channels);
+    this.dataChannels = new DataChannels(config, peerNodeCount, channels);
   }
 
   /** Returns whether the connection with {@code purpose} carries backlog, snapshots or files. */

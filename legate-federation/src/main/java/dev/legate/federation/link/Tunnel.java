@@ -165,6 +165,7 @@ final class Tunnel {
         cluster,
         config,
         target,
+        targets.size(),
         purpose -> (PeerNode.isBulk(purpose) ? bulk : live).getAddress());
   }
 }
