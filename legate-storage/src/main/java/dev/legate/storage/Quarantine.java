@@ -1,6 +1,7 @@
 package dev.legate.storage;
 
 import dev.legate.core.proto.ObjectPayload;
+import dev.legate.storage.ingest.LfsPointer;
 import dev.legate.storage.ingest.StagedPack;
 import dev.legate.storage.pack.ObjectSource;
 import dev.legate.storage.pack.TieredObjectReader;
@@ -8,6 +9,8 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.Predicate;
 import org.eclipse.jgit.lib.ObjectId;
 import org.jspecify.annotations.Nullable;
 
@@ -33,6 +36,12 @@ public final class Quarantine implements AutoCloseable {
   /** Refuses the push if it contains a blob above {@code maxBytes}. */
   public void checkBlobSizes(long maxBytes) {
     pack.checkBlobSizes(maxBytes);
+  }
+
+  /** See {@link StagedPack#findNewLfsPointer}. */
+  public Optional<LfsPointer> findNewLfsPointer(Predicate<LfsPointer> condition)
+      throws IOException {
+    return pack.hasLfsPointers() ? pack.findNewLfsPointer(condition) : Optional.empty();
   }
 
   /** Returns whether the push has sent the object. */

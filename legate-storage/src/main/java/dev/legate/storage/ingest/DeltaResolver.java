@@ -134,6 +134,9 @@ final class DeltaResolver {
     try {
       var object = new StagedObject(identify(base.type(), content), base.type(), range, base.id());
       pack.add(object, size);
+      if (base.type() == OBJ_BLOB && size <= LfsPointer.MAX_BYTES) {
+        pack.markIfLfsPointer(object.id(), content.toByteArray());
+      }
       return new Base(
           object.id(), base.type(), content, base.depth() + 1, pending.takeDeltas(object));
     } catch (IOException | RuntimeException e) {

@@ -125,20 +125,24 @@ public final class PackReceiver {
   private void readWholeObject(long offset, int type, long size) throws IOException {
     requireParsableSize(type, size);
     hasher.begin(type, size);
-    ObjectId id;
-    if (type == OBJ_BLOB) {
+    if (type == OBJ_BLOB && size > LfsPointer.MAX_BYTES) {
       inflate(size, hasher, 0);
-      id = hasher.finish();
-    } else {
-      // Grows with the content, because the declared size may never arrive.
-      var output = new ByteArrayOutputStream((int) Math.min(size, buffer.length));
-      inflate(size, output, BUFFERED_COPY_COUNT);
-      byte[] content = output.toByteArray();
-      hasher.write(content);
-      id = hasher.finish();
+      pack.add(new StagedObject(hasher.finish(), type, input.endEntry(offset), null), size);
+      return;
+    }
+    // Grows with the content, because the declared size may never arrive.
+    var output = new ByteArrayOutputStream((int) Math.min(size, buffer.length));
+    inflate(size, output, BUFFERED_COPY_COUNT);
+    byte[] content = output.toByteArray();
+    hasher.write(content);
+    ObjectId id = hasher.finish();
+    if (type != OBJ_BLOB) {
       listener.onObject(id, type, content);
     }
     pack.add(new StagedObject(id, type, input.endEntry(offset), null), size);
+    if (type == OBJ_BLOB) {
+      pack.markIfLfsPointer(id, content);
+    }
   }
 
   private void inflate(long expectedSize, OutputStream output, int heapBytesPerByte)

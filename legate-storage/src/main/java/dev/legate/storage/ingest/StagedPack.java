@@ -26,9 +26,12 @@ import dev.legate.storage.proto.PackInfo;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.util.BitSet;
 import java.util.LinkedHashSet;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.zip.CRC32;
 import java.util.zip.CheckedOutputStream;
@@ -70,6 +73,10 @@ public final class StagedPack implements Pack, AutoCloseable {
   private final ObjectIdTable objects;
 
   private final Set<ObjectId> storedBases = new LinkedHashSet<>();
+
+  /** The indexes in {@link #objects} of the blobs that are LFS pointers. */
+  private final BitSet lfsPointerIndexes = new BitSet(0);
+
   private long inflatedBytes;
   private long largestBlobBytes;
   private ObjectId largestBlobId = ObjectId.zeroId();
@@ -219,6 +226,36 @@ public final class StagedPack implements Pack, AutoCloseable {
     if (object.type() == Constants.OBJ_BLOB && size > largestBlobBytes) {
       largestBlobBytes = size;
       largestBlobId = object.id();
+    }
+  }
+
+  /** Examines the {@code content} of the blob {@code id}, which has been added. */
+  void markIfLfsPointer(ObjectId id, byte[] content) {
+    if (LfsPointer.parse(id, content).isPresent()) {
+      lfsPointerIndexes.set(objects.findIndex(id));
+    }
+  }
+
+  public boolean hasLfsPointers() {
+    return !lfsPointerIndexes.isEmpty();
+  }
+
+  /** Returns the first LFS pointer that satisfies {@code condition}, and that the store lacks. */
+  public Optional<LfsPointer> findNewLfsPointer(Predicate<LfsPointer> condition)
+      throws IOException {
+    try (ObjectReader store = source.newReader();
+        ObjectReader reader = source.newReader(this)) {
+      for (int index = lfsPointerIndexes.nextSetBit(0);
+          index >= 0;
+          index = lfsPointerIndexes.nextSetBit(index + 1)) {
+        ObjectId id = objects.records.getId(index, 0);
+        Optional<LfsPointer> pointer =
+            LfsPointer.parse(id, reader.open(id).getCachedBytes()).filter(condition);
+        if (pointer.isPresent() && !store.has(id)) {
+          return pointer;
+        }
+      }
+      return Optional.empty();
     }
   }
 

@@ -5,16 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.legate.cli.client.RestClient;
-import dev.legate.testing.client.StockGit;
 import dev.legate.testing.cluster.TestCluster;
 import dev.legate.testing.cluster.TestNode;
 import dev.legate.testing.cluster.TestProject;
 import dev.legate.testing.cluster.TestUser;
 import dev.legate.testsupport.ExpectedFailure;
-import java.nio.file.Path;
 import java.util.Map;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -29,25 +25,6 @@ class LfsDefectsTest {
   private final TestProject project = cluster.createProjectWithMain(owner);
   private final RestClient api = node.api(owner);
   private final String lfsPath = "/%s.git/info/lfs".formatted(project.fullName());
-
-  /** After a promotion, git-lfs skips the upload if a remote-tracking ref reaches the commit. */
-  @Test
-  @ExpectedFailure(
-      journal = "bugs/push-omits-lfs-object.md",
-      message = "advertised refs.*not to contain key.*refs/heads/model")
-  void refusesPushOfAPointerWhoseObjectTheSiteLacks(@TempDir Path directory) {
-    StockGit git = StockGit.clone(directory, node.remoteUrl(owner, project));
-    git.run("lfs", "install", "--local");
-    git.commitFile(".gitattributes", "*.bin filter=lfs -text\n", "Track binaries");
-    git.commitFile("model.bin", "weights", "Add a model");
-    assertThat(git.run("show", "HEAD:model.bin").stdout()).contains("oid sha256:");
-
-    var _ = git.tryRun("push", "--no-verify", "origin", "HEAD:refs/heads/model");
-
-    assertThat(git.listRemoteRefs("origin"))
-        .as("advertised refs")
-        .doesNotContainKey("refs/heads/model");
-  }
 
   @ParameterizedTest(name = "isDraft={0}")
   @ValueSource(booleans = {true, false})

@@ -160,7 +160,7 @@ class ImportEqualityTest {
   void copiesLfsObjectsOfRefsThatWerePushedWithoutThem() throws IOException {
     Path file = commitLfsFile();
     fixture.api.post("/api/v3/user/repos", Map.of("name", fixture.project.name()));
-    source.run("push", "--no-verify", fixture.url, "main");
+    source.run("push", "--no-verify", "-o", "allow-missing-lfs", fixture.url, "main");
     Path hidden = Files.move(file, directory.resolve("hidden"));
     assertFailed(
         fixture.runImport(), "1 LFS objects could not be read", file.getFileName().toString());
