@@ -3,6 +3,7 @@ package dev.legate.federation.failover;
 import static dev.legate.core.ProjectView.CATALOG_ID;
 
 import com.google.protobuf.BoolValue;
+import com.google.protobuf.Empty;
 import com.google.protobuf.Message;
 import com.google.protobuf.StringValue;
 import dev.legate.cluster.SiteCluster;
@@ -12,6 +13,7 @@ import dev.legate.cluster.rpc.RpcStream;
 import dev.legate.core.OutcomeUnknownException;
 import dev.legate.core.RefusedException;
 import dev.legate.core.catalog.CatalogNames;
+import dev.legate.core.proto.LogState.Erasure;
 import dev.legate.core.proto.Refusal;
 import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.proto.SiteState;
@@ -41,6 +43,9 @@ public final class PrimaryRelay {
   private static final SiteMethod<StringValue, BoolValue> IS_SERVED_AT =
       new SiteMethod<>("IsServedAt", StringValue.parser(), BoolValue.parser());
 
+  private static final SiteMethod<Empty, BoolValue> IS_ERASED =
+      new SiteMethod<>("IsErased", Empty.parser(), BoolValue.parser());
+
   private static final Logger logger = LoggerFactory.getLogger(PrimaryRelay.class);
 
   private final LocalSite site;
@@ -67,6 +72,8 @@ public final class PrimaryRelay {
         IS_SERVED_AT,
         Callers.LOCAL_NODES,
         (_, projectId, name) -> BoolValue.of(isServedAt(projectId, name.getValue())));
+    transport.register(
+        IS_ERASED, Callers.LOCAL_NODES, (_, projectId, _) -> BoolValue.of(isErased(projectId)));
   }
 
   /**
@@ -146,7 +153,7 @@ public final class PrimaryRelay {
     String primary = site.topology().getPrimary();
     try {
       if (outcome.getProjectServed()) {
-        calls.receiveRecords(primary, projectId);
+        receiveUnlessErased(primary, projectId);
       }
       if (outcome.getCatalogChanged() && isWrite) {
         calls.receiveRecords(primary, CATALOG_ID);
@@ -159,6 +166,24 @@ public final class PrimaryRelay {
       throw isWrite
           ? new OutcomeUnknownException("outcome unknown: " + message, e)
           : new RefusedException(Code.UNAVAILABLE, message);
+    }
+  }
+
+  /**
+   * An erased copy is served again only under a new membership, whose records follow the response.
+   * Until then the client's requests are relayed.
+   */
+  private void receiveUnlessErased(String primary, long projectId) {
+    // The primary has served this request, so an erasure cannot falsify its response.
+    cluster.setErasureGuard(projectId, false);
+    try {
+      calls.receiveRecords(primary, projectId);
+    } catch (RefusedException | OutcomeUnknownException e) {
+      if (!transport
+          .sendToLocalHolder(projectId, IS_ERASED, Empty.getDefaultInstance())
+          .getValue()) {
+        throw e;
+      }
     }
   }
 
@@ -211,6 +236,10 @@ public final class PrimaryRelay {
     return mode == SubscriptionMode.READ_ONLY
         ? "%s has only a read-only subscription to %s".formatted(site.name(), name)
         : "%s has yet to receive %s".formatted(site.name(), name);
+  }
+
+  private boolean isErased(long projectId) {
+    return cluster.read(projectId, view -> view.log().state().getErasure() != Erasure.NOT_ERASED);
   }
 
   /** A row of an earlier incarnation describes a copy that the site no longer serves. */

@@ -23,18 +23,23 @@ import dev.legate.federation.stream.EarlyDelivery;
 import dev.legate.federation.stream.FileTransfer;
 import dev.legate.federation.write.RelayProgress.Direction;
 import dev.legate.storage.scheduler.Scheduler;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * One call to another site. It keeps its progress between sends, which {@link
  * dev.legate.core.routing.Routing} repeats.
  */
 final class OutgoingCall {
+  private static final Logger logger = LoggerFactory.getLogger(OutgoingCall.class);
   private static final Duration RETRY_DELAY = Duration.ofMillis(100);
 
   private final LocalSite site;
@@ -167,9 +172,15 @@ final class OutgoingCall {
         callee,
         projectId,
         target,
-        connected,
+        () -> connected.getAsBoolean() && !(request.getReplyOnly() && isCopyErased()),
         count ->
             relayProgress.recordStreamProgress(projectId, requestId, Direction.FROM_CALLEE, count));
+  }
+
+  /** An erased copy receives no records. */
+  private boolean isCopyErased() {
+    return cluster.readStale(
+        projectId, view -> view.log().state().getErasure() != LogState.Erasure.NOT_ERASED);
   }
 
   private CallRequest orderRequest(CallRequest.Builder request) {
@@ -218,6 +229,14 @@ final class OutgoingCall {
     } catch (OutcomeUnknownException e) {
       awaitRelay(route, files);
       throw backOff(possiblyExecuted);
+    } catch (UncheckedIOException e) {
+      if (possiblyExecuted) {
+        throw e;
+      }
+      logger.warn("Cannot send a file: projectId={}, callee={}", projectId, callee, e);
+      throw new RefusedException(
+          Code.UNAVAILABLE,
+          "%s could not send the upload to %s; try again".formatted(site.name(), callee));
     } catch (RefusedException e) {
       // One unavailable node says nothing about the other nodes of its site.
       throw e.getCode() == Code.UNAVAILABLE ? backOff(/* possiblyExecuted= */ false) : e;
@@ -243,6 +262,14 @@ final class OutgoingCall {
   }
 
   private void sendFiles(Route route, List<StoredFile> files) {
+    try {
+      // No record of this site names these files, so a move of the project does not copy them.
+      for (StoredFile file : files) {
+        cluster.getObjects(projectId).files().linkFromOtherShard(file);
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
     Flow flow = new Flow();
     AtomicLong sentBytes = new AtomicLong();
     Blocking.await(

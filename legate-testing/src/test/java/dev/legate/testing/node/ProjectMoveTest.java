@@ -1,9 +1,12 @@
 package dev.legate.testing.node;
 
+import static dev.legate.testing.federation.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.legate.cli.client.RestClient;
+import dev.legate.cli.local.network.NetworkConditions;
 import dev.legate.testing.benchmark.federation.TrackedBranch;
+import dev.legate.testing.client.PushReport;
 import dev.legate.testing.client.StockGit;
 import dev.legate.testing.cluster.ContinuousPushes;
 import dev.legate.testing.cluster.TestCluster;
@@ -13,7 +16,9 @@ import dev.legate.testing.cluster.TestSite;
 import dev.legate.testing.cluster.TestUser;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -81,6 +86,39 @@ class ProjectMoveTest {
             site.runCli(cluster.admin(), "project", "move", project.fullName(), "--shard=99")
                 .stderr())
         .contains("only to a shard with the same nodes");
+  }
+
+  @Test
+  void forwardedPackIsSentAgainAfterBothSitesMoveTheProject() {
+    TrackedBranch branch = new TrackedBranch(user, project, "frankfurt/large");
+    branch.push(cluster.primary());
+    cluster.awaitConvergence();
+    cluster.sites().forEach(movingSite -> moveProject(movingSite, 1));
+    long projectId = site.api(user).get(project.apiPath("")).path("id").asLong();
+    cluster.setBandwidth(8_000_000);
+    CompletableFuture<PushReport> push =
+        CompletableFuture.supplyAsync(
+            () -> branch.tryPush(site, 12 << 20), Thread::startVirtualThread);
+    waitUntil(
+        "the start of the pack's transfer",
+        () -> push.isDone() || hasPartialFile(cluster.primary(), 1, projectId));
+
+    // The owner's new shard lacks the pack, so the sender must read it again after its own move.
+    moveProject(site, 2);
+    moveProject(cluster.primary(), 2);
+    cluster.setBandwidth(NetworkConditions.UNLIMITED_BANDWIDTH);
+
+    push.join().requireAcknowledged();
+    cluster.sites().forEach(branch::verifyContent);
+  }
+
+  private static boolean hasPartialFile(TestSite receiver, int shardId, long projectId) {
+    String directory = "store/shards/%d/%d".formatted(shardId, projectId);
+    return receiver.nodes().stream()
+        .map(node -> node.dataDirectory().resolve(directory).toFile().list())
+        .filter(Objects::nonNull)
+        .flatMap(Arrays::stream)
+        .anyMatch(name -> name.endsWith(".partial"));
   }
 
   private void moveProject(TestSite movingSite, int... shardIds) {
