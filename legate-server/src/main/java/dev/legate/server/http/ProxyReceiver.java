@@ -15,6 +15,8 @@ import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import org.eclipse.jetty.http.HttpFields;
+import org.eclipse.jetty.http.HttpHeader;
+import org.eclipse.jetty.http.HttpHeaderValue;
 import org.eclipse.jetty.http.HttpURI;
 import org.eclipse.jetty.http.MetaData;
 import org.eclipse.jetty.server.ConnectionMetaData;
@@ -138,6 +140,10 @@ final class ProxyReceiver {
   private static MetaData.Request toMetaData(ProxyRequestHead head, ConnectionMetaData connection) {
     HttpFields.Mutable headers = HttpFields.build();
     head.getHeadersList().forEach(header -> headers.add(header.getName(), header.getValue()));
+    // A further proxy would take a request without either header for one without a body.
+    if (head.getContentLength() < 0) {
+      headers.put(HttpHeader.TRANSFER_ENCODING, HttpHeaderValue.CHUNKED);
+    }
     return new MetaData.Request(
         head.getMethod(),
         // Handlers take the site's URL from the origin.
