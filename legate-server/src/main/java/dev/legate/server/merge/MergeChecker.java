@@ -28,6 +28,7 @@ import dev.legate.server.diff.CommitRange;
 import dev.legate.server.diff.DiffService;
 import dev.legate.server.merge.MergeCheck.CountedVote;
 import dev.legate.server.review.CommitGraph;
+import dev.legate.server.review.DroppedTips;
 import dev.legate.server.review.ReviewSnapshot;
 import dev.legate.server.review.ReviewUsers;
 import dev.legate.server.review.RevisionChange;
@@ -425,6 +426,12 @@ public final class MergeChecker {
     }
     List<String> formerIds = new ArrayList<>(facts.getLostBaseIdsList());
     formerIds.addAll(RevisionChange.splitBaseId(facts.getBaseId()));
+    ObjectId headId = ObjectId.fromString(revision.getHeadId());
+    for (ObjectId tipId :
+        DroppedTips.listTipIds(snapshot.project(), snapshot.reader(), revision, _ -> true)) {
+      CommitGraph.listMergeBases(snapshot.reader(), headId, tipId)
+          .forEach(baseId -> formerIds.add(baseId.name()));
+    }
     return ranges
         .findLostCommit(snapshot, review, Lists.transform(formerIds, ObjectId::fromString))
         .map(lostId ->

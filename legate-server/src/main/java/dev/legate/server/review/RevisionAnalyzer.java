@@ -3,6 +3,7 @@ package dev.legate.server.review;
 import dev.legate.core.proto.Review;
 import dev.legate.core.proto.Revision;
 import dev.legate.core.proto.RevisionFacts;
+import dev.legate.core.ref.RefView;
 import dev.legate.core.review.ReviewView;
 import dev.legate.core.review.Reviews;
 import dev.legate.core.review.branch.ReviewBranches;
@@ -66,7 +67,10 @@ public final class RevisionAnalyzer {
     List<String> lostIds = List.of();
     if (found.isPresent()) {
       commits = listCommits(revision, ancestry);
-      lostIds = Reviews.isSingleCommit(review) ? List.of() : listLostIds(previous, ancestry);
+      lostIds =
+          Reviews.isSingleCommit(review)
+              ? List.of()
+              : listLostIds(previous, revision, retargeted, ancestry);
       facts
           .setKind(classifyChange(previous, ancestry.change()))
           .setHasPostdatedCommit(hasPostdatedCommit(commits, revision.getCreated().getTimeMillis()))
@@ -137,13 +141,28 @@ public final class RevisionAnalyzer {
   /**
    * Returns the commits of the head that were in the target of {@code previous}, but are not now.
    */
-  private List<String> listLostIds(Revision previous, TargetAncestry ancestry) throws IOException {
+  private List<String> listLostIds(
+      Revision previous, Revision revision, boolean retargeted, TargetAncestry ancestry)
+      throws IOException {
     RevisionFacts facts = previous.getFacts();
     List<String> formerIds = new ArrayList<>(facts.getLostBaseIdsList());
     formerIds.addAll(
         facts.getBaseUnavailable()
             ? List.of(previous.getHeadId())
             : RevisionChange.splitBaseId(facts.getBaseId()));
+    boolean hasOtherRef =
+        retargeted || !previous.getTargetBranch().equals(revision.getTargetBranch());
+    long logicalTime = revision.getCreated().getLogicalTime();
+    // The facts must not depend on updates after `revision`, whenever they are computed.
+    DroppedTips.listTipIds(
+            reviews.project(),
+            reader,
+            previous,
+            update ->
+                hasOtherRef
+                    ? (logicalTime == 0 || RefView.getLogicalTime(update) <= logicalTime)
+                    : update.getVersion() <= revision.getTargetVersion())
+        .forEach(tipId -> formerIds.add(tipId.name()));
     Set<String> lostIds = new LinkedHashSet<>();
     for (ObjectId formerId : CommitGraph.listPresent(reader, formerIds)) {
       if (ancestry.isInTarget(reader, formerId)) {

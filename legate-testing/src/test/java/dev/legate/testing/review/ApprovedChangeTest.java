@@ -226,6 +226,34 @@ class ApprovedChangeTest {
     assertRefused(tryMerge(child), 405, "main no longer contains");
   }
 
+  @Test
+  void childThatWasPushedBeforeItsParentDoesNotRestoreItsDroppedCommit() {
+    int parent = fixture.openReview(replica, "parent", "secret.txt", "secret\n");
+    String parentId = git.resolveRevision("HEAD");
+    git.run("switch", "--create", "bangalore/child");
+    String childId = git.commitFile("b.txt", "b\n", "Add b");
+    int child = openReviewOfHead("bangalore/parent");
+    commitToMain("other.txt", "text\n");
+    git.run("cherry-pick", parentId, childId);
+    fixture.push(replica, "HEAD:bangalore/child");
+    fixture.push(replica, "HEAD~:bangalore/parent");
+    assertThat(fixture.getReview(child, "").path("blockers").toString())
+        .doesNotContain("no longer contains");
+
+    git.run("switch", "--detach", "main");
+    git.commitFile("a.txt", "a\n", "Add a");
+    fixture.push(replica, "HEAD:bangalore/parent");
+
+    assertRefused(tryMerge(child), 405, "bangalore/parent no longer contains");
+    fixture.approveReview(replica, fixture.ben, parent);
+    fixture
+        .tryMerge(replica, parent, Map.of("merge_method", "squash", "delete_branch", true))
+        .requireSuccess();
+    fixture.awaitText(child, "target", "main");
+    fixture.approveReview(replica, fixture.ben, child);
+    assertRefused(tryMerge(child), 405, "main no longer contains");
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"merge", "squash"})
   @ExpectedFailure(
