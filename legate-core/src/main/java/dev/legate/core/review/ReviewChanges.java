@@ -32,6 +32,7 @@ import dev.legate.core.review.comment.LegacyDrafts;
 import dev.legate.core.review.comment.ThreadSummaries;
 import dev.legate.core.review.vote.LegacyVotes;
 import dev.legate.core.review.vote.RegisterRows;
+import dev.legate.core.status.ConcurrentStatuses;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
@@ -209,6 +210,7 @@ public final class ReviewChanges {
         ReviewTables.STATUSES,
         addStamp(Key.of(status.getCommitId()), getOrderStamp(status)),
         status);
+    ConcurrentStatuses.applyStatus(context, status);
     Key runKey = Key.of(status.getCheckRun().getId());
     if (status.hasCheckRun()
         && tables

@@ -6,6 +6,7 @@ import com.google.common.collect.Lists;
 import dev.legate.core.imports.ImportView;
 import dev.legate.core.kv.Key;
 import dev.legate.core.kv.ScanOrder;
+import dev.legate.core.kv.Tables;
 import dev.legate.core.proto.CommitStatus;
 import dev.legate.core.proto.ProtectionRule;
 import dev.legate.core.proto.Review;
@@ -134,6 +135,7 @@ public final class RequiredStatuses {
     if (scannedCount.get() == MAX_SCANNED_COUNT) {
       undecided.forEach(requirement -> requirement.counted = null);
     }
+    requirements.forEach(requirement -> requirement.countUnknownFailure(view.project().tables()));
     return requirements;
   }
 
@@ -164,8 +166,7 @@ public final class RequiredStatuses {
     /** Takes the next older status, and returns whether it decides the requirement. */
     boolean visitStatus(CommitStatus status) {
       String login = status.getCreator().getLogin();
-      List<String> logins =
-          Lists.asList(login, status.getCreatorFormerLoginsList().toArray(String[]::new));
+      List<String> logins = listLogins(status);
       boolean named = !Collections.disjoint(reporters, logins);
       if (!status.getContext().equalsIgnoreCase(context)
           || !(named || reporters.isEmpty())
@@ -186,6 +187,24 @@ public final class RequiredStatuses {
       }
       counted = status;
       return true;
+    }
+
+    /** A success replaces only the failures that its site had received. */
+    void countUnknownFailure(Tables tables) {
+      if (counted != null) {
+        counted =
+            ConcurrentStatuses.streamUnknownFailures(tables, counted)
+                .filter(failure ->
+                    reporters.isEmpty() || !Collections.disjoint(reporters, listLogins(failure)))
+                .findFirst()
+                .orElse(counted);
+      }
+    }
+
+    private static List<String> listLogins(CommitStatus status) {
+      return Lists.asList(
+          status.getCreator().getLogin(),
+          status.getCreatorFormerLoginsList().toArray(String[]::new));
     }
 
     Optional<MergeBlocker> findBlocker() {

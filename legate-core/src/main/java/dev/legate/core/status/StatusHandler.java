@@ -38,6 +38,10 @@ public final class StatusHandler {
         status.getCheckRunBuilder().setId(status.getId()).setStartedAtMillis(context.timeMillis());
       }
     }
+    status.clearReceived();
+    if (status.getState() == CommitStatus.State.SUCCESS) {
+      status.setReceived(ConcurrentStatuses.describeReceived(context.tables(), status.build()));
+    }
     ReviewEmitter.emit(context, 0, ReviewChange.newBuilder().setStatus(status));
     context
         .result()

@@ -10,7 +10,10 @@ import dev.legate.core.TwoSiteFixture;
 import dev.legate.core.proto.Command;
 import dev.legate.core.proto.CommitStatus.State;
 import dev.legate.core.proto.ProtectionRule;
+import dev.legate.core.proto.Review;
 import dev.legate.core.proto.ReviewUser;
+import dev.legate.core.proto.VoteTally;
+import dev.legate.core.status.RequiredStatuses;
 import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -61,5 +64,34 @@ class RequiredStatusesTest extends TwoSiteFixture {
 
     assertThat(message.replaceAll(".*the required status ci | counts only if[^)]*", ""))
         .isEqualTo(expectedBlocker);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"FAILURE, true", "ERROR, true", "PENDING, false"})
+  void successReplacesOnlyTheFailuresThatItsSiteHadReceived(State state, boolean expectedBlocked) {
+    ProtectionRule.Builder rule =
+        ProtectionRule.newBuilder().setPattern("main").addRequiredStatuses("ci");
+    frankfurt.accept(Command.newBuilder().setProtect(rule));
+    int number = frankfurt.accept(buildBranchPush(frankfurt, "work", 2)).getReviews(0).getNumber();
+    frankfurt.deliverTo(bangalore);
+    ReviewUser bot = ReviewUser.newBuilder().setLogin("bot").build();
+    frankfurt.timeMillis += 60_000;
+    frankfurt.accept(buildStatus(bot, 2, "ci", State.SUCCESS));
+    bangalore.timeMillis += 10_000;
+    bangalore.accept(buildStatus(bot, 2, "CI", state));
+    bangalore.deliverTo(frankfurt);
+    assertThat(isBlockedByStatus(number)).isEqualTo(expectedBlocked);
+
+    frankfurt.accept(buildStatus(bot, 2, "ci", State.SUCCESS));
+
+    assertThat(isBlockedByStatus(number)).isFalse();
+  }
+
+  private boolean isBlockedByStatus(int number) {
+    ReviewView view = new ReviewView(frankfurt.view());
+    Review review = view.getReview(number);
+    return !RequiredStatuses.listBlockers(
+            view, review, Reviews.getHeadId(review), VoteTally.getDefaultInstance())
+        .isEmpty();
   }
 }
