@@ -92,6 +92,17 @@ record PullRequestNodes(QueryContext context, ProjectAccess access) {
 
   private void putBranches(GraphObject node, Review review) {
     RepositoryNodes repository = new RepositoryNodes(context, access);
+    node.compute("baseRefName", _ -> getVisibleName(review.getTargetBranch()))
+        .put("baseRefOid", review.getCurrentRevision().getTargetTipId())
+        .put("headRefOid", Reviews.getHeadId(review))
+        .compute("baseRef", _ -> repository.findBranch(review.getTargetBranch()))
+        .compute("repository", _ -> repository.renderRepository())
+        // A search renders the reviews of projects that this node cannot read.
+        .computeTogether(
+            () -> renderSource(review), "headRefName", "headRepository", "headRepositoryOwner");
+  }
+
+  private GraphObject renderSource(Review review) {
     // Under a hidden name, gh would check out or delete a branch of the caller.
     boolean hasVisibleSource =
         Reviews.followsBranch(review)
@@ -103,17 +114,15 @@ record PullRequestNodes(QueryContext context, ProjectAccess access) {
         Reviews.followsBranch(review) && !hasVisibleSource
             ? review.toBuilder().clearSourceBranch().build()
             : review;
-    node.compute("baseRefName", _ -> getVisibleName(review.getTargetBranch()))
-        .put("baseRefOid", review.getCurrentRevision().getTargetTipId())
-        .compute("headRefName", _ -> getVisibleName(getHeadName(shown)))
-        .put("headRefOid", Reviews.getHeadId(review))
-        .compute("baseRef", _ -> repository.findBranch(review.getTargetBranch()))
-        .compute("repository", _ -> repository.renderRepository());
+    GraphObject node =
+        new GraphObject().compute("headRefName", _ -> getVisibleName(getHeadName(shown)));
     // Without these, gh fetches refs/pull/N/head and deletes no branch.
     if (hasVisibleSource) {
+      RepositoryNodes repository = new RepositoryNodes(context, access);
       node.compute("headRepository", _ -> repository.renderRepository())
           .compute("headRepositoryOwner", _ -> repository.renderOwner());
     }
+    return node;
   }
 
   /** gh finds the review of the current branch by comparing names. */

@@ -59,6 +59,7 @@ record Queries(QueryContext context) {
                 offset,
                 Connections.getPageSize(arguments));
     result.requireComplete();
+    result.hits().forEach(hit -> context.markHit(hit.project().getId()));
     List<GraphObject> nodes =
         result.hits().stream()
             .flatMap(hit ->

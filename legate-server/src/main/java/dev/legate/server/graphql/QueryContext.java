@@ -6,6 +6,7 @@ import dev.legate.cluster.concurrent.Deadline;
 import dev.legate.core.RefusedException;
 import dev.legate.core.proto.Project;
 import dev.legate.core.proto.Refusal.Code;
+import dev.legate.core.proto.SubscriptionMode;
 import dev.legate.server.auth.Principal;
 import dev.legate.server.auth.ProjectAccess;
 import dev.legate.server.catalog.GitHubJson;
@@ -40,6 +41,7 @@ final class QueryContext implements AutoCloseable {
   private @Nullable ProjectAccess firstProject;
   private boolean needsOtherNode;
   private boolean isMutation;
+  private boolean hasHitAtSite;
   private int fieldCount;
   private int mutationCount;
 
@@ -150,7 +152,18 @@ final class QueryContext implements AutoCloseable {
 
   /** Returns the project whose node must serve the request, which has had no effect here. */
   Optional<ProjectAccess> findRemoteProject() {
-    return Optional.ofNullable(firstProject).filter(_ -> needsOtherNode);
+    return Optional.ofNullable(firstProject)
+        .filter(_ -> needsOtherNode && !hasMutated())
+        .filter(project -> !hasHitAtSite || isStoredAtSite(project.projectId()));
+  }
+
+  /** Reports a search's hit. The primary can lack one that this site stores. */
+  void markHit(long projectId) {
+    hasHitAtSite |= isStoredAtSite(projectId);
+  }
+
+  private boolean isStoredAtSite(long projectId) {
+    return services.federation().getSubscriptionMode(projectId) != SubscriptionMode.UNSUBSCRIBED;
   }
 
   /** Accounts for one field of the response, or refuses. */

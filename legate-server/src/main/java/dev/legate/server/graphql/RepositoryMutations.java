@@ -38,12 +38,19 @@ record RepositoryMutations(QueryContext context) {
             .setDescription(input.getString("description"))
             .setVisibility(Project.Visibility.valueOf(input.getString("visibility")))
             .build();
-    return createPayload(
+    ProjectAccess access =
         context
             .services()
             .projects()
-            .createProject(context.principal(), settings, context.beginMutation()),
-        input);
+            .createProject(context.principal(), settings, context.beginMutation());
+    // This node may not hold the project, which had no branch when it was created.
+    return createPayload(access, input)
+        .put(
+            "repository",
+            new RepositoryNodes(context, access)
+                .renderRepository()
+                .put("isEmpty", true)
+                .put("defaultBranchRef", null));
   }
 
   private GraphObject setArchived(Arguments input, boolean archived) {
