@@ -15,6 +15,7 @@ public final class GitModule {
 
   private final PushService pushes;
   private final FetchService fetches;
+  private final Federation federation;
 
   public GitModule(
       GitConfig config,
@@ -26,6 +27,7 @@ public final class GitModule {
       DefaultBranches defaultBranches,
       Admission admission,
       MeterRegistry meters) {
+    this.federation = federation;
     RefListingCache listings = new RefListingCache(config.cacheBytes() / 2);
     ResponseCache responses = new ResponseCache(config.cacheBytes() / 2, meters);
 
@@ -53,6 +55,6 @@ public final class GitModule {
 
   public void registerRoutes(Routes routes) {
 
-    new SmartHttpRoutes(pushes, fetches).register(routes.forGit());
+    new SmartHttpRoutes(pushes, fetches, federation).register(routes.forGit());
   }
 }

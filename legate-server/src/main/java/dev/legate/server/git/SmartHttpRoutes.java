@@ -2,6 +2,8 @@ package dev.legate.server.git;
 
 import dev.legate.core.RefusedException;
 import dev.legate.core.proto.Refusal.Code;
+import dev.legate.core.proto.SubscriptionMode;
+import dev.legate.federation.Federation;
 import dev.legate.server.auth.Permission;
 import dev.legate.server.http.AccessRule;
 import dev.legate.server.http.HttpError;
@@ -9,10 +11,12 @@ import dev.legate.server.http.RequestContext;
 import dev.legate.server.http.Routes;
 import jakarta.servlet.http.HttpServletResponse;
 import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.ZipException;
@@ -25,8 +29,10 @@ final class SmartHttpRoutes {
 
   private final PushService pushes;
   private final FetchService fetches;
+  private final Federation federation;
 
-  SmartHttpRoutes(PushService pushes, FetchService fetches) {
+  SmartHttpRoutes(PushService pushes, FetchService fetches, Federation federation) {
+    this.federation = federation;
     this.pushes = pushes;
     this.fetches = fetches;
   }
@@ -35,7 +41,9 @@ final class SmartHttpRoutes {
     for (String prefix : List.of("/{owner}/{repo}.git/", "/{owner}/{repo}/")) {
       routes.get(prefix + "info/refs", AccessRule.project(Permission.READ), this::advertise);
       routes.post(prefix + UPLOAD_PACK, AccessRule.project(Permission.READ), this::fetch);
-      routes.post(prefix + RECEIVE_PACK, AccessRule.project(Permission.WRITE), this::push);
+      routes
+          .withErrorRenderer(this::renderPushError)
+          .post(prefix + RECEIVE_PACK, AccessRule.project(Permission.WRITE), this::push);
     }
   }
 
@@ -119,6 +127,31 @@ final class SmartHttpRoutes {
       PacketLines.sendFatalError(
           openResponse(request, RECEIVE_PACK + "-result"), e.getRefusal().getMessage());
     }
+  }
+
+  /**
+   * Git does not print the body of status 504. That status makes a load balancer try another node,
+   * which does not help if the push failed on its way to the primary.
+   */
+  private void renderPushError(RequestContext request, HttpError error) {
+    if (error.status() != 504
+        || getClient(request) == PushClient.UNIDENTIFIED
+        || federation.getSubscriptionMode(request.access().projectId())
+            == SubscriptionMode.READ_WRITE) {
+      Routes.renderTextError(request, error);
+      return;
+    }
+    ByteArrayOutputStream body = new ByteArrayOutputStream();
+    try {
+      PacketLines.sendFatalError(body, error.getMessage());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    request
+        .http()
+        .status(200)
+        .contentType("application/x-" + RECEIVE_PACK + "-result")
+        .result(body.toByteArray());
   }
 
   private static boolean mayUploadReview(ByteArrayInputStream body) throws IOException {

@@ -96,7 +96,7 @@ public final class Routes {
             .put("status", Integer.toString(error.status())));
   }
 
-  private static void renderTextError(RequestContext request, HttpError error) {
+  public static void renderTextError(RequestContext request, HttpError error) {
     request
         .http()
         .header(Header.CONTENT_TYPE, "text/plain; charset=utf-8")

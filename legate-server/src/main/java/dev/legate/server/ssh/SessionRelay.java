@@ -64,6 +64,11 @@ final class SessionRelay implements ProjectHolders.Forwarder {
     this.tasks = tasks;
     this.idleTimeout = idleTimeout;
     attempt = session.getPush() ? ProxyAttempt.FIRST_ATTEMPT : ProxyAttempt.ONLY_ATTEMPT;
+    // A replica has failed over, so its client already has the advertisement.
+    if (session.getAttempt() == ProxyAttempt.SECOND_ATTEMPT) {
+      attempt = ProxyAttempt.SECOND_ATTEMPT;
+      progress = Progress.ADVERTISEMENT;
+    }
   }
 
   @Override

@@ -20,8 +20,12 @@ import dev.legate.testing.cluster.TestUser;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
@@ -165,6 +169,42 @@ class RelayedProjectTest {
   }
 
   @Test
+  void graphQlCreatesAProjectOnce() {
+    JsonNode response =
+        runGraphQuery(
+            "mutation {createRepository(input: {name: \"graph\", visibility: PRIVATE})"
+                + " {repository {name isEmpty defaultBranchRef {name}}}}");
+
+    assertThat(response.path("errors")).isEmpty();
+    assertThat(response.at("/data/createRepository/repository"))
+        .hasToString("{\"name\":\"graph\",\"isEmpty\":true,\"defaultBranchRef\":null}");
+  }
+
+  @Test
+  void pushThatACutInterruptsReportsAnUnknownOutcome() throws IOException {
+    Path startedFile = directory.resolve("started");
+    Path resumeFile = directory.resolve("resume");
+    Path hook = Files.createDirectories(directory.resolve("hooks")).resolve("pre-push");
+    Files.writeString(
+        hook,
+        "#!/bin/sh\ntouch '%1$s'\nwhile [ -e '%1$s' ] && [ ! -e '%2$s' ]; do sleep 0.1; done\n"
+            .formatted(startedFile, resumeFile));
+    Files.setPosixFilePermissions(hook, PosixFilePermissions.fromString("rwx------"));
+    fixture.git.run("config", "core.hooksPath", String.valueOf(hook.getParent()));
+
+    try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+      var push =
+          CompletableFuture.supplyAsync(
+              () -> fixture.tryPush(site, "HEAD:refs/heads/other"), executor);
+      waitUntil("Git has the advertisement", () -> Files.exists(startedFile));
+      cluster.cutLinkAndAwaitDetection();
+      Files.createFile(resumeFile);
+
+      assertThat(push.join().stderr()).contains("outcome unknown");
+    }
+  }
+
+  @Test
   void searchesAreCompleteOrNameWhatTheyOmit() {
     TestProject stored = cluster.createProjectWithMain(fixture.asha);
     runSiteCommand("subscribe", site.name(), stored.fullName());
@@ -188,6 +228,10 @@ class RelayedProjectTest {
     assertThat(api.get(search + "&per_page=1&page=2").findValuesAsText("title"))
         .containsExactly("Change work");
     assertThat(runGraphQuery(graphSearch).findValuesAsText("title")).containsExactly("Change work");
+    assertThat(
+            runGraphQuery(graphSearch.replaceFirst("repo:[^\"]+", "author:@me"))
+                .findValuesAsText("title"))
+        .containsExactly("Stored here", "Change work");
     assertThat(session.get("/").body()).contains("Stored here", "Change work");
 
     cluster.cutLinkAndAwaitDetection();
