@@ -112,11 +112,15 @@ public final class SiteSettings {
 
   /** Like {@link #list}, for all sites including retired ones. */
   public List<ByteString> listAtAllSites(String prefix) {
+    return listRowsAtAllSites(prefix).stream().map(SiteSetting::getValue).toList();
+  }
+
+  /** Like {@link #listAtAllSites}, with the keys. */
+  public List<SiteSetting> listRowsAtAllSites(String prefix) {
     return view.state().getSitesList().stream()
         .flatMap(site ->
             view.tables().list(SETTINGS, Key.ofPrefix(site.getName() + "/" + prefix)).stream())
-        .map(SiteSetting::getValue)
-        .filter(value -> !value.isEmpty())
+        .filter(setting -> !setting.getValue().isEmpty())
         .toList();
   }
 

@@ -1,5 +1,7 @@
 package dev.legate.server.audit;
 
+import com.google.common.base.Splitter;
+import com.google.common.collect.Range;
 import com.google.protobuf.ByteString;
 import dev.legate.core.LocalEntries;
 import dev.legate.core.ProjectView;
@@ -8,8 +10,13 @@ import dev.legate.core.catalog.CatalogView;
 import dev.legate.core.proto.LocalMutation;
 import dev.legate.core.proto.ProjectRecord;
 import dev.legate.core.proto.Revocation;
+import dev.legate.core.proto.SiteSetting;
 import dev.legate.core.stream.ArrivalStamp;
 import dev.legate.core.stream.Streams;
+import java.util.HashMap;
+import java.util.List;
+import java.util.LongSummaryStatistics;
+import java.util.Map;
 import java.util.Optional;
 
 /**
@@ -21,8 +28,22 @@ final class ConcurrentWrites {
   /** The first part of the settings' keys. */
   static final String FEATURE = "revocation-bound";
 
-  private final ProjectView catalog;
+  /** The key is {@code FEATURE/PROJECT/FIRST-LAST/ORIGIN/}. Before format 7 it has one version. */
+  private record Bound(Range<Long> versions, String origin, long firstSequence) {
+    static Bound parse(SiteSetting setting) {
+      List<String> fields = Splitter.on('/').splitToList(setting.getKey());
+      return new Bound(
+          Range.encloseAll(
+              Splitter.on('-').splitToStream(fields.get(2)).map(Long::valueOf).toList()),
+          fields.get(3),
+          Long.parseLong(setting.getValue().toStringUtf8()));
+    }
+  }
 
+  private final ProjectView catalog;
+  private final Map<Long, List<Bound>> boundsByProjectId = new HashMap<>();
+
+  /** Creates a checker for one scan. It caches what it reads. */
   ConcurrentWrites(ProjectView catalog) {
     this.catalog = catalog;
   }
@@ -33,14 +54,28 @@ final class ConcurrentWrites {
 
   /** Returns the setting that other sites need to agree with {@link #isUnknownAtRevocation}. */
   Optional<LocalMutation> planPublication(
-      ProjectRecord record, ArrivalStamp arrival, Revocation revocation) {
-    return isDeliveredAfter(record, arrival, revocation) && !isPublished(record, revocation)
-        ? Optional.of(
-            LocalEntries.putValue(
-                    formatKey(record, revocation), LocalEntries.encodeCounter(record.getSequence()))
-                .setExpectedValue(ByteString.EMPTY)
-                .build())
-        : Optional.empty();
+      ProjectRecord record, ArrivalStamp arrival, List<Revocation> missed) {
+    LongSummaryStatistics versions =
+        missed.stream()
+            .filter(revocation ->
+                isDeliveredAfter(record, arrival, revocation) && !isPublished(record, revocation))
+            .mapToLong(Revocation::getCatalogVersion)
+            .summaryStatistics();
+    if (versions.getCount() == 0) {
+      return Optional.empty();
+    }
+    // The record was also delivered after each revocation between these two.
+    String key =
+        "%s%d-%d/%s/"
+            .formatted(
+                formatPrefix(record.getProjectId()),
+                versions.getMin(),
+                versions.getMax(),
+                record.getOrigin());
+    return Optional.of(
+        LocalEntries.putValue(key, LocalEntries.encodeCounter(record.getSequence()))
+            .setExpectedValue(ByteString.EMPTY)
+            .build());
   }
 
   /**
@@ -59,15 +94,19 @@ final class ConcurrentWrites {
   }
 
   private boolean isPublished(ProjectRecord record, Revocation revocation) {
-    return new SiteSettings(catalog)
-        .listAtAllSites(formatKey(record, revocation)).stream()
-            .anyMatch(first -> Long.parseLong(first.toStringUtf8()) <= record.getSequence());
+    return boundsByProjectId.computeIfAbsent(record.getProjectId(), this::readBounds).stream()
+        .anyMatch(bound ->
+            bound.versions().contains(revocation.getCatalogVersion())
+                && bound.origin().equals(record.getOrigin())
+                && bound.firstSequence() <= record.getSequence());
   }
 
-  /** The final slash keeps one key from being a prefix of another. */
-  private static String formatKey(ProjectRecord record, Revocation revocation) {
-    return "%s/%d/%d/%s/"
-        .formatted(
-            FEATURE, record.getProjectId(), revocation.getCatalogVersion(), record.getOrigin());
+  private List<Bound> readBounds(long projectId) {
+    return new SiteSettings(catalog)
+        .listRowsAtAllSites(formatPrefix(projectId)).stream().map(Bound::parse).toList();
+  }
+
+  private static String formatPrefix(long projectId) {
+    return "%s/%d/".formatted(FEATURE, projectId);
   }
 }

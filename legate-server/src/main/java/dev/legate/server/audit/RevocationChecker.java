@@ -114,11 +114,9 @@ final class RevocationChecker {
                       () -> {
                         List<Revocation> missed =
                             revokedWrites.listMissedRevocations(logged.record(), logged.arrival());
-                        for (Revocation revocation : missed) {
-                          concurrentWrites
-                              .planPublication(logged.record(), logged.arrival(), revocation)
-                              .ifPresent(bound -> boundsByKey.putIfAbsent(bound.getKey(), bound));
-                        }
+                        concurrentWrites
+                            .planPublication(logged.record(), logged.arrival(), missed)
+                            .ifPresent(bound -> boundsByKey.putIfAbsent(bound.getKey(), bound));
                         if (!AuditEntries.listFlags(logged.record(), missed).isEmpty()) {
                           writes.add(describeWrite(catalog, project, logged.record(), missed));
                         }

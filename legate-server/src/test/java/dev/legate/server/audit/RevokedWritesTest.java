@@ -5,6 +5,7 @@ import static dev.legate.core.RefusedException.requireAccepted;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import dev.legate.core.LocalEntries;
 import dev.legate.core.ProjectView;
 import dev.legate.core.ShardStateMachine;
 import dev.legate.core.catalog.CatalogView;
@@ -15,6 +16,7 @@ import dev.legate.core.proto.Actor;
 import dev.legate.core.proto.CatalogCommand;
 import dev.legate.core.proto.Command;
 import dev.legate.core.proto.JoinSites;
+import dev.legate.core.proto.LocalMutation;
 import dev.legate.core.proto.Project;
 import dev.legate.core.proto.ProjectRecord;
 import dev.legate.core.proto.Revocation;
@@ -22,6 +24,7 @@ import dev.legate.core.proto.UpdateAccount;
 import dev.legate.core.stream.ArrivalStamp;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class RevokedWritesTest {
@@ -47,6 +50,46 @@ class RevokedWritesTest {
   @Test
   void omitsWriteThatThePrimaryHadReceived() {
     assertThat(listFlagsOfWrite(Duration.ofMinutes(10), /* versionsBeforeArrival= */ 0)).isEmpty();
+  }
+
+  @Test
+  void oneSettingPublishesAllRevocationsThatAWriteMissed() {
+    executeCommand(
+        Command.newBuilder()
+            .setJoinSites(JoinSites.newBuilder().addSites("frankfurt").addSites("bangalore")));
+    List<Revocation> revocations =
+        LongStream.of(8, 9, 10, 11, 12)
+            .mapToObj(version -> Revocation.newBuilder().setCatalogVersion(version).build())
+            .toList();
+    ProjectRecord write =
+        ProjectRecord.newBuilder().setProjectId(5).setOrigin("bangalore").setSequence(20).build();
+    LocalMutation bound =
+        new ConcurrentWrites(catalogProject)
+            .planPublication(write, new ArrivalStamp(0, 11), revocations.subList(1, 5))
+            .orElseThrow();
+
+    executeCommand(Command.newBuilder().setWriteSetting(bound));
+
+    assertThat(listPublishedVersions(write, revocations)).containsExactly(9L, 10L, 11L);
+    assertThat(listPublishedVersions(write.toBuilder().setSequence(19).build(), revocations))
+        .isEmpty();
+
+    // Format 6 published each revocation by itself.
+    executeCommand(
+        Command.newBuilder()
+            .setWriteSetting(
+                LocalEntries.putValue(
+                    "revocation-bound/5/8/bangalore/", LocalEntries.encodeCounter(20))));
+
+    assertThat(listPublishedVersions(write, revocations)).containsExactly(8L, 9L, 10L, 11L);
+  }
+
+  private List<Long> listPublishedVersions(ProjectRecord write, List<Revocation> revocations) {
+    ConcurrentWrites writes = new ConcurrentWrites(catalogProject);
+    return revocations.stream()
+        .filter(revocation -> writes.isUnknownAtRevocation(write, ArrivalStamp.NONE, revocation))
+        .map(Revocation::getCatalogVersion)
+        .toList();
   }
 
   /** Returns the flags of a replica's write whose time is a minute after a suspension. */
