@@ -17,8 +17,10 @@ import dev.legate.storage.io.Disk;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.stream.Gatherers;
 import picocli.CommandLine.Command;
@@ -78,11 +80,11 @@ public final class ExportCommand implements Callable<Integer> {
   }
 
   /** Returns the number of reviews. */
-  private static int writeReviews(RestClient api, ProjectName project, Path file)
-      throws IOException {
+  static int writeReviews(RestClient api, ProjectName project, Path file) throws IOException {
     String repository = project.toApiPath();
 
-    ArrayNode reviews = api.getAllPages(repository + "/pulls?state=all&sort=created&direction=asc");
+    ArrayNode reviews =
+        fetchDistinct(api, repository + "/pulls?state=all&sort=created&direction=asc", "number");
     boolean hasAliases = !api.get(toExtensionPath(repository) + "/aliases").isEmpty();
     try (SequenceWriter writer = JSON.writeValuesAsArray(file.toFile())) {
       Iterator<ObjectNode> completed =
@@ -113,11 +115,21 @@ public final class ExportCommand implements Callable<Integer> {
     }
     review.set(
         "revisions", api.getAllPages("%s/reviews/%d/revisions".formatted(extensions, number)));
-    review.set("reviews", api.getAllPages("%s/pulls/%d/reviews".formatted(repository, number)));
     review.set(
-        "review_comments", api.getAllPages("%s/pulls/%d/comments".formatted(repository, number)));
-    review.set("comments", api.getAllPages("%s/issues/%d/comments".formatted(repository, number)));
+        "reviews", fetchDistinct(api, "%s/pulls/%d/reviews".formatted(repository, number), "id"));
+    review.set(
+        "review_comments",
+        fetchDistinct(api, "%s/pulls/%d/comments".formatted(repository, number), "id"));
+    review.set(
+        "comments",
+        fetchDistinct(api, "%s/issues/%d/comments".formatted(repository, number), "id"));
     return review;
+  }
+
+  /** An entry that arrives from another site shifts later ones, so two pages can overlap. */
+  private static ArrayNode fetchDistinct(RestClient api, String path, String keyField) {
+    Set<JsonNode> keys = new HashSet<>();
+    return api.getAllPages(path).removeIf(entry -> !keys.add(entry.required(keyField)));
   }
 
   private static void setBranchName(ObjectNode branch, JsonNode name) {
