@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.legate.cli.client.RestClient;
 import dev.legate.cli.client.RestResponse;
 import dev.legate.testing.client.StockGit;
+import dev.legate.testing.client.WebSession;
 import dev.legate.testing.cluster.TestCluster;
 import dev.legate.testing.cluster.TestProject;
 import dev.legate.testing.cluster.TestUser;
@@ -107,6 +108,20 @@ class BranchNameDefectsTest {
     assertThat(clone.listRemoteRefs("origin"))
         .containsKeys("refs/heads/stable", "refs/heads/bangalore/stable/fix")
         .doesNotContainKey("refs/heads/stable/fix");
+  }
+
+  @Test
+  void branchesPageListsAProvisionalBranchOnce() {
+    cluster.cutLinkAndAwaitDetection();
+    git.run("push", cluster.replica().remoteUrl(asha, project), "HEAD:refs/heads/fix");
+    String path = "/" + project.fullName() + "/branches";
+    String storedField = "name=\"branch\" value=\"bangalore/fix\"";
+
+    assertThat(WebSession.signIn(cluster.replica().url(), asha.token()).get(path).body())
+        .contains("name=\"branch\" value=\"fix\"")
+        .doesNotContain(storedField);
+    assertThat(WebSession.signIn(cluster.replica().url(), ben.token()).get(path).body())
+        .contains(storedField);
   }
 
   private String getSubject(RestClient client, String branch) {

@@ -33,6 +33,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Predicate;
@@ -201,14 +202,21 @@ public final class BranchPages {
                 .reversed()
                 .thenComparing(RefState::getName));
     int maxCount = Slice.getOffset(request) + Slice.SIZE + 1;
-    request
-        .access()
-        .getAliases(view)
+    AliasView aliases = request.access().getAliases(view);
+    // A second row would look like a copy, whose deletion loses nothing.
+    Set<String> aliasedRefs =
+        aliases.listAliases().values().stream()
+            .filter(alias -> alias.getState() != BranchAlias.State.DELETED)
+            .filter(alias -> filter.test(RefNames.shortenBranch(alias.getName())))
+            .map(BranchAlias::getStoredRef)
+            .collect(Collectors.toSet());
+    aliases
         .refs()
         .scan(
             prefix,
             ref -> {
-              if (filter.test(ref.getName().substring(prefix.length()))) {
+              if (filter.test(ref.getName().substring(prefix.length()))
+                  && !aliasedRefs.contains(ref.getName())) {
                 best.add(ref);
               }
               if (best.size() > maxCount) {
