@@ -127,6 +127,16 @@ public record AliasView(ProjectView view, long userId, String site) {
         .orElse(storedBranch);
   }
 
+  /** Like {@link #getVisibleName}, but also returns the name of an alias that is overridden. */
+  public String getPushedName(String storedBranch) {
+    String storedRef = RefNames.BRANCH_PREFIX + storedBranch;
+    return findByStoredRef(view, storedRef)
+        .flatMap(row -> findAnyOverlappingAlias(row.getName()))
+        .filter(alias -> alias.getStoredRef().equals(storedRef))
+        .map(alias -> RefNames.shortenBranch(alias.getName()))
+        .orElse(storedBranch);
+  }
+
   /** Returns whether the name of the stored {@code branch} means another branch to the user. */
   public boolean isHidden(String branch) {
     return findOverlappingAlias(RefNames.BRANCH_PREFIX + branch).isPresent();

@@ -59,7 +59,7 @@ public final class FormerNames {
       if (branch.exists() && !branch.ref().equals(name) && !deletedNames.contains(branch.ref())) {
         throw new RefusedException(
             Code.CONFLICT,
-            "%1$s renamed %2$s, which is now %3$s; fetch, and push to that name, or create a new %2$s with -o exclusive"
+            "%1$s renamed %2$s, which is now %3$s; fetch, and push to that name, or create a new %2$s with -o new-branch"
                 .formatted(last.getUser(), shortenBranch(name), branch.getName()));
       }
     }

@@ -27,6 +27,8 @@ import org.eclipse.jgit.revwalk.RevWalk;
 
 /** Checks pushed refs against what the state machine cannot see: objects and rulesets. */
 final class UpdateChecker {
+  /** States that a push means to create a name that another user has renamed. */
+  private static final String NEW_BRANCH_OPTION = "new-branch";
 
   private final IncomingPush push;
   private final ProjectView view;
@@ -54,7 +56,8 @@ final class UpdateChecker {
             .filter(RefCommand::isDeletion)
             .map(RefCommand::name)
             .collect(Collectors.toSet());
-    boolean allowsFormerNames = ProvisionalPushes.isExclusive(push);
+    boolean allowsFormerNames =
+        ProvisionalPushes.isExclusive(push) || push.request().options().contains(NEW_BRANCH_OPTION);
     try (RevWalk walk = new RevWalk(reader)) {
       walk.setRetainBody(false);
       for (RefCommand command : push.request().commands()) {
@@ -103,14 +106,15 @@ final class UpdateChecker {
     }
     AliasView aliases = push.access().getAliases(view);
     String branch = RefNames.shortenBranch(name);
-    String visibleName = aliases.getVisibleName(branch);
+    // The clone has the branch under this name even if a protected branch overrides the alias.
+    String pushedName = aliases.getPushedName(branch);
     boolean isDeletion = update.getNewId().isEmpty();
-    if (!visibleName.equals(branch)
+    if (!pushedName.equals(branch)
         && (isDeletion
             || view.refs()
                 .streamHistoryBackward(name)
                 .anyMatch(earlier -> earlier.getOldId().equals(update.getNewId())))) {
-      throw refuseOutdatedCopy(branch, visibleName);
+      throw refuseOutdatedCopy(branch, pushedName);
     }
     // While the name is only provisional, a push does not see the stored one.
     if (isDeletion
