@@ -1,13 +1,13 @@
-# A change of the default branch stays half applied after a silent cut (open)
+# A change of the default branch stayed half applied after a silent cut
 
 **Found by** a tester (a model), on real processes.
 
-**Symptom.** The request is sent to a replica in the first seconds of a silent cut, and repeated during the cut. Afterwards the branch is protected
-but is not the default, and each repeat under that `Idempotency-Key` gets 504.
+**Symptom.** The request was sent to a replica in the first seconds of a silent cut, and repeated during the cut. Afterwards the branch was protected
+but was not the default, and each repeat under that `Idempotency-Key` got 504.
 
-**Likely cause.** The repeat is refused at a step with a new random ID, and `RefusedKeys.storeRefusal` closes the whole key although the first attempt
-is unanswered. That attempt then takes effect.
+**Cause.** The refusal of the repeat closed the key before the first attempt was canceled, which the cut prevented. That attempt then applied its step, so the request
+could neither continue nor be refused.
 
-**Fix.** No fix tried.
+**Fix.** A closed key with an applied step counts as open. No client has got that refusal, because it is reported only once no attempt can take effect.
 
-**Test.** None. The first request must precede the detection of the cut.
+**Test.** `RequestTableTest.reopensAClosedRequestWhoseUnansweredStepTakesEffect` and `SilentCutTest.changeOfTheDefaultBranchIsCompletedOrHasNoEffect`.

@@ -105,6 +105,21 @@ class RequestTableTest extends TwoSiteFixture {
   }
 
   @Test
+  void reopensAClosedRequestWhoseUnansweredStepTakesEffect() {
+    Command.Builder firstStep = frankfurt.buildPush("topic", 2).setRequestId(KEY + "/first");
+    Command.Builder nextStep =
+        bangalore.buildPush("bangalore/topic", 3).setRequestId(KEY + "/next");
+    bangalore.accept(buildBegin(firstStep.clone(), "first"));
+    bangalore.accept(buildClose(Command.newBuilder().setRequestId(KEY)));
+    bangalore.expectRefusal(nextStep, Code.INVALID);
+
+    frankfurt.accept(firstStep);
+    frankfurt.deliverTo(bangalore);
+
+    assertThat(bangalore.accept(nextStep).getSequence()).isPositive();
+  }
+
+  @Test
   void listsTheUnansweredAttemptOfAStep() {
     String stepId = KEY + "/paused";
     bangalore.accept(buildBegin(Command.newBuilder().setRequestId(stepId), "first"));

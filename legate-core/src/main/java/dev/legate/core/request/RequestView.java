@@ -139,7 +139,9 @@ public final class RequestView {
     }
     for (String id : RepeatableIds.listEnclosingIds(requestId)) {
       RequestRow row = getRow(RowKeys.ofCanceled(id));
-      if (row.hasCanceled()) {
+      // An attempt that was unanswered at the closing can have applied a step since. Nobody has
+      // got that refusal, and a repeat must be able to complete the request.
+      if (row.hasCanceled() && !hasEffect(id)) {
         throw new RefusedException(
             Code.INVALID,
             "this request was refused earlier: %s; to try again, send it with a new Idempotency-Key"

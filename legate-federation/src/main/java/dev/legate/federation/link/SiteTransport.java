@@ -1,5 +1,6 @@
 package dev.legate.federation.link;
 
+import com.google.common.collect.Iterables;
 import com.google.protobuf.Message;
 import dev.legate.cluster.SiteCluster;
 import dev.legate.cluster.rpc.RpcException;
@@ -17,7 +18,9 @@ import dev.legate.federation.proto.SiteIdentity;
 import dev.legate.federation.proto.SiteRequest;
 import dev.legate.federation.proto.SiteResponse;
 import dev.legate.federation.site.LocalSite;
+import java.time.Duration;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 
 /**
@@ -31,6 +34,8 @@ public final class SiteTransport {
               SiteRequest.getDefaultInstance(),
               SiteResponse.getDefaultInstance())
           .allowOtherSites();
+
+  private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(1);
 
   /** The other sites that may call a method. */
   public enum Callers {
@@ -181,16 +186,34 @@ public final class SiteTransport {
   }
 
   private SiteResponse dispatch(SiteRequest request) {
-    return cluster.isLocal(request.getProjectId()) ? runHandler(request) : sendToHolder(request);
+    long projectId = request.getProjectId();
+    if (cluster.isLocal(projectId)) {
+      return runHandler(request);
+    }
+    // A paused node counts as healthy for a moment, and a request to it can go to no other.
+    Iterable<String> responsive =
+        Iterables.filter(
+            cluster.locate(projectId).nodes(),
+            holder -> cluster.getChannel(holder, "federation").probeServer(PROBE_TIMEOUT));
+    return trySend(request, responsive).orElseGet(() -> sendToHolder(request));
   }
 
   private SiteResponse sendToHolder(SiteRequest request) {
-    for (String holder : cluster.locate(request.getProjectId()).nodes()) {
+    return trySend(request, cluster.locate(request.getProjectId()).nodes())
+        .orElseThrow(() ->
+            new RefusedException(
+                Code.UNAVAILABLE,
+                "no node of %s that holds the project is available".formatted(site.name())));
+  }
+
+  /** Returns empty if none of {@code holders} has run the request. */
+  private Optional<SiteResponse> trySend(SiteRequest request, Iterable<String> holders) {
+    for (String holder : holders) {
       try {
         SiteResponse response =
             cluster.getChannel(holder, "federation").call(SEND, request, config.progressTimeout());
         if (!response.getNode().isEmpty()) {
-          return response;
+          return Optional.of(response);
         }
       } catch (RpcException e) {
         if (e.isPossiblyDelivered()) {
@@ -198,9 +221,7 @@ public final class SiteTransport {
         }
       }
     }
-    throw new RefusedException(
-        Code.UNAVAILABLE,
-        "no node of %s that holds the project is available".formatted(site.name()));
+    return Optional.empty();
   }
 
   private SiteResponse runHandler(SiteRequest request) {

@@ -21,6 +21,7 @@ import dev.legate.core.catalog.SubscriptionView;
 import dev.legate.core.lease.Scopes;
 import dev.legate.core.proto.Actor;
 import dev.legate.core.proto.Command;
+import dev.legate.core.proto.CommandResult;
 import dev.legate.core.proto.Lease;
 import dev.legate.core.proto.LeasePin;
 import dev.legate.core.proto.LocalMutation;
@@ -56,8 +57,8 @@ import org.slf4j.LoggerFactory;
  * delays only its own defaults.
  */
 public final class LeaseDefaults {
-  private static final SiteMethod<LeaseDefault, Empty> PUT =
-      new SiteMethod<>("PutLeaseDefault", LeaseDefault.parser(), Empty.parser());
+  private static final SiteMethod<LeaseDefault, CommandResult> PUT =
+      new SiteMethod<>("PutLeaseDefault", LeaseDefault.parser(), CommandResult.parser());
   private static final SiteMethod<Int64Value, LeaseDefaultList> LIST =
       new SiteMethod<>("ListLeaseDefaults", Int64Value.parser(), LeaseDefaultList.parser());
   private static final SiteMethod<LeaseDefault, Empty> APPLY =
@@ -112,18 +113,23 @@ public final class LeaseDefaults {
   /** Sets a default, or removes it if its site is empty. Removal changes no project. */
   public void put(LeaseDefault leaseDefault) {
     long version = readDefault(toKey(leaseDefault)).getVersion();
-    calls.call(
-        site.topology().getPrimary(),
-        CATALOG_ID,
-        PUT,
-        leaseDefault.toBuilder().setVersion(version).build());
+    LeaseDefault request = leaseDefault.toBuilder().setVersion(version).build();
+    String primary = site.topology().getPrimary();
+    requireAccepted(
+        primary.equals(site.name())
+            ? calls.call(primary, CATALOG_ID, PUT, request)
+            : router.callSite(
+                primary,
+                CATALOG_ID,
+                request.getRequestId(),
+                attempt -> calls.call(primary, CATALOG_ID, attempt, PUT, request)));
   }
 
   public List<LeaseDefault> list(long organizationId) {
     return calls.callPrimary(CATALOG_ID, LIST, Int64Value.of(organizationId)).getDefaultsList();
   }
 
-  private Empty putAtPrimary(LeaseDefault leaseDefault) {
+  private CommandResult putAtPrimary(LeaseDefault leaseDefault) {
     String scope = leaseDefault.getScope();
     if (!Scopes.isBranchScope(scope)
         || !Repository.isValidRefName(Scopes.getNamePrefix(scope) + "name")) {
@@ -149,14 +155,13 @@ public final class LeaseDefaults {
       throw new RefusedException(
           Code.NOT_FOUND, "site %s is unknown or retired".formatted(leaseDefault.getSite()));
     }
-    requireAccepted(
+    return requireAccepted(
         router.execute(
             site.newCommand(CATALOG_ID)
                 .setRequestId(leaseDefault.getRequestId())
                 .setActor(leaseDefault.getActor())
                 .setWriteSetting(mutation)
                 .build()));
-    return Empty.getDefaultInstance();
   }
 
   private LeaseDefaultList listAtPrimary(long organizationId) {

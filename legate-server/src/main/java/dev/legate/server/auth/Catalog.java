@@ -152,9 +152,7 @@ public final class Catalog {
     }
     long createdId = result.getId();
     // A node that misses a new entity synchronizes by itself. One that holds an old one does not.
-    if (command.getUpdateProject().hasName()
-        || command.getUpdateProject().hasOwnerId()
-        || command.hasReleaseFormerName()) {
+    if (command.hasUpdateProject() || command.hasReleaseFormerName()) {
       expireOlderCopies();
     } else if (createdId == 0) {
       syncAllNodes();
@@ -258,8 +256,8 @@ public final class Catalog {
 
   /**
    * Returns once no node of this site can use a copy that lacks a write from before the call. A
-   * request that releases a project's name calls it, because another project can then take the
-   * name.
+   * request that changes a project calls it, because routes take the project's settings from that
+   * copy, and another project can take a released name.
    */
   public void expireOlderCopies() {
     cluster.syncCatalog();

@@ -3,6 +3,7 @@ package dev.legate.testing.catalog;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import com.google.common.base.Splitter;
 import dev.legate.cli.client.RestClient;
 import dev.legate.cli.client.RestResponse;
 import dev.legate.testing.cluster.TestCluster;
@@ -10,8 +11,10 @@ import dev.legate.testing.cluster.TestNode;
 import dev.legate.testing.cluster.TestProject;
 import dev.legate.testing.cluster.TestUser;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 
 class StaleCatalogTest {
@@ -83,6 +86,54 @@ class StaleCatalogTest {
 
       assertThat(requestCapabilities(isolated, writer, project).status()).isNotEqualTo(200);
     }
+  }
+
+  @Test
+  void pausedNodeNeitherServesTheFormerDefaultBranchNorReceivesItsChange() {
+    try (TestCluster cluster =
+        TestCluster.builder().sites("frankfurt").nodesPerSite(4).shardsPerSite(1).start()) {
+      TestUser admin = cluster.admin();
+      TestProject project = cluster.createProjectWithMain(admin);
+      RestClient api = cluster.primary().api(admin);
+      String mainId = api.get(project.apiPath("/branches/main")).at("/commit/sha").asText();
+      api.post(project.apiPath("/git/refs"), Map.of("ref", "refs/heads/dev", "sha", mainId));
+      String advertisementPath =
+          "/" + project.fullName() + ".git/info/refs?service=git-upload-pack";
+      List<String> holders =
+          await()
+              .atMost(TestCluster.TIMEOUT)
+              .until(() -> listHolders(cluster, advertisementPath), names -> !names.isEmpty());
+      TestNode paused = findNode(cluster, holders.getFirst()::equals);
+      TestNode entry = findNode(cluster, name -> !holders.subList(0, 3).contains(name));
+
+      cluster.process(paused).pause();
+      RestResponse change =
+          entry.api(admin).send("PATCH", project.apiPath(""), Map.of("default_branch", "dev"));
+      cluster.process(paused).resume();
+
+      assertThat(change.body()).doesNotContain(paused.name() + " did not answer");
+      if (change.isSuccessful()) {
+        assertThat(paused.api(admin).send("GET", advertisementPath, null).body())
+            .doesNotContain("symref=HEAD:refs/heads/main");
+      }
+    }
+  }
+
+  /** The header of a node that does not hold the project names those that do, the leader first. */
+  private static List<String> listHolders(TestCluster cluster, String advertisementPath) {
+    return cluster.nodes().stream()
+        .map(node -> node.api(cluster.admin()).send("GET", advertisementPath, null))
+        .flatMap(response -> response.headers().firstValue("X-Legate-Nodes").stream())
+        .map(Splitter.on(' ')::splitToList)
+        .findFirst()
+        .orElse(List.of());
+  }
+
+  private static TestNode findNode(TestCluster cluster, Predicate<String> hasName) {
+    return cluster.nodes().stream()
+        .filter(node -> hasName.test(node.name()))
+        .findFirst()
+        .orElseThrow();
   }
 
   /** This request needs no other node, so it shows what the node's own catalog permits. */
