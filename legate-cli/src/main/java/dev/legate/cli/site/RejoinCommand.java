@@ -50,7 +50,7 @@ final class RejoinCommand implements Callable<Integer> {
     printUnappliedEdits();
     options.printResult(
         sites,
-        "%1$s is a replica again, and serves every project. Pushes that could not be replayed are under refs/rescue/%1$s/."
+        "%1$s is a replica again, and serves every project. Pushes that could not be replayed are under refs/rescue/."
             .formatted(site));
     return 0;
   }

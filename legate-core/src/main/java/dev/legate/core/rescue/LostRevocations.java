@@ -211,9 +211,14 @@ final class LostRevocations {
         .filter(last ->
             last.getId() == changed.getId()
                 && changed.getCreatedAtMillis() == changed.getUpdatedAtMillis())
-        .map(last ->
-            create(
-                Kind.RULESET, CatalogChange.newBuilder().setRuleset(last).build(), organizationId));
+        .map(this::describeRuleset);
+  }
+
+  LostRevocation.Builder describeRuleset(Ruleset last) {
+    return create(
+        Kind.RULESET,
+        CatalogChange.newBuilder().setRuleset(last).build(),
+        last.getOrganizationId());
   }
 
   private Stream<LostRevocation.Builder> describeClosing(long projectId) {

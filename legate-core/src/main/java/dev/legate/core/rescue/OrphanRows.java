@@ -9,6 +9,7 @@ import dev.legate.core.SiteSettings;
 import dev.legate.core.catalog.CatalogView;
 import dev.legate.core.catalog.ProvisionalCredentials;
 import dev.legate.core.imports.ImportView;
+import dev.legate.core.proto.Account;
 import dev.legate.core.proto.Actor;
 import dev.legate.core.proto.Change;
 import dev.legate.core.proto.ImportState;
@@ -102,6 +103,20 @@ final class OrphanRows {
                 .setTimeMillis(row.getTimeMillis()));
       }
     });
+    long versionOffset = copy.state().getHandover().getVersionOffset();
+    catalog
+        .streamAccounts(/* afterId= */ 0)
+        .filter(account -> account.getType() == Account.Type.ORGANIZATION)
+        .flatMap(
+            organization -> catalog.getRulesets(organization.getId()).getRulesetsList().stream())
+        .filter(ruleset ->
+            mayBeOrphan(ruleset.getCatalogVersion())
+                || mayBeOrphan(ruleset.getCatalogVersion() - versionOffset))
+        .forEach(ruleset ->
+            sender.accept(
+                Orphan.newBuilder()
+                    .addRevocations(revocations.describeRuleset(ruleset))
+                    .setTimeMillis(ruleset.getUpdatedAtMillis())));
     ProvisionalCredentials.listWithdrawn(copy)
         .forEach(id ->
             sender.accept(Orphan.newBuilder().addRevocations(revocations.describeWithdrawal(id))));

@@ -77,8 +77,17 @@ final class RevocationReplay {
 
   private void recreateRuleset(CatalogChange entity) {
     Ruleset lost = entity.getRuleset();
-    if (catalog.getRulesets(lost.getOrganizationId()).getRulesetsList().stream()
+    List<Ruleset> rulesets = catalog.getRulesets(lost.getOrganizationId()).getRulesetsList();
+    if (rulesets.stream()
         .anyMatch(ruleset -> ruleset.getDefinition().equals(lost.getDefinition()))) {
+      return;
+    }
+    // A row does not say whether its creation is an orphan too, or only an edit.
+    if (rulesets.stream()
+        .anyMatch(ruleset ->
+            ruleset.getId() == lost.getId()
+                && ruleset.getCreatedAtMillis() == lost.getCreatedAtMillis())) {
+      CatalogEdits.describeEdit(catalog, entity).ifPresent(rescue::listUnappliedEdit);
       return;
     }
     try {

@@ -124,6 +124,28 @@ class CatalogRescueTest {
   }
 
   @Test
+  void rescueFromRowsRecreatesOnlyANewRulesetAndListsAnEdit() {
+    String creation = "put_ruleset {organization_id: %d definition {name: '%s' target: PUSH}}";
+    long deletedId = common.executeText(creation, organizationId, "Deleted");
+    long editedId = common.executeText(creation, organizationId, "Edited");
+    long version = common.catalog.getVersion();
+    lost.executeText(creation, organizationId, "New");
+    lost.executeText(
+        "put_ruleset {id: %d organization_id: %d catalog_version: %d definition {name: 'Renamed'}}",
+        editedId, organizationId, version);
+    kept.executeText("delete_ruleset {id: %d organization_id: %d}", deletedId, organizationId);
+    TestRescues.dropLog(lost.store, CATALOG_ID);
+
+    kept.executeCommand(buildRescueFromFork());
+
+    assertThat(kept.catalog.getRulesets(organizationId).getRulesetsList())
+        .map(ruleset -> ruleset.getDefinition().getName())
+        .containsExactly("Edited", "New");
+    assertThat(TestRescues.listUnappliedEdits(kept.store))
+        .anyMatch(description -> description.contains("Renamed"));
+  }
+
+  @Test
   void keepsAccessThatWasGrantedAgain() {
     putGrant(common, userId, Role.ADMIN);
     putGrant(lost, userId, Role.NONE);
@@ -735,6 +757,15 @@ class CatalogRescueTest {
 
   private void rescueCatalog() {
     kept.executeCommand(TestRescues.buildRescue(lost.view, kept.view));
+  }
+
+  /** A trimmed log has no hashes with which to find the fork of one stream. */
+  private Command.Builder buildRescueFromFork() {
+    Fork fork = new Fork(common.view.log().getApplied(), kept.view.log().getApplied());
+    Command.Builder command = Command.newBuilder();
+    new Orphans(lost.view, fork, _ -> true)
+        .forEachOrphan(command.getRescueOrphansBuilder()::addOrphans);
+    return command;
   }
 
   private History createHistory() {

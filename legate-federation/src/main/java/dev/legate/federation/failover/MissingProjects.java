@@ -30,6 +30,19 @@ public final class MissingProjects {
 
   /** Returns whether the promotion of the catalog's site would leave {@code project} incomplete. */
   public static boolean blocksPromotion(ProjectView catalog, Project project, ProjectCopy copy) {
+    // A finished copy of all projects omits a deleted one only if that has no record.
+    boolean hasCopiedAll =
+        !Identities.read(catalog).hasRejoin()
+            && new SubscriptionView(catalog).getVersion(catalog.site()) == 0;
+    return isIncomplete(
+        catalog,
+        project,
+        copy,
+        /* skipsDeleted= */ hasCopiedAll && copy.getApplied().getHeadsCount() == 0);
+  }
+
+  private static boolean isIncomplete(
+      ProjectView catalog, Project project, ProjectCopy copy, boolean skipsDeleted) {
     if (mayBePartialCopyOfFormat6(catalog, copy)) {
       return true;
     }
@@ -48,7 +61,7 @@ public final class MissingProjects {
         Math.max(
             rules.getVersion(site),
             catalog.findSite(site).map(SiteState::getAdmissionSequence).orElse(0L));
-    return project.getLifecycle() != Project.Lifecycle.DELETED
+    return !(skipsDeleted && project.getLifecycle() == Project.Lifecycle.DELETED)
         && (project.getCreationVersion() <= followedSince
             || (!rules.includesAllProjects(site)
                 && project.getSpecVersion() != project.getCreationVersion()));
@@ -64,11 +77,13 @@ public final class MissingProjects {
         && !copy.getHasSavedCopy();
   }
 
-  /** The target of a switchover must be a writer too, and must stay one. */
+  /**
+   * The target of a switchover must be a writer too, and must stay one. It awaits deleted projects.
+   */
   public static boolean blocksSwitchover(ProjectView catalog, Project project, ProjectCopy copy) {
     return new SubscriptionView(catalog).getMode(catalog.site(), project)
             != SubscriptionMode.READ_WRITE
-        || blocksPromotion(catalog, project, copy);
+        || isIncomplete(catalog, project, copy, /* skipsDeleted= */ true);
   }
 
   /** Returns the sorted names of the projects whose copies at this site match {@code filter}. */

@@ -76,6 +76,24 @@ class PartialCopyTest {
     assertThat(blocksPromotion(copy)).isFalse();
   }
 
+  @Test
+  void deletedProjectBlocksAPromotionUntilTheSiteHasCopiedAllProjects() {
+    applyCommand(store, CATALOG_ID, buildJoin());
+    ProjectView catalog = new ProjectView(store, SITE, CATALOG_ID);
+    Project deleted =
+        Project.newBuilder().setId(PROJECT_ID).setLifecycle(Project.Lifecycle.DELETED).build();
+    ProjectCopy empty = ProjectCopy.getDefaultInstance();
+    assertThat(MissingProjects.blocksPromotion(catalog, deleted, empty)).isFalse();
+
+    storeIdentity(
+        SiteIdentity.newBuilder()
+            .setIncarnation(FIRST)
+            .setBeganEmpty(true)
+            .setRejoin(Term.newBuilder().setSite("bangalore")));
+
+    assertThat(MissingProjects.blocksPromotion(catalog, deleted, empty)).isTrue();
+  }
+
   private boolean blocksPromotion(ProjectCopy.Builder copy) {
     Project project =
         Project.newBuilder().setId(PROJECT_ID).setOwnerLogin("asha").setName("app").build();
