@@ -1,11 +1,14 @@
-# A rejoin adopts a salvaged copy that lacks a pack (open)
+# A rejoin adopted a salvaged copy that lacked a pack
 
 **Found by** a tester (a model), on real processes.
 
 **Symptom.** The rejoin succeeded, and every clone of the project at that site then failed, although the primary had the pack. A second rejoin did not help.
 
-**Likely cause.** `RejoinSteps.mayHaveOrphans` compares only vectors and checksums, and no repair asks a peer for a pack.
+**Cause.** `RejoinSteps.mayHaveOrphans` compared only vectors and checksums, and no repair asks a peer for a pack.
 
-**Fix.** No fix tried.
+**Fix.** A rejoining site reports a copy that lacks a pack, which is then replaced like one with orphans. It first [drops the pack](salvaged-pack-blocks-rejoin.md), so the
+primary sends the missing objects with the history.
 
-**Test.** None. It needs a cluster of its own.
+**Cost.** A rejoin checks that each pack file exists.
+
+**Test.** `SalvagedRejoinTest.receivesTheObjectsOfADeliveredPackAgain`.

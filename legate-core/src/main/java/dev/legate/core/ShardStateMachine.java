@@ -134,7 +134,8 @@ public final class ShardStateMachine {
       case STORE_RECORD_PART -> RecordParts.store(tables, site, command.getStoreRecordPart());
       case TRIM_LOG -> LogRetention.trim(tables, site, command.getTrimLog());
       case PRUNE_OBJECTS -> {
-        if (SavedCopies.mayReturn(new ProjectView(tables, site))) {
+        if (command.getPruneObjects().getLostPacksCount() == 0
+            && SavedCopies.mayReturn(new ProjectView(tables, site))) {
           throw new RefusedException(
               Code.CONFLICT, "a saved copy of the project may need the objects");
         }

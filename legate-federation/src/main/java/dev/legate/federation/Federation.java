@@ -10,6 +10,7 @@ import dev.legate.core.proto.Actor;
 import dev.legate.core.proto.BranchAlias;
 import dev.legate.core.proto.Command;
 import dev.legate.core.proto.CommandResult;
+import dev.legate.core.proto.LocalMutation;
 import dev.legate.core.proto.Refusal;
 import dev.legate.core.proto.SubscriptionMode;
 import dev.legate.federation.failover.PrimaryRelay;
@@ -83,6 +84,12 @@ public interface Federation {
 
   /** Postpones the erasure of a copy that this site has left while {@code hold} gives a reason. */
   void setErasureHold(Function<ProjectView, Optional<String>> hold);
+
+  /**
+   * Gives the copy that a rejoin starts the site-local entries which {@code reader} derives from
+   * the former one.
+   */
+  void setInheritedEntries(Function<ProjectView, List<LocalMutation>> reader);
 
   /** Never waits for another node. */
   SiteRole getRole();

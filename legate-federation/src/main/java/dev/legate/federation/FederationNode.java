@@ -11,6 +11,7 @@ import dev.legate.core.proto.Actor;
 import dev.legate.core.proto.BranchAlias;
 import dev.legate.core.proto.Command;
 import dev.legate.core.proto.CommandResult;
+import dev.legate.core.proto.LocalMutation;
 import dev.legate.core.proto.Refusal;
 import dev.legate.core.proto.SubscriptionMode;
 import dev.legate.federation.admin.PrimaryAuthorizer;
@@ -94,6 +95,7 @@ public final class FederationNode implements Federation, AutoCloseable {
   private final SiteMonitor monitor;
   private final PrimaryRelay primaryRelay;
   private final Copies copies;
+  private final OrphanedCopies orphanedCopies;
   private final SiteVerifier verifier;
   private final ContentVerifier contentVerifier;
   private final RejoinDriver rejoinDriver;
@@ -187,17 +189,10 @@ public final class FederationNode implements Federation, AutoCloseable {
             new ReusedIdPruner(site, cluster, scheduler, transport),
             new DeferredRescues(cluster, transport));
     rejoins = new RejoinService(site, cluster, config, links, transport, streams);
-    CopyReconciler copyReconciler =
-        new CopyReconciler(
-            site,
-            transport,
-            copies,
-            new OrphanedCopies(
-                site,
-                cluster,
-                scheduler,
-                transport,
-                new OrphanUploader(cluster, scheduler, transport)));
+    orphanedCopies =
+        new OrphanedCopies(
+            site, cluster, scheduler, transport, new OrphanUploader(cluster, scheduler, transport));
+    CopyReconciler copyReconciler = new CopyReconciler(site, transport, copies, orphanedCopies);
     rejoinDriver = new RejoinDriver(site, cluster, scheduler, calls, copies, copyReconciler);
     subscriptionDriver = new SubscriptionDriver(site, cluster, scheduler, copyReconciler);
     promotionDriver =
@@ -322,6 +317,11 @@ public final class FederationNode implements Federation, AutoCloseable {
   @Override
   public void setErasureHold(Function<ProjectView, Optional<String>> hold) {
     copies.setErasureHold(hold);
+  }
+
+  @Override
+  public void setInheritedEntries(Function<ProjectView, List<LocalMutation>> reader) {
+    orphanedCopies.setInheritedEntries(reader);
   }
 
   @Override

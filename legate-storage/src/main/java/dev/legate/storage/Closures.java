@@ -22,6 +22,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Predicate;
@@ -178,6 +179,16 @@ public final class Closures {
         throw new IOException("Objects of a snapshot were pruned: " + project);
       }
       return publishPack(pack);
+    }
+  }
+
+  /** Returns a pack of all objects of the project, unless it has none. */
+  public static Optional<StoredFile> packAllObjects(ProjectObjects project) throws IOException {
+    try (var _ = project.getShard().getResources().startTransfer();
+        var _ = project.getShard().suspendFileDeletion();
+        TieredObjectReader reader = project.newUnrestrictedReader()) {
+      OutgoingPack pack = OutgoingPack.ofUnpruned(reader, Inventory.take(project).listAllIds());
+      return pack.countObjects() == 0 ? Optional.empty() : Optional.of(publishPack(pack));
     }
   }
 

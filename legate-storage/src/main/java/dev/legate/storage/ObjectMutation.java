@@ -7,6 +7,7 @@ import dev.legate.core.placement.ProjectPlacements;
 import dev.legate.core.proto.Command;
 import dev.legate.core.proto.InlineObject;
 import dev.legate.core.proto.PlacementStep;
+import dev.legate.core.proto.PruneObjects;
 import dev.legate.core.proto.StoredFile;
 import dev.legate.storage.pack.ObjectSource;
 import dev.legate.storage.pack.ObjectTables;
@@ -66,8 +67,13 @@ final class ObjectMutation {
       return;
     }
     if (command.hasPruneObjects()) {
-      command.getPruneObjects().getObjectIdsList().forEach(id -> addTombstone(RawIds.decode(id)));
-      return;
+      PruneObjects prune = command.getPruneObjects();
+      prune.getObjectIdsList().forEach(id -> addTombstone(RawIds.decode(id)));
+      prune.getUnreadableIdsList().forEach(id -> removeUnreadableObject(RawIds.decode(id)));
+      if (!prune.getDropsLostPacks()) {
+        return;
+      }
+      dropLostPacks(prune.getLostPacksList());
     }
     for (StoredFile file : command.getObjects().getFilesList()) {
       if (file.getKind() == StoredFile.Kind.PACK) {
@@ -128,6 +134,23 @@ final class ObjectMutation {
   private void replaceManifest(ObjectManifest replacement) {
     long version = manifest.getTombstoneVersion() + 1;
     manifest.clear().mergeFrom(replacement).setTombstoneVersion(version);
+  }
+
+  /** With a tombstone instead, the delta would return when the object is stored again. */
+  private void removeUnreadableObject(ObjectId id) {
+    HotObject object = tables.findHotObject(id);
+    if (object != null) {
+      removeHotObjects(List.of(id), object.getDeflated().size());
+    }
+  }
+
+  private void dropLostPacks(List<StoredFile> lostPacks) {
+    replacePacks(
+        manifest.getPacksList().stream()
+            .filter(pack -> lostPacks.contains(PackFiles.toStoredFile(pack)))
+            .toList(),
+        List.of());
+    replaceManifest(manifest.build());
   }
 
   private void addReceivedPack(PackInfo pack) {

@@ -42,8 +42,11 @@ final class RedundancyCheck {
         throw new IOException("A project snapshot is unfinished: " + project);
       }
       ObjectSource source =
-          excludePacks(
-              project.getSource(), snapshot.getObjectTables(project.getProjectId()), packs);
+          replacePacks(
+              project.getSource(),
+              snapshot.getObjectTables(project.getProjectId()),
+              packs,
+              List.of());
       try (TieredObjectReader reader = source.newReader()) {
         var check = new RedundancyCheck(reader);
         check.requireRoots(view);
@@ -56,15 +59,16 @@ final class RedundancyCheck {
   }
 
   /** The result has its own caches, because a cached object would hide a lost delta base. */
-  private static ObjectSource excludePacks(
-      ObjectSource source, ObjectTables tables, List<PackInfo> packs) {
+  static ObjectSource replacePacks(
+      ObjectSource source, ObjectTables tables, List<PackInfo> removed, List<PackInfo> added) {
     ObjectManifest manifest = tables.getManifest();
     var buffer = new WriteBuffer(tables.reader());
     buffer.put(
         tables.encodeManifestKey(),
         manifest.toBuilder()
             .clearPacks()
-            .addAllPacks(Iterables.filter(manifest.getPacksList(), pack -> !packs.contains(pack)))
+            .addAllPacks(added)
+            .addAllPacks(Iterables.filter(manifest.getPacksList(), pack -> !removed.contains(pack)))
             .build()
             .toByteArray());
     return new ObjectSource(

@@ -24,6 +24,7 @@ import dev.legate.federation.proto.CopyList;
 import dev.legate.federation.proto.ProjectCopy;
 import dev.legate.federation.rescue.DeferredRescues;
 import dev.legate.federation.site.LocalSite;
+import dev.legate.storage.LostPacks;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -208,6 +209,10 @@ public final class Copies {
         (requested, view) -> {
           ProjectCopy.Builder copy =
               describeCopy(view, request.getRequester().getIncarnation()).toBuilder();
+          if (!copy.getAdopted() && site.identity().hasRejoin() && view.exists()) {
+            copy.setLacksPack(
+                !LostPacks.listAbsentPacks(cluster.getObjects(view.projectId())).isEmpty());
+          }
           if (requested.hasEraseCopy() && copy.getServed()) {
             erasureHold.apply(view).ifPresent(copy::setErasureWaitReason);
           }

@@ -6,8 +6,10 @@ import static dev.legate.core.RefusedException.requireAccepted;
 import com.google.protobuf.Empty;
 import dev.legate.cluster.ProjectHandle;
 import dev.legate.cluster.SiteLog;
+import dev.legate.core.ProjectView;
 import dev.legate.core.proto.Command;
 import dev.legate.core.proto.CommandResult;
+import dev.legate.core.proto.LocalMutation;
 import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.proto.VersionVector;
 import dev.legate.core.stream.LogView;
@@ -16,16 +18,19 @@ import dev.legate.federation.link.SiteTransport;
 import dev.legate.federation.link.SiteTransport.Callers;
 import dev.legate.federation.proto.SiteIdentity;
 import dev.legate.federation.rescue.HistoryReplayer;
+import dev.legate.federation.rescue.LostPackRemover;
 import dev.legate.federation.rescue.OrphanUploader;
 import dev.legate.federation.site.Blocking;
 import dev.legate.federation.site.Identities;
 import dev.legate.federation.site.LocalSite;
 import dev.legate.storage.scheduler.Scheduler;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentMap;
 import java.util.concurrent.Semaphore;
+import java.util.function.Function;
 import java.util.function.Supplier;
 
 /**
@@ -46,8 +51,10 @@ public final class OrphanedCopies {
   private final SiteTransport transport;
   private final OrphanUploader uploader;
   private final HistoryReplayer replayer;
+  private final LostPackRemover lostPacks;
   private final Semaphore slots = new Semaphore(MAX_CONCURRENT_RESCUES, /* fair= */ true);
   private final ConcurrentMap<Long, CompletableFuture<Void>> jobs = new ConcurrentHashMap<>();
+  private volatile Function<ProjectView, List<LocalMutation>> inheritedEntries = _ -> List.of();
 
   public OrphanedCopies(
       LocalSite site,
@@ -61,7 +68,13 @@ public final class OrphanedCopies {
     this.transport = transport;
     this.uploader = uploader;
     this.replayer = new HistoryReplayer(cluster, transport);
+    this.lostPacks = new LostPackRemover(cluster, scheduler, transport);
     transport.register(REPLACE, Callers.LOCAL_NODES, (_, projectId, _) -> pollJob(projectId));
+  }
+
+  /** See {@link dev.legate.federation.Federation#setInheritedEntries}. */
+  public void setInheritedEntries(Function<ProjectView, List<LocalMutation>> reader) {
+    inheritedEntries = reader;
   }
 
   /**
@@ -95,6 +108,7 @@ public final class OrphanedCopies {
       // With the incarnation that the rescue was for, because a later one may have another primary.
       Supplier<Command> templates =
           () -> site.newCommand(projectId).setIncarnation(incarnation).build();
+      lostPacks.removeLostPacks(projectId, primary);
       try (ProjectHandle former = cluster.read(projectId)) {
         LogView log = former.view().log();
         VersionVector rescued =
@@ -107,6 +121,12 @@ public final class OrphanedCopies {
                 ? VersionVector.getDefaultInstance()
                 : replayer.findSharedRecords(projectId, log, primary);
         discardHistory(templates.get().toBuilder().setDiscardHistory(rescued).build());
+        List<LocalMutation> entries = inheritedEntries.apply(former.view());
+        if (!entries.isEmpty()) {
+          site.writeLocal(
+              projectId,
+              entries.stream().map(LocalMutation::toBuilder).toArray(LocalMutation.Builder[]::new));
+        }
         if (shared.getHeadsCount() > 0) {
           replayer.replayRecords(log, shared, primary, templates);
         }

@@ -65,6 +65,7 @@ public final class RejoinSteps {
         copy.getStopped() && !(copy.getRolledBack() && Rejoins.isVerifiable(primary, applied));
     return Rejoins.hasOrphans(primary, applied)
         || copy.getHasDeferredOrphans()
+        || copy.getLacksPack()
         || differentRefs
         || unexplainedFault;
   }

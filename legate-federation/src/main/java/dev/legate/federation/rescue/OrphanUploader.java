@@ -89,16 +89,7 @@ public final class OrphanUploader {
       if (history.getErased()) {
         return log.getApplied();
       }
-      Fork fork =
-          Fork.find(
-              log,
-              history.getApplied(),
-              (stream, head) ->
-                  route
-                      .send(
-                          OrphanReceiver.HAS_RECORD,
-                          RecordQuery.newBuilder().setStream(stream).setHead(head).build())
-                      .getValue());
+      Fork fork = findFork(log, route, history.getApplied());
       if (fork.isAtStart() && history.getCopyId() != 0) {
         uploadOrphans(project, Fork.AT_START, transport.openRoute(primary, history.getCopyId()));
       } else {
@@ -114,6 +105,18 @@ public final class OrphanUploader {
       }
       return log.getApplied();
     }
+  }
+
+  static Fork findFork(LogView log, Route route, VersionVector primaryApplied) {
+    return Fork.find(
+        log,
+        primaryApplied,
+        (stream, head) ->
+            route
+                .send(
+                    OrphanReceiver.HAS_RECORD,
+                    RecordQuery.newBuilder().setStream(stream).setHead(head).build())
+                .getValue());
   }
 
   private void uploadOrphans(ProjectHandle project, Fork fork, Route route) {

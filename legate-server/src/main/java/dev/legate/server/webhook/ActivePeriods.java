@@ -12,6 +12,8 @@ import dev.legate.server.webhook.proto.ActivePeriodList;
 import dev.legate.server.webhook.proto.LogPoint;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Predicate;
 
 /**
@@ -61,6 +63,25 @@ final class ActivePeriods {
     return list.getPeriodsList().stream().anyMatch(period -> period.getActivation() == activation)
         ? list
         : startPeriod(list, activation, LogPoint.getDefaultInstance());
+  }
+
+  /** Removes the records that {@code point} covers from each period. */
+  static ActivePeriodList excludeRecords(ActivePeriodList list, LogPoint point) {
+    ActivePeriodList.Builder reduced = list.toBuilder();
+    reduced
+        .getPeriodsBuilderList()
+        .forEach(period -> period.setStart(mergePoints(period.getStart(), point)));
+    return reduced.build();
+  }
+
+  static LogPoint mergePoints(LogPoint first, LogPoint second) {
+    Map<String, Long> sequences = new TreeMap<>(first.getSequencesMap());
+    second.getSequencesMap().forEach((stream, last) -> sequences.merge(stream, last, Math::max));
+    return first.toBuilder()
+        .putAllSequences(sequences)
+        .addAllEarlyRecords(second.getEarlyRecordsList())
+        .setLogicalTime(Math.max(first.getLogicalTime(), second.getLogicalTime()))
+        .build();
   }
 
   /** Returns a vector that covers no record of any period. */

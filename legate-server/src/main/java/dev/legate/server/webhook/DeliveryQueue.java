@@ -13,8 +13,10 @@ import dev.legate.core.kv.ScanOrder;
 import dev.legate.core.proto.Command;
 import dev.legate.core.proto.LocalMutation;
 import dev.legate.core.proto.LocalWrite;
+import dev.legate.core.proto.VersionVector;
 import dev.legate.server.webhook.proto.Delivery;
 import dev.legate.server.webhook.proto.DeliveryCursor;
+import dev.legate.server.webhook.proto.LogPoint;
 import dev.legate.server.webhook.proto.Webhook;
 import dev.legate.storage.pack.PurgedIds;
 import java.util.ArrayList;
@@ -24,7 +26,10 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Predicate;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
@@ -41,6 +46,10 @@ public final class DeliveryQueue {
   static final String DELIVERY_SEGMENT = "delivery/";
   static final String PAYLOAD_SEGMENT = "payload/";
 
+  private static final String INHERITED_KEY = "inherited";
+  private static final Pattern PROGRESS_KEY =
+      Pattern.compile(KEY_PREFIX + "(\\d+)/(?:cursor|" + INHERITED_KEY + ")");
+
   /** Beyond this count, events wait in the project's log, where they take no extra space. */
   private static final int MAX_PENDING_COUNT = 1000;
 
@@ -55,9 +64,59 @@ public final class DeliveryQueue {
   public record Entry(Delivery delivery, ByteString payload) {}
 
   DeliveryQueue(ProjectView project, Webhook hook) {
+    this(project, KEY_PREFIX + hook.getId() + "/");
+  }
+
+  private DeliveryQueue(ProjectView project, String prefix) {
     this.project = project;
-    this.prefix = KEY_PREFIX + hook.getId() + "/";
+    this.prefix = prefix;
     this.order = new ApplicationOrder(project, prefix + "early/");
+  }
+
+  /**
+   * Returns the entries that tell the copy which replaces {@code former} what each hook has got.
+   */
+  static List<LocalMutation> listInheritedEntries(ProjectView former) {
+    Set<String> prefixes = new TreeSet<>();
+    former
+        .local()
+        .scan(
+            KEY_PREFIX,
+            ScanOrder.ASCENDING,
+            (key, _) -> {
+              Matcher matcher = PROGRESS_KEY.matcher(key);
+              if (matcher.matches()) {
+                prefixes.add(KEY_PREFIX + matcher.group(1) + "/");
+              }
+              return true;
+            });
+    return prefixes.stream()
+        .map(prefix ->
+            putValue(
+                    prefix + INHERITED_KEY,
+                    new DeliveryQueue(former, prefix).computeDeliveredPoint().toByteString())
+                .build())
+        .toList();
+  }
+
+  /** Returns the records whose events were delivered from the copies that this one has replaced. */
+  LogPoint getInheritedPoint() {
+    return Messages.parse(
+        LogPoint.parser(), project.local().find(prefix + INHERITED_KEY).orElse(ByteString.EMPTY));
+  }
+
+  private LogPoint computeDeliveredPoint() {
+    LogPoint.Builder point =
+        LogPoint.newBuilder().setLogicalTime(project.log().state().getLogicalTime());
+    getDelivered()
+        .getHeadsMap()
+        .forEach((stream, head) -> point.putSequences(stream, head.getSequence()));
+    return ActivePeriods.mergePoints(getInheritedPoint(), point.build());
+  }
+
+  /** Returns records of which no event is still to be delivered. */
+  private VersionVector getDelivered() {
+    return hasPending() ? getCursor().getDelivered() : getCursor().getProcessed();
   }
 
   /** Returns the reader whose markers {@link #appendEntries} stores. */
@@ -210,6 +269,9 @@ public final class DeliveryQueue {
               .build();
       write.addMutations(putValue(formatDeliveryKey(id), delivery.toByteString()));
       write.addMutations(putValue(formatPayloadKey(id), entry.payload()));
+    }
+    if (!entries.isEmpty()) {
+      newCursor.setDelivered(getDelivered());
     }
     ByteString cursor = newCursor.setLastDeliveryId(id).build().toByteString();
     return toCommand(

@@ -87,6 +87,8 @@ final class EventEnqueuer {
           return Optional.empty();
         }
         startCursor(cursor, log, project, hook);
+        cursor.setActivePeriods(
+            ActivePeriods.excludeRecords(cursor.getActivePeriods(), queue.getInheritedPoint()));
       }
       if (hook.getTargetId() != project.getId()
           && cursor.getTransferVersion() < project.getTransferVersion()) {

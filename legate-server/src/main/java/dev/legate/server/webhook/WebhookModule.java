@@ -68,6 +68,7 @@ public final class WebhookModule implements AutoCloseable {
             new QueueUpdater(cluster, catalog),
             clock);
     federation.setErasureHold(new PendingEvents(catalog, hooks, clock)::findWaitReason);
+    federation.setInheritedEntries(DeliveryQueue::listInheritedEntries);
     hookCheck =
         scheduler.repeat(
             "webhook-check", Duration.ofSeconds(1), () -> checkHooks(cluster, federation, catalog));
