@@ -56,7 +56,10 @@ The lost writes cannot be saved, but their numbers must not return. At first I l
 | A new incarnation after each such crash | A replica could not take one in a cut, which is when it must keep writing. |
 
 The cost is one write of the witness, with two syncs, for a new review, a grant of numbers, a new webhook, and one in 1,024 other IDs. The shard applies nothing else
-meanwhile, so a push can wait behind it. A node's shards share a write. The design load has about 600 such entries an hour.
+meanwhile, so a push can wait behind it. A node's shards share a write. The design load has a few such entries a minute.
+
+On a local site of three nodes, four alternating runs of 60 new reviews had medians of 74, 43, 37 and 34 ms with the witness, and 73, 31, 23 and 31 ms while it was bypassed.
+The machine had a load average of 200, so this only bounds the cost at about 14 ms on its disk. The throughput of reviews was not measured.
 
 A shard waits for a second at most, and then not again until the witness has taken a write. Stopping instead would let the loss of one NFS server end all reviews at a site, so a rollback to a
 time without a witness stays a limit.
