@@ -8,11 +8,16 @@ import dev.legate.core.kv.Table;
 import dev.legate.core.kv.Tables;
 import dev.legate.core.lease.Scopes;
 import dev.legate.core.proto.Change;
+import dev.legate.core.proto.Lease;
 import dev.legate.core.proto.LfsLock;
 import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.review.Reviews;
+import java.text.Normalizer;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Locale;
 import java.util.Optional;
+import java.util.function.ToIntFunction;
 import java.util.stream.Stream;
 
 /**
@@ -22,6 +27,8 @@ public final class LfsLocks {
   private static final int MAX_PATH_LENGTH = 4096;
 
   private static final Table<LfsLock> LOCKS = Table.ofMessages(0x1c, LfsLock.parser());
+
+  /** Keyed by (path). From format version 7 on, a lock also has a row at (normalized path, ID). */
   private static final Table<Long> IDS_BY_PATH = Table.ofLongs(0x1d);
 
   private final Tables tables;
@@ -38,6 +45,15 @@ public final class LfsLocks {
     return tables.find(IDS_BY_PATH, Key.of(path)).flatMap(this::findById);
   }
 
+  /** Finds a lock on {@code path}, or on another spelling that some file system equates with it. */
+  public Optional<LfsLock> findByAnySpelling(String path) {
+    return findByPath(path)
+        .or(() ->
+            tables
+                .findFirst(IDS_BY_PATH, Key.of(normalizePath(path)), ScanOrder.ASCENDING)
+                .flatMap(this::findById));
+  }
+
   public List<LfsLock> listLocks(long firstId, int limit) {
     return tables.listRange(LOCKS, Key.of(firstId), Key.EMPTY, ScanOrder.ASCENDING, limit);
   }
@@ -49,12 +65,19 @@ public final class LfsLocks {
           "path must have 1 to %d characters other than NUL".formatted(MAX_PATH_LENGTH));
     }
     // Another spelling of a path could have another owner.
-    if (Stream.of("//", "/./", "/../").anyMatch(("/" + path + "/")::contains)) {
+    if (Stream.of("//", "/./", "/../").anyMatch(("/" + normalizePath(path) + "/")::contains)) {
       throw new RefusedException(
           Code.INVALID, "path must be relative, without an empty, . or .. segment: " + path);
     }
     requireOwner(context, path);
-    Optional<LfsLock> existing = new LfsLocks(context.view()).findByPath(path);
+    requireOwnerOfAllSpellings(context, path);
+    // On Linux, two spellings are two files, which one user can both lock.
+    Optional<LfsLock> existing =
+        new LfsLocks(context.view())
+            .findByAnySpelling(path)
+            .filter(lock ->
+                lock.getPath().equals(path)
+                    || lock.getOwner().getId() != context.actor().getUserId());
     if (existing.isPresent()) {
       throw new RefusedException(Code.ALREADY_EXISTS, describeLock(existing.get()));
     }
@@ -98,6 +121,32 @@ public final class LfsLocks {
     context
         .tables()
         .putOrDelete(IDS_BY_PATH, Key.of(lock.getPath()), lock.getId(), !lock.getReleased());
+    if (context.record().getFormatVersion() >= 7) {
+      Key key = Key.of(normalizePath(lock.getPath())).add(lock.getId());
+      context.tables().putOrDelete(IDS_BY_PATH, key, lock.getId(), !lock.getReleased());
+    }
+  }
+
+  /** Removes the differences that Windows or macOS ignores. */
+  private static String normalizePath(String path) {
+    String folded = path.replace('\\', '/').toUpperCase(Locale.ROOT).toLowerCase(Locale.ROOT);
+    return Normalizer.normalize(folded, Normalizer.Form.NFC);
+  }
+
+  /** Leases compare names exactly, so two sites could otherwise each grant one spelling. */
+  private static void requireOwnerOfAllSpellings(CommandContext context, String path) {
+    List<String> scopes = Scopes.listSelfAndAncestors(Scopes.ofLock(normalizePath(path)));
+    ToIntFunction<Lease> findScopeIndex = row -> scopes.indexOf(normalizePath(row.getScope()));
+    Optional<Lease> narrowest =
+        context.view().leases().listRowsBelow(Scopes.ALL_LOCKS).stream()
+            .filter(row -> findScopeIndex.applyAsInt(row) >= 0)
+            .min(Comparator.comparingInt(findScopeIndex));
+    if (narrowest.isPresent() && !narrowest.get().getSite().equals(context.site())) {
+      throw new RefusedException(
+          Code.CONFLICT,
+          "%s is another spelling of a path in %s, which %s owns; use that spelling"
+              .formatted(path, narrowest.get().getScope(), narrowest.get().getSite()));
+    }
   }
 
   private static void requireOwner(CommandContext context, String path) {

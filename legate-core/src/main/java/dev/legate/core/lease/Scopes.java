@@ -16,7 +16,7 @@ public final class Scopes {
   public static final String ALL_BRANCHES = "refs/heads";
 
   private static final String ALL_TAGS = "refs/tags";
-  private static final String ALL_LOCKS = "lfs/locks";
+  public static final String ALL_LOCKS = "lfs/locks";
   static final String FALLBACK_SUFFIX = "-provisional";
 
   private static final String REVIEW_PREFIX = "reviews/";

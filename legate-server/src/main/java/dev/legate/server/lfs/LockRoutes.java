@@ -53,7 +53,7 @@ record LockRoutes(SiteLog cluster, Federation federation) {
             request, request.access().newCommand(request.requestId()).setLockLfsPath(path));
     ObjectNode response = Json.object();
     if (result.getRefusal().getCode() == Code.ALREADY_EXISTS) {
-      readLocks(request, locks -> locks.findByPath(path))
+      readLocks(request, locks -> locks.findByAnySpelling(path))
           .ifPresent(lock -> response.set("lock", renderLock(lock)));
       LfsRoutes.respond(request, 409, response.put("message", result.getRefusal().getMessage()));
     } else {
