@@ -8,7 +8,6 @@ import dev.legate.core.catalog.ProvisionalCredentials;
 import dev.legate.core.catalog.SubscriptionRules;
 import dev.legate.core.imports.Mirrors;
 import dev.legate.core.imports.ReviewImports;
-import dev.legate.core.kv.Key;
 import dev.legate.core.lease.Delegations;
 import dev.legate.core.lease.LeaseRows;
 import dev.legate.core.number.ReviewNumbers;
@@ -46,13 +45,7 @@ public final class ChangeAppliers {
       }
       case PROVISIONAL_CREDENTIAL ->
           ProvisionalCredentials.apply(context, change.getProvisionalCredential());
-      case LFS_OBJECT ->
-          context
-              .tables()
-              .put(
-                  ProjectView.LFS_OBJECTS,
-                  Key.of(change.getLfsObject().getSha256()),
-                  change.getLfsObject());
+      case LFS_OBJECT -> LfsObjects.apply(context, change.getLfsObject());
       case DRAFT -> Drafts.applyChange(context, change.getDraft());
       case LFS_LOCK -> LfsLocks.apply(context, change.getLfsLock());
       case SETTING -> SiteSettings.apply(context, change.getSetting());

@@ -14,12 +14,10 @@ import dev.legate.core.lease.Placement;
 import dev.legate.core.number.ReviewNumbers;
 import dev.legate.core.proto.Change;
 import dev.legate.core.proto.Command;
-import dev.legate.core.proto.LfsObject;
 import dev.legate.core.proto.LocalMutation;
 import dev.legate.core.proto.LogState;
 import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.proto.SiteSetting;
-import dev.legate.core.proto.StoredFile;
 import dev.legate.core.ref.Protection;
 import dev.legate.core.ref.PushHandler;
 import dev.legate.core.review.ReviewStateMachine;
@@ -55,7 +53,7 @@ final class CommandHandlers {
           Protection.protectDefaultBranch(requireOpen(context), command.getProtectDefaultBranch());
       case UNPROTECT_PATTERN ->
           Protection.unprotect(requireOpen(context), command.getUnprotectPattern());
-      case ADD_LFS_OBJECTS -> addLfsObjects(requireOpen(context));
+      case ADD_LFS_OBJECTS -> LfsObjects.addObjects(requireOpen(context));
       case LOCK_LFS_PATH -> LfsLocks.lockPath(requireOpen(context), command.getLockLfsPath());
       case RELEASE_LFS_LOCK_ID ->
           LfsLocks.releaseLock(requireOpen(context), command.getReleaseLfsLockId());
@@ -176,19 +174,6 @@ final class CommandHandlers {
       throw new RefusedException(Code.PROJECT_CLOSED, "the project is archived and read-only");
     }
     return context;
-  }
-
-  private static void addLfsObjects(CommandContext context) {
-    for (StoredFile file : context.command().getObjects().getFilesList()) {
-      if (file.getKind() == StoredFile.Kind.LFS
-          && (context.command().getResendLfsObjects()
-              || context.view().findLfsObject(file.getSha256()).isEmpty())) {
-        context.emit(
-            Change.newBuilder()
-                .setLfsObject(
-                    LfsObject.newBuilder().setSha256(file.getSha256()).setSize(file.getSize())));
-      }
-    }
   }
 
   private static void writeSetting(CommandContext context, LocalMutation mutation) {

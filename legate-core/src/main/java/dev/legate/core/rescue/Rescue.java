@@ -1,6 +1,7 @@
 package dev.legate.core.rescue;
 
 import dev.legate.core.CommandContext;
+import dev.legate.core.LfsObjects;
 import dev.legate.core.ProjectView;
 import dev.legate.core.SiteSettings;
 import dev.legate.core.catalog.CatalogView;
@@ -61,7 +62,7 @@ public final class Rescue {
     orphan.getNewProjectsList().forEach(project -> ProjectRescue.recreateProject(rescue, project));
     orphan.getUnappliedEditsList().forEach(rescue::listUnappliedEdit);
     for (LfsObject object : orphan.getLfsObjectsList()) {
-      if (context.view().findLfsObject(object.getSha256()).isEmpty()) {
+      if (LfsObjects.isNew(context.view(), object)) {
         context.emit(Change.newBuilder().setLfsObject(object));
       }
     }

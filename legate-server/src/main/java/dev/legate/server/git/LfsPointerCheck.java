@@ -46,6 +46,7 @@ final class LfsPointerCheck {
 
   private static Optional<LfsPointer> findMissing(ProjectView view, Quarantine pushed)
       throws IOException {
-    return pushed.findNewLfsPointer(pointer -> view.findLfsObject(pointer.oid()).isEmpty());
+    return pushed.findNewLfsPointer(pointer ->
+        view.findLfsObject(pointer.oid()).filter(object -> !object.getAssetOnly()).isEmpty());
   }
 }

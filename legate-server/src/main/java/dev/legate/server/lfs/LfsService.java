@@ -6,6 +6,8 @@ import dev.legate.cluster.ProjectHandle;
 import dev.legate.cluster.SiteLog;
 import dev.legate.cluster.rpc.RpcChannel;
 import dev.legate.core.RefusedException;
+import dev.legate.core.proto.Command;
+import dev.legate.core.proto.LfsObject;
 import dev.legate.core.proto.ObjectPayload;
 import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.proto.StoredFile;
@@ -53,13 +55,13 @@ public final class LfsService {
     this.downloadedBytes = meters.counter("legate.lfs.bytes", "direction", "download");
   }
 
-  /** Returns the sizes of those of {@code oids} that the project has. */
+  /** Returns the sizes of those of {@code oids} that LFS serves. */
   Map<String, Long> findSizes(ProjectAccess access, List<String> oids) {
     Map<String, Long> sizesByOid = new HashMap<>();
     try (ProjectHandle project = cluster.read(access.projectId())) {
       oids.stream()
           .filter(FileStore::isValidSha256)
-          .flatMap(oid -> project.view().findLfsObject(oid).stream())
+          .flatMap(oid -> findServedObject(project, oid).stream())
           .forEach(object -> sizesByOid.put(object.getSha256(), object.getSize()));
     }
     return sizesByOid;
@@ -103,10 +105,10 @@ public final class LfsService {
     } catch (CorruptDataException e) {
       throw new RefusedException(Code.INVALID, String.valueOf(e.getMessage()));
     }
-    commitObject(access, requestId, file);
+    commitObject(access.newCommand(requestId), file);
   }
 
-  /** Like {@link #upload}, for content whose hash the client has not announced. Returns that. */
+  /** Like {@link #upload}, for a release's asset, which LFS does not serve. Returns its hash. */
   public String storeContent(ProjectAccess access, long size, InputStream content)
       throws IOException {
     access.require(Permission.WRITE);
@@ -115,7 +117,7 @@ public final class LfsService {
           Code.INVALID, "a file can have at most %d bytes".formatted(maxObjectBytes));
     }
     StoredFile file = openFilesForUpload(access).storeLfsObject(content, size);
-    commitObject(access, /* requestId= */ "", file);
+    commitObject(access.newCommand(/* requestId= */ "").setAddsAssetContent(true), file);
     return file.getSha256();
   }
 
@@ -127,6 +129,9 @@ public final class LfsService {
 
   void sendObject(RequestContext request, String oid) throws IOException {
     try (ProjectHandle project = cluster.read(request.access().projectId())) {
+      if (findServedObject(project, oid).isEmpty()) {
+        throw new RefusedException(Code.NOT_FOUND, "Object does not exist");
+      }
       downloadedBytes.increment((double) sendContent(request, project, oid));
     }
   }
@@ -143,6 +148,11 @@ public final class LfsService {
     sendContent(request, project, oid);
   }
 
+  /** Only the release routes know who may read an asset. */
+  private static Optional<LfsObject> findServedObject(ProjectHandle project, String oid) {
+    return project.view().findLfsObject(oid).filter(object -> !object.getAssetOnly());
+  }
+
   private FileStore openFilesForUpload(ProjectAccess access) {
     store.requireFreeSpace();
     try (ProjectHandle project = cluster.readStale(access.projectId())) {
@@ -150,11 +160,10 @@ public final class LfsService {
     }
   }
 
-  private void commitObject(ProjectAccess access, String requestId, StoredFile file) {
+  private void commitObject(Command.Builder command, StoredFile file) {
     RefusedException.requireAccepted(
         federation.execute(
-            access
-                .newCommand(requestId)
+            command
                 .setAddLfsObjects(true)
                 .setResendLfsObjects(true)
                 .setObjects(ObjectPayload.newBuilder().addFiles(file))

@@ -9,12 +9,11 @@ import dev.legate.testing.cluster.TestCluster;
 import dev.legate.testing.cluster.TestNode;
 import dev.legate.testing.cluster.TestProject;
 import dev.legate.testing.cluster.TestUser;
-import dev.legate.testsupport.ExpectedFailure;
 import java.util.Map;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Open bugs of Git LFS. */
+/** Git LFS reveals no release asset, and grants no second lock under another spelling. */
 class LfsDefectsTest {
   private static final String ASSET_CONTENT = "unreleased build";
 
@@ -28,9 +27,6 @@ class LfsDefectsTest {
 
   @ParameterizedTest(name = "isDraft={0}")
   @ValueSource(booleans = {true, false})
-  @ExpectedFailure(
-      journal = "bugs/lfs-serves-hidden-assets.md",
-      message = "LFS response to a reader.*not to contain.*" + ASSET_CONTENT)
   void readerCannotDownloadADraftOrDeletedAsset(boolean isDraft) {
     grantPermission("pull");
     JsonNode release =
@@ -55,13 +51,21 @@ class LfsDefectsTest {
     assertThat(reader.send("GET", lfsPath + "/objects/" + objectId, null).body())
         .as("LFS response to a reader")
         .doesNotContain(ASSET_CONTENT);
+
+    api.send(
+            "PUT",
+            lfsPath + "/objects/" + objectId + "/" + asset.path("size"),
+            ASSET_CONTENT,
+            Map.of("Content-Type", "application/octet-stream"))
+        .requireSuccess();
+
+    assertThat(reader.send("GET", lfsPath + "/objects/" + objectId, null).body())
+        .as("LFS response after an upload of the same content")
+        .contains(ASSET_CONTENT);
   }
 
   @ParameterizedTest
   @ValueSource(strings = {"art/Caf\u00e9.psd", "art\\caf\u00e9.psd", "art/cafe\u0301.psd"})
-  @ExpectedFailure(
-      journal = "bugs/lfs-lock-spelling.md",
-      message = "status of the second lock.*201.*between")
   void refusesSecondLockUnderAnotherSpelling(String otherSpelling) {
     grantPermission("push");
     api.post(lfsPath + "/locks", Map.of("path", "art/caf\u00e9.psd"));
