@@ -2,6 +2,7 @@ package dev.legate.testing.benchmark.federation;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import com.google.common.io.Closer;
 import dev.legate.cli.client.RestException;
 import dev.legate.cli.local.ClusterDescriptor;
 import dev.legate.cli.local.Polling;
@@ -18,6 +19,7 @@ import dev.legate.testing.cluster.TestProject;
 import dev.legate.testing.cluster.TestSite;
 import dev.legate.testing.cluster.TestUser;
 import java.io.IOException;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -91,6 +93,12 @@ public final class InstallationLoad implements Callable<Integer> {
   @Option(names = "--git-rate", description = "Pushes of stock Git a second at each site.")
   private double gitRate;
 
+  @Option(
+      names = "--canned-url",
+      description =
+          "A running CannedServer, which gets --git-rate pushes too, for the client's own time.")
+  private List<URI> cannedUrls = new ArrayList<>();
+
   @Option(names = "--updates", description = "Further pushes at the replica during the cut.")
   private int updateCount = 5000;
 
@@ -129,12 +137,23 @@ public final class InstallationLoad implements Callable<Integer> {
             cluster.replica().name(), remote -> PeakLoad.moveRemote(remote, cluster.replica()));
 
     try (SampleLog samples = new SampleLog(sampleFile);
+        Closer closer = Closer.create();
         StockGitProbe primaryGit = new StockGitProbe(cluster.primary(), writer, projects);
         StockGitProbe replicaGit = new StockGitProbe(cluster.replica(), writer, projects)) {
       startLoad(cluster.primary(), primary, primaryGit, samples);
       startLoad(cluster.replica(), replica, replicaGit, samples);
       startFetches(cluster.primary(), primary, PRIMARY_FETCHES_PER_PUSH * pushRate, samples);
       startFetches(cluster.replica(), replica, fetchRate, samples);
+      for (URI url : cannedUrls) {
+        StockGitProbe git =
+            closer.register(
+                new StockGitProbe(
+                    "canned",
+                    index ->
+                        new Remote(
+                            List.of(url.resolve("/canned-%d.git".formatted(index))), writer)));
+        startStockPushes("canned " + url.getAuthority(), git, samples);
+      }
       logProgress("Started the load");
       loops.add(Backlog.startTimed(() -> runSurges(cluster.replica(), replica, samples)));
       if (updateCount > 0 && waitWhileRunning(() -> isCut(backlog))) {
@@ -214,12 +233,16 @@ public final class InstallationLoad implements Callable<Integer> {
             samples.recordSample(
                 site.name() + " comment",
                 commenters.get(ThreadLocalRandom.current().nextInt(commenters.size()))));
+    startStockPushes(site.name(), git, samples);
+  }
+
+  private void startStockPushes(String serverName, StockGitProbe git, SampleLog samples) {
     startLoop(
         gitRate,
         () ->
             git.recordPush((startNanos, push) ->
                 samples.recordSample(
-                    site.name() + " stock push",
+                    serverName + " stock push",
                     Instant.now().minusNanos(System.nanoTime() - startNanos),
                     push)));
   }

@@ -9,15 +9,17 @@ import dev.legate.testing.benchmark.workload.WorkingCopy;
 import dev.legate.testing.cluster.TestProject;
 import dev.legate.testing.cluster.TestSite;
 import dev.legate.testing.cluster.TestUser;
+import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.function.Function;
+import java.util.function.IntFunction;
 
 /** Times small pushes of stock Git, each to a branch that the pushing site owns. */
-final class StockGitProbe implements AutoCloseable {
+final class StockGitProbe implements Closeable {
   private static final int DEVELOPER_COUNT = 8;
   private static final int FILE_COUNT = 20;
 
@@ -32,6 +34,12 @@ final class StockGitProbe implements AutoCloseable {
   private final BlockingQueue<Developer> idleDevelopers;
 
   StockGitProbe(TestSite site, TestUser user, List<TestProject> projects) {
+    this(
+        site.name(),
+        index -> PeakLoad.createRemote(site, projects.get(index % projects.size()), user));
+  }
+
+  StockGitProbe(String branchPrefix, IntFunction<Remote> createRemote) {
     idleDevelopers =
         new LinkedBlockingQueue<>(
             Parallel.map(
@@ -41,8 +49,8 @@ final class StockGitProbe implements AutoCloseable {
                       new Developer(
                           WorkingCopy.generate(
                               Files.createTempDirectory("legate-client"), FILE_COUNT),
-                          PeakLoad.createRemote(site, projects.get(index % projects.size()), user),
-                          "refs/heads/%s/stock-git-%d".formatted(site.name(), index));
+                          createRemote.apply(index),
+                          "refs/heads/%s/stock-git-%d".formatted(branchPrefix, index));
                   developer.copy().push(developer.remote(), developer.ref());
                   return developer;
                 }));
