@@ -439,6 +439,11 @@ public final class ClusterNode implements SiteCluster, AutoCloseable {
   }
 
   @Override
+  public boolean isAvoided() {
+    return context.consensus().health().getOwnHealth().getAvoided();
+  }
+
+  @Override
   public List<String> listRemovedNodes() {
     return context.topology().get().getRemovedNodesList();
   }

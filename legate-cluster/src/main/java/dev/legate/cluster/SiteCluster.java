@@ -31,6 +31,9 @@ public interface SiteCluster extends SiteLog, SitePlacement, SiteRpc {
   /** Returns whether this node has caught up since its start, and has a current catalog. */
   boolean isReady();
 
+  /** Returns whether load balancers should prefer other nodes, because this one stalls. */
+  boolean isAvoided();
+
   /** See {@link dev.legate.storage.NodeStore#isDiskBehind}. */
   boolean isDiskBehind();
 

@@ -8,6 +8,7 @@ import dev.legate.storage.scheduler.Scheduler;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -42,6 +43,8 @@ public final class HealthMonitor implements AutoCloseable {
   private final Function<String, CompletableFuture<NodeHealth>> ping;
   private final DiskProbe disk;
   private final WithdrawalPolicy policy;
+  private final StallMeter stallMeter = new StallMeter(System.nanoTime());
+  private final StallPolicy stallPolicy = new StallPolicy();
   private final List<PeriodicTask> tasks;
   private final Map<String, PeerLink> links = new ConcurrentHashMap<>();
   private volatile Consumer<String> outageListener = _ -> {};
@@ -121,8 +124,18 @@ public final class HealthMonitor implements AutoCloseable {
             .isPresent();
   }
 
+  /** Returns whether {@code node} is healthy, and does not stall more than most. */
+  public boolean isResponsive(String node) {
+    return isHealthy(node) && findHealth(node).filter(NodeHealth::getAvoided).isEmpty();
+  }
+
   public boolean isWithdrawn(String node) {
     return findHealth(node).filter(NodeHealth::getWithdrawn).isPresent();
+  }
+
+  /** Records a synced write that has just ended, and whose size did not add to its duration. */
+  public void recordSmallWrite(long startNanos) {
+    stallMeter.recordWrite(startNanos, System.nanoTime());
   }
 
   /** Returns whether {@code node} is healthy, and its copy of the shard could serve requests. */
@@ -241,6 +254,7 @@ public final class HealthMonitor implements AutoCloseable {
         own.toBuilder()
             .setReady(readiness.getAsBoolean())
             .setDiskLatencyMicros(disk.computeLatencyMicros())
+            .setStallShare(stallMeter.updateShare(System.nanoTime()))
             .clearRpcUnreachablePeers()
             .addAllRpcUnreachablePeers(rpcUnreachablePeers)
             .clearServingShards()
@@ -256,14 +270,39 @@ public final class HealthMonitor implements AutoCloseable {
               reports.put(peer, report);
               health.putLinkLatencyMicros(peer, link.computeLatencyMicros());
             }));
-    Optional<String> reason =
-        policy.evaluateHealth(health.build(), reports, nodeCount, sinceLastRound.elapsed());
+    NodeHealth measured = health.build();
+    Duration elapsed = sinceLastRound.elapsed();
     sinceLastRound.reset().start();
+    Optional<String> reason = policy.evaluateHealth(measured, reports, nodeCount, elapsed);
     if (reason.isPresent() != own.getWithdrawn()) {
       reason.ifPresentOrElse(
           found -> logger.warn("This node leaves its requests and shards to the others: {}", found),
           () -> logger.info("This node takes requests and shards again"));
     }
-    own = health.setWithdrawn(reason.isPresent()).build();
+    own =
+        health
+            .setWithdrawn(reason.isPresent())
+            .setAvoided(evaluateStalls(measured, reports.values(), nodeCount, elapsed))
+            .build();
+  }
+
+  /** Returns whether requests should avoid this node. */
+  private boolean evaluateStalls(
+      NodeHealth measured, Collection<NodeHealth> peers, int nodeCount, Duration elapsed) {
+    peers.stream()
+        .mapToLong(NodeHealth::getDiskLatencyMicros)
+        .sorted()
+        .skip(peers.size() / 2)
+        .findFirst()
+        .ifPresent(stallMeter::setBaselineMicros);
+    boolean avoided = stallPolicy.shouldAvoid(measured, peers, nodeCount, elapsed);
+    if (avoided && !measured.getAvoided()) {
+      logger.info(
+          "This node declines new requests, because its log was stalled for {}% of the time",
+          Math.round(100 * measured.getStallShare()));
+    } else if (!avoided && measured.getAvoided()) {
+      logger.info("This node no longer declines requests because of stalls");
+    }
+    return avoided;
   }
 }

@@ -248,7 +248,7 @@ public final class GroupClient {
     Optional<MemberStatus> soleMember = evaluateStatuses(Map.of(own.getNode(), own));
     Optional<String> peer =
         own.getLeader().equals(own.getNode())
-            ? fastestPeer.filter(consensus.health()::isHealthy)
+            ? fastestPeer.filter(consensus.health()::isResponsive)
             : Optional.of(own.getLeader());
     CompletableFuture<Optional<MemberStatus>> leader =
         soleMember.isPresent() || peer.isEmpty()

@@ -2,6 +2,7 @@ package dev.legate.cluster.raft;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import dev.legate.cluster.health.HealthMonitor;
 import dev.legate.cluster.proto.RaftEntry;
 import dev.legate.storage.scheduler.PeriodicTask;
 import dev.legate.storage.scheduler.Scheduler;
@@ -30,6 +31,7 @@ final class MemberRunner implements AutoCloseable {
   static final Duration IDLE_INTERVAL = Duration.ofDays(1);
 
   private static final Logger logger = LoggerFactory.getLogger(MemberRunner.class);
+  private static final int MAX_SMALL_WRITE_BYTES = 64 << 10;
 
   /** An {@link IOException} refuses the step's input, and any other one stops the member. */
   interface Step<T> {
@@ -51,6 +53,7 @@ final class MemberRunner implements AutoCloseable {
   private final GroupDirectory directory;
   private final LogStore store;
   private final Listener listener;
+  private final HealthMonitor health;
   private final PeriodicTask writer;
   private final ReentrantLock diskLock = new ReentrantLock();
   private final AtomicReference<@Nullable Throwable> failure = new AtomicReference<>();
@@ -61,11 +64,13 @@ final class MemberRunner implements AutoCloseable {
       GroupDirectory directory,
       LogStore store,
       Listener listener,
+      HealthMonitor health,
       Scheduler scheduler) {
     this.member = member;
     this.directory = directory;
     this.store = store;
     this.listener = listener;
+    this.health = health;
     state = member.finishStep(new ArrayList<>());
     writer =
         scheduler.createTask(
@@ -220,7 +225,12 @@ final class MemberRunner implements AutoCloseable {
       if (write.ballot().isPresent()) {
         directory.writeBallot(write.ballot().get());
       }
+      long startNanos = System.nanoTime();
       store.writeEntries(write.entries());
+      if (write.entries().stream().mapToLong(RaftEntry::getSerializedSize).sum()
+          <= MAX_SMALL_WRITE_BYTES) {
+        health.recordSmallWrite(startNanos);
+      }
       runStep(_ -> member.completeWrite(write));
       return write;
     });

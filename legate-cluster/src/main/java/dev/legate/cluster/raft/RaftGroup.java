@@ -98,7 +98,7 @@ final class RaftGroup implements ConsensusGroup, MemberRunner.Listener {
 
     Scheduler scheduler = consensus.scheduler();
     proposals = new Proposals(lineage);
-    runner = new MemberRunner(member, directory, store, this, scheduler);
+    runner = new MemberRunner(member, directory, store, this, consensus.health(), scheduler);
     sender = new MessageSender(groupId, runner, consensus.router(), consensus.executor());
     applyTask =
         scheduler.createTask(

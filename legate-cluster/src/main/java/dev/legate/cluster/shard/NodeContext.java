@@ -16,6 +16,7 @@ import dev.legate.storage.scheduler.Scheduler;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.Predicate;
 
 /** The parts of a node that all of its shards share. */
 public record NodeContext(
@@ -41,13 +42,18 @@ public record NodeContext(
   }
 
   /**
-   * Moves the nodes that are withdrawn or not connected to the end, keeping the order otherwise.
+   * Moves the avoided nodes to the end, and after them those that are withdrawn or not connected.
+   * Keeps the order otherwise.
    */
   void sortByHealth(List<String> nodes) {
-    List<String> unhealthy =
-        nodes.stream().filter(node -> !consensus.health().isHealthy(node)).toList();
-    nodes.removeAll(unhealthy);
-    nodes.addAll(unhealthy);
+    moveToEndUnless(nodes, consensus.health()::isResponsive);
+    moveToEndUnless(nodes, consensus.health()::isHealthy);
+  }
+
+  private static void moveToEndUnless(List<String> nodes, Predicate<String> isPreferred) {
+    List<String> others = nodes.stream().filter(isPreferred.negate()).toList();
+    nodes.removeAll(others);
+    nodes.addAll(others);
   }
 
   RefusedException createOutageRefusal(int shardId) {

@@ -3,7 +3,9 @@ package dev.legate.cluster.shard;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.legate.cluster.SiteCluster;
 import dev.legate.cluster.concurrent.Deadline;
+import dev.legate.cluster.health.HealthMonitor;
 import dev.legate.cluster.proto.MemberStatus;
+import dev.legate.cluster.proto.NodeHealth;
 import dev.legate.cluster.raft.ConsensusGroup;
 import dev.legate.cluster.raft.Quorums;
 import dev.legate.cluster.topology.Placements;
@@ -58,11 +60,15 @@ public final class PlacementReconciler {
 
   /** Takes at most one step for each shard. */
   public void advance() {
-    if (context.consensus().health().getOwnHealth().getWithdrawn()) {
+    NodeHealth own = context.consensus().health().getOwnHealth();
+    if (own.getWithdrawn() || own.getAvoided()) {
       scheduledTransfers.clear();
-      // Leadership would circle among three withdrawn members of a larger site.
-      forEachGroupInParallel((shardId, group) ->
-          handOverGroup(shardId, group, node -> !context.consensus().health().isWithdrawn(node)));
+      forEachGroupInParallel((shardId, group) -> {
+        // No push waits for the metadata shard, and a new leader must measure all loads again.
+        if (own.getWithdrawn() || shardId != SiteCluster.METADATA_SHARD_ID) {
+          handOverGroup(shardId, group, node -> canRelieve(node, own));
+        }
+      });
     }
     for (Shard shard : shards.list()) {
       Optional<ConsensusGroup> group = shard.findCopy().flatMap(ShardCopy::findGroup);
@@ -94,6 +100,12 @@ public final class PlacementReconciler {
       group.startDraining();
       handOverGroup(shardId, group, _ -> true);
     });
+  }
+
+  /** Only a better node takes over. Leadership would otherwise circle among three equal ones. */
+  private boolean canRelieve(String node, NodeHealth own) {
+    HealthMonitor health = context.consensus().health();
+    return own.getWithdrawn() ? !health.isWithdrawn(node) : health.isResponsive(node);
   }
 
   private void forEachGroupInParallel(BiConsumer<Integer, ConsensusGroup> action) {
@@ -180,7 +192,7 @@ public final class PlacementReconciler {
                     Deadline.after(HEALTHY_TIME_BEFORE_TRANSFER), status.getCommitIndex(), 0));
     Optional<MemberStatus> successor =
         Placements.findPreferredLeader(context.topology().get(), shardId)
-            .filter(context.consensus().health()::isHealthy)
+            .filter(context.consensus().health()::isResponsive)
             .flatMap(node -> findSuccessorStatus(shardId, status, node))
             .filter(member ->
                 !member.getStarting() && member.getAppliedIndex() >= transfer.commitIndex());

@@ -248,7 +248,7 @@ public final class Shard {
         client
             .findLeader()
             .filter(context.topology().getPlacement(id).getPreferredLeader()::equals)
-            .filter(context.consensus().health()::isHealthy)
+            .filter(context.consensus().health()::isResponsive)
             .isPresent();
     if (copy != null || !isExpected || ++refreshCount % ROUNDS_PER_EXPECTED_REFRESH == 0) {
       client.refreshLeader();

@@ -205,7 +205,8 @@ public final class LegateNode implements AutoCloseable {
                         clock)));
     WebModule web = closeOnStop(new WebModule(cluster, federation, diffs, scheduler, clock));
 
-    BooleanSupplier readiness = () -> !stopping && cluster.isReady() && federation.isReadable();
+    BooleanSupplier readiness =
+        () -> !stopping && cluster.isReady() && !cluster.isAvoided() && federation.isReadable();
     new HealthRoutes(readiness, cluster.witness()::getDiskStatus, meters).register(routes);
     git.registerRoutes(routes);
     LfsModule lfs = new LfsModule(store, cluster, federation, catalog, meters, clock);
