@@ -233,7 +233,7 @@ public final class HealthMonitor implements AutoCloseable {
         nodes.get().stream().map(NodeAddress::name).filter(node -> !node.equals(self)).toList();
     links.keySet().retainAll(peers);
     updateOwnHealth(peers.size() + 1);
-    int turnCount = Math.ceilDiv(peers.size(), MAX_PINGS_PER_INTERVAL);
+    int turnCount = countTurns(peers.size());
     long turn = roundCount++;
     for (String peer : peers) {
       PeerLink link =
@@ -247,6 +247,10 @@ public final class HealthMonitor implements AutoCloseable {
         link.sendPing();
       }
     }
+  }
+
+  private static int countTurns(int peerCount) {
+    return Math.ceilDiv(peerCount, MAX_PINGS_PER_INTERVAL);
   }
 
   private void updateOwnHealth(int nodeCount) {
@@ -295,7 +299,9 @@ public final class HealthMonitor implements AutoCloseable {
         .skip(peers.size() / 2)
         .findFirst()
         .ifPresent(stallMeter::setBaselineMicros);
-    boolean avoided = stallPolicy.shouldAvoid(measured, peers, nodeCount, elapsed);
+    // A report can be a round old when it is sent, and take another to arrive.
+    int reportAgeCount = countTurns(nodeCount - 1) + 2;
+    boolean avoided = stallPolicy.shouldAvoid(measured, peers, nodeCount, reportAgeCount, elapsed);
     if (avoided && !measured.getAvoided()) {
       logger.info(
           "This node declines new requests, because its log was stalled for {}% of the time",

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.legate.cluster.proto.NodeHealth;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -41,6 +42,23 @@ class StallPolicyTest {
     nodes.getFirst().setStallShare(0.3);
 
     assertThat(listAvoidedAfter(INTERVAL)).isEmpty();
+  }
+
+  @Test
+  void avoidsNoNodeAfterAStallOfAllThatTheReportsDoNotShowYet() {
+    addNodes(30);
+    NodeHealth before = nodes.getFirst().build();
+    NodeHealth after = nodes.getFirst().setStallShare(0.3).build();
+    StallPolicy policy = policies.getFirst();
+    int reportAgeCount = 10;
+
+    for (int round = -20; round < 40; round++) {
+      List<NodeHealth> peers = Collections.nCopies(29, round < reportAgeCount ? before : after);
+      assertThat(
+              policy.shouldAvoid(round < 0 ? before : after, peers, 30, reportAgeCount, INTERVAL))
+          .as("avoided in round=%d", round)
+          .isFalse();
+    }
   }
 
   @Test
@@ -100,7 +118,14 @@ class StallPolicyTest {
       nodes
           .get(index)
           .setAvoided(
-              policies.get(index).shouldAvoid(own, peers, nodes.size() + silentNodeCount, elapsed));
+              policies
+                  .get(index)
+                  .shouldAvoid(
+                      own,
+                      peers,
+                      nodes.size() + silentNodeCount,
+                      /* reportAgeCount= */ 0,
+                      elapsed));
     }
     return IntStream.range(0, nodes.size())
         .filter(index -> nodes.get(index).getAvoided())
