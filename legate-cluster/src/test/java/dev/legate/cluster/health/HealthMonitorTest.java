@@ -40,6 +40,36 @@ class HealthMonitorTest {
   }
 
   @Test
+  void stalledWritesMakeANodeAvoidedUntilTheyEnd(@TempDir Path directory) {
+    NodeHealth report = NodeHealth.newBuilder().setReady(true).build();
+    List<NodeAddress> nodes =
+        Stream.of("a", "b", "c", "d", "e", "f", "g")
+            .map(name -> new NodeAddress(name, "localhost", 1, 2))
+            .toList();
+    try (Scheduler scheduler = Scheduler.withSystemClock();
+        HealthMonitor monitor =
+            new HealthMonitor(
+                "a",
+                directory.resolve("probe"),
+                () -> nodes,
+                _ -> completedFuture(report),
+                () -> {},
+                scheduler)) {
+      monitor.start(() -> true, List::of, _ -> {});
+
+      await()
+          .atMost(Duration.ofMinutes(2))
+          .until(() -> {
+            monitor.recordSmallWrite(System.nanoTime() - Duration.ofMillis(50).toNanos());
+            return monitor.getOwnHealth().getAvoided()
+                && !monitor.isResponsive("a")
+                && monitor.isHealthy("a");
+          });
+      await().atMost(Duration.ofMinutes(2)).until(() -> monitor.isResponsive("a"));
+    }
+  }
+
+  @Test
   void timesAdvanceWhileNoPingIsSent(@TempDir Path directory) {
     List<NodeAddress> nodes =
         Stream.of("a", "b", "c").map(name -> new NodeAddress(name, "localhost", 1, 2)).toList();

@@ -1,5 +1,6 @@
 package dev.legate.testing.git;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -17,6 +18,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -108,6 +110,46 @@ class HaproxyTest {
       assertThat(Set.copyOf(sourcePorts)).hasSizeLessThan(sourcePorts.size());
     } finally {
       node.stop(0);
+    }
+  }
+
+  @Test
+  void sendsPushesToTheNextHolderWhileTheFirstIsNotReady() throws IOException {
+    List<String> holders = List.of(site.node(0).name(), site.node(2).name(), site.node(1).name());
+    List<String> recipients = new CopyOnWriteArrayList<>();
+    Map<String, HttpServer> nodes = new HashMap<>();
+    for (String name : holders) {
+      nodes.put(
+          name,
+          startFakeNode(exchange -> {
+            String path = exchange.getRequestURI().getPath();
+            if (!path.endsWith("/info/refs")) {
+              return path.equals("/readyz") && name.equals(holders.getFirst()) ? 503 : 200;
+            }
+            recipients.add(name);
+            exchange.getResponseHeaders().add("X-Legate-Nodes", String.join(" ", holders));
+            return 404;
+          }));
+    }
+    try (var haproxy =
+        new ExampleHaproxy(
+            proxyDirectory,
+            site,
+            node -> "127.0.0.1:" + requireNonNull(nodes.get(node.name())).getAddress().getPort())) {
+      haproxy.configureRemote(git, user, project);
+
+      // Balancing by connections would alternate between the two ready nodes.
+      await()
+          .atMost(TestCluster.TIMEOUT)
+          .untilAsserted(() -> {
+            recipients.clear();
+            for (int count = 0; count < 6; count++) {
+              assertThat(git.tryRun("push", "origin", "main").stderr()).contains("not found");
+            }
+            assertThat(recipients).containsOnly(holders.get(1));
+          });
+    } finally {
+      nodes.values().forEach(node -> node.stop(0));
     }
   }
 
