@@ -182,7 +182,7 @@ public final class PushService {
             tips.isEmpty() ? null : project.objects().ingest(pack, tips, copier)) {
       if (quarantine != null) {
         project.objects().requireUnpurged(quarantine, tips);
-        LfsPointerCheck.requireObjects(cluster, project.view(), request, quarantine);
+        LfsPointerCheck.requireObjects(cluster, federation, project.view(), request, quarantine);
       }
       long maxBlobBytes = push.access().project().getMaxBlobBytes();
       if (quarantine != null && maxBlobBytes > 0) {

@@ -7,6 +7,7 @@ import dev.legate.testing.cluster.TestCluster;
 import dev.legate.testing.cluster.TestProject;
 import dev.legate.testing.cluster.TestUser;
 import java.nio.file.Path;
+import java.time.Duration;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -39,6 +40,30 @@ class LfsPointerTest {
     git.run("lfs", "push", "--all", "origin", "HEAD");
     git.run("push", "--no-verify", "origin", REFSPEC);
     assertThat(git.listRemoteRefs("origin")).containsEntry("refs/heads/model", tipId);
+  }
+
+  @Test
+  void acceptsPointersOfAProjectThatNamesAnotherLfsServer() {
+    String otherUrl = cluster.primary().remoteUrl(owner, cluster.createProject(owner));
+    String id =
+        git.commitFile(
+            ".lfsconfig", "[lfs]\n\turl = %s/info/lfs\n".formatted(otherUrl), "Name the server");
+
+    git.run("push", "origin", REFSPEC);
+
+    assertThat(git.listRemoteRefs("origin")).containsEntry("refs/heads/model", id);
+  }
+
+  @Test
+  void replicaWaitsForAnObjectThatWasUploadedToThePrimary() {
+    cluster.awaitConvergence();
+    git.run("config", "lfs.url", cluster.primary().remoteUrl(owner, project) + "/info/lfs");
+    git.run("remote", "set-url", "origin", cluster.replica().remoteUrl(owner, project));
+    cluster.setRoundTripTime(Duration.ofMillis(700));
+
+    git.run("push", "origin", "HEAD:refs/heads/bangalore/model");
+
+    assertThat(git.listRemoteRefs("origin")).containsEntry("refs/heads/bangalore/model", tipId);
   }
 
   @Test
