@@ -11,4 +11,4 @@
 **Limit.** Such a rescue also brings back a project's protection rule that the primary has removed since the fork. A rule names no record, so it looks like an added one, and
 dropping an added rule would be worse.
 
-**Test.** `CatalogRescueTest.rescueFromRowsRecreatesOnlyANewRulesetAndListsAnEdit`.
+**Test.** `CatalogRescueTest.rescueFromRowsRecreatesOnlyANewRulesetAndListsAnEdit`. `RemovedRuleRescueTest` shows the limit, and is expected to fail.
