@@ -445,7 +445,9 @@ public final class Links {
     }
     // Other replicas send no records, so they take no share of the window.
     if (site.topology().getNextHop(caller.site()).equals(caller.site())) {
-      reply.setWindowBytes(windows.issueWindow(sender, heartbeat.getSendingBulk()));
+      reply.setWindowBytes(
+          windows.issueWindow(
+              sender, heartbeat.getSendingBulk(), cluster.getBackgroundWork().hasUsers()));
     }
     return reply.build();
   }
