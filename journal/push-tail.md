@@ -5,4 +5,92 @@
 At two sites of 30 nodes, [a push's p99](full-size.md#third-run) is over twice its limit, while no resource is near its own. What do the slowest 1% wait for? Does the balancing of leaders and shards cause the tail that it should
 remove? One machine cannot answer that: it does not hold 60 nodes with 5,000 fetches a second, and its nodes share their processors and their disk.
 
-The second run asks whether keeping requests away from stalling nodes lowers the p99 on real hosts, whose stalls one machine can only imitate.
+The second run asks whether keeping requests away from stalling nodes lowers the p99 on real hosts, whose stalls one machine can only imitate. The third repeats the first with all changes.
+
+## Method
+
+As in [the earlier runs](full-size.md#method): 60 four-core VMs, 50,000 users, 140,000 projects, 190 ms and 1 Gbit/s. Each site takes 200 pushes and 180 comments a second, and Bangalore 5,000 fetches. What differs:
+
+- Each of the six load generators has an HAProxy with the example's routing and readiness checks, without TLS. The earlier runs sent requests to random nodes.
+- Stock Git also pushes to `CannedServer` on its own machine (`--canned-url`), in the same seconds. **The limit** is that time plus 11 ms, for three requests, a barrier, a commit and a sync. Canned replies from one of the 60 machines,
+  which need only the three requests, took 7 to 14 ms longer than the local ones at the median, so this limit is if anything too low.
+- HAProxy logs each request of a push. Flight Recorder times 21 methods of its path, collections and monitors on every node. A real-time thread on each processor sleeps for 5 ms and logs when it wakes over 5 ms late,
+  which only the host can cause. Clocks are aligned by round trips, to about 1 ms.
+
+The data is 5 GB, not 80 TB. The machines share no file system, so each node has its own witness, which is therefore as fast as a local disk. Their network is a tunnel on their own cores, and their speeds differ by up to a factor of two.
+
+## Before
+
+`d84cf0b3`, one run. Times of stock Git are in ms. The machines' columns have the median machine's shares of computing, stolen and busy disk time, and its Mbit/s.
+
+| Phase | Limit: p50, p99 | Bangalore: p50, p90, p99 | Frankfurt | Pushes at each | Bangalore's machines | Frankfurt's |
+|---|---|---|---|---|---|---|
+| Connected, 117 s | 36, 66 | 46, 68, 127 | 43, 59, 102 | 1,800 | 36%, 8%, 5%; 33 | 24%, 4%, 4%; 13 |
+| Cut, while 25,000 more pushes bring 3 GB in 25 to 30 s | 31, 40 | 53, 119, 206 | 40, 63, 118 | 360 | 62%, 6%, 12%; 129 | 20%, 5%, 3%; 9 |
+| The rest of the cut, 52 s | 33, 42 | 40, 54, 110 | 41, 74, 158 | 800 | 33%, 7%, 4%; 36 | 18%, 4%, 2%; 9 |
+| The first 42 s of the drain | 39, 61 | 55, 98, 272 | 51, 73, 138 | 620 | 47%, 7%, 6%; 69 | 38%, 5%, 6%; 57 |
+| 2,200 pushes a second at Bangalore, 40 s | 42, 83 | 62, 98, 170 | 54, 86, 123 | 600 | 57%, 5%, 10%; 61 | 36%, 3%, 9%; 24 |
+
+The drain of 55,000 records and 3.1 GB needs 25 s on the link. Half of the senders ended after 36 s, 90% after 45 s, and the last after 59 s; it had the largest backlog, 227 MB against a median of 98.
+While connected, some thread waited for a processor 19% of the time at Bangalore, and for the disk 3%. Collections took 0.3%. No push failed, and both sites had every acknowledged one. Up to 1.2% of the fetches were refused, in the cut's first 25 s.
+
+### What the slowest 1% waited for
+
+Of the 75,000 requests of pushes while connected, without those that met a pause of the client's machine, the slowest 1% at each site and of each kind. A cause counts if it covers a third of the request, in this order.
+
+| Cause | Bangalore | Frankfurt |
+|---|---|---|
+| A shard's leader changed on the serving node, within 100 ms | 2% | 3% |
+| The host had stopped a processor of the serving node | 38% | 40% |
+| A collection | 3% | 3% |
+| A sync of the serving node's log | 36% | 25% |
+| The serving node's apply thread | 2% | 3% |
+| Proxying, a barrier or a commit, and so perhaps another node | 17% | 21% |
+| Anything else | 1% | 5% |
+
+- **Balancing does not cause the tail.** Leaders changed 28 and 35 times in those two minutes, and that explains 3% of it.
+- **Three quarters of it is the serving node's own stall,** and few nodes have most of that at any time. Raft hides a slow follower, but nothing hid a slow leader. With 2,200 pushes a second, one node had 813 of the 880 slowest.
+- [Withdrawal](slow-nodes.md) misses these nodes, because it compares the *median* of four probes a second, and because it raises its limit after each short episode.
+
+## Avoiding a node that stalls
+
+A node measures the share of time in which a write of its Raft logs is overdue. That covers a slow disk and a withheld processor alike, and reads no counter of the operating system. [The manual](../docs/replication.md#nodes-that-stall) has the rule.
+
+We chose its constants by replaying the first run: each variant was given the recorded syncs, and the requests of the nodes that it would have avoided 0.6 s earlier were left out. That ignores the cost of moving them.
+
+| Signal, its limit, and the most nodes of 30 | Requests moved | p99 of a request at Bangalore | At Frankfurt |
+|---|---|---|---|
+| None | | 63 | 38 |
+| Stolen time over 3 s, 20%, any number | 8 to 16% | 27 | 23 |
+| Stalls with a decay of 10 s, 1%, four | 7 to 9% | 42 | 27 |
+| Stalls with a decay of 2 s, 8%, four | 5 to 6% | 38 | 27 |
+| Stalls with a decay of 2 s, 2%, four | 8 to 9% | 35 | 24 |
+| **Stalls with a decay of 2 s, 2%, six** | 11 to 13% | 29 | 23 |
+
+### The second run
+
+Other machines, without the idle projects, and stock Git in 32 projects. A switch in the running nodes, which is not committed, alternated the variants every 50 s; the first 12 s of each are left out. Each p99 is of about 760 pushes, and the
+client's own of 200.
+
+| Variant | The client alone, p99 | Bangalore, p50 / p99 | Frankfurt |
+|---|---|---|---|
+| Without | 37, 51, 60 | 47 / 219, 49 / 272, 53 / 183 | 46 / 99, 47 / 150, 48 / 112 |
+| **Avoiding** | 34, 43, 36 | 46 / 98, 47 / 79, 45 / 89 | 43 / 68, 47 / 104, 45 / 75 |
+| Avoiding, and a leader's barrier asks both followers | 102, 36, 200 | 55 / 154, 50 / 119, 71 / 335 | 53 / 142, 47 / 93, 65 / 290 |
+| With 2,200 pushes a second: without | 75, 53 | 76 / 354, 57 / 448 | 63 / 196, 50 / 140 |
+| With 2,200 pushes a second: avoiding | 59, 57 | 75 / 338, 66 / 226 | 54 / 121, 50 / 95 |
+
+- The client's machine was disturbed in two rounds of the third row. Timed at HAProxy and without such pauses, a request's p99 in the first two rounds was 38 and 31 with both followers, 31 and 27 with one, and 87 and 37 without avoiding. **Asking both followers gained nothing,** and was dropped.
+- The light client, which writes 2,000 projects, gained less: its p99 over all rounds went from 188 to 103 at Bangalore, and from 106 to 101 at Frankfurt. Its machines were disturbed more, and its first round was worse with avoiding (183 and 193, against 162 and 108).
+  With 2,200 pushes a second its p99 at Bangalore was 1,619 and 231 with avoiding, against 362 and 432. We did not diagnose the first figure.
+- **It cost 15% more processor time** at Bangalore, where each node proxied 117 requests a second instead of 14: HAProxy sent an avoided node's share to any node. The example now tries the project's other holders first. That left 50 a second, during a drain; it was not alternated.
+- Leaders changed 10 to 43 times in 38 s instead of 4 or 5.
+
+### What went wrong
+
+- **Our first rule took a whole site out for 300 ms.** On one machine, a stall of the common disk reached seven nodes at once. Each compared its new share with its peers' older reports, found itself the worst, and failed `/readyz`.
+  A node now uses its least share since the oldest report that it holds. Of two nodes, at most one can then take itself for the worse.
+- **That run on one machine showed no gain.** We stopped one of seven nodes for a quarter of the time. The p99 was 155, 65 and 165 with avoiding, against 122, 85 and 164, at a load average of up to 175 from other work.
+- **We first meant to withdraw such a node.** But a withdrawal cancels proxied requests, replaces read copies, and pauses the node's webhooks and email, which is too much for an event that happens every few seconds. Avoidance is a separate, weaker state.
+- **Withdrawing for stolen time [had lost](full-size.md#second-run).** That rule had no bound on the number of nodes, and its clients ignored `/readyz`, so it moved leaders but no requests.
+- Our first HAProxy file gave both sites one map of projects, so that they overwrote each other's entries, and each request of a push went to another node. A real balancer serves one site. Those minutes are left out.
