@@ -23,7 +23,7 @@ import java.util.Set;
  *
  * @param reports of the nodes that answered after the witness was read, by node name
  * @param recoveryFloors the end of the newest log that this node's member of each shard found among
- *     the members before it voted; read after {@code reports}
+ *     the members before it first voted with this disk unconfirmed; read after {@code reports}
  */
 record DiskCheck(
     String self,
@@ -33,16 +33,18 @@ record DiskCheck(
   private static final List<State> SEVERITY_ORDER =
       List.of(State.CURRENT, State.CHECKING, State.UNCONFIRMED, State.OUTDATED);
 
-  /** Returns whether Raft survives old disks on all nodes that have restarted. */
+  /**
+   * Returns whether Raft survives old disks on all members that are not known to be current. A
+   * silent member can have been rolled back together with this node.
+   */
   boolean isConfirmedByOtherNodes() {
     return topology.getShardsCount() > 0
         && topology.getShardsList().stream()
             .filter(this::isOwnShard)
             .allMatch(shard -> {
               List<String> members = shard.getMembersList();
-              long restartedCount =
-                  members.stream().filter(reports::containsKey).count() - countConfirmed(members);
-              return countConfirmed(members) >= Math.max(1, restartedCount);
+              long confirmedCount = countConfirmed(members);
+              return confirmedCount >= Math.max(1, members.size() - confirmedCount);
             });
   }
 

@@ -1,5 +1,7 @@
 package dev.legate.cluster.witness;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.protobuf.BoolValue;
 import dev.legate.cluster.NodeAddress;
 import dev.legate.cluster.SiteCluster;
@@ -124,7 +126,7 @@ final class DiskConfirmation {
     }
   }
 
-  private DiskStatus compareWithWitness(DiskIdentity identity) {
+  private DiskStatus compareWithWitness(DiskIdentity identity) throws IOException {
     Evidence evidence;
     try {
       evidence = client.query(witness -> readEvidence(witness, identity));
@@ -132,7 +134,8 @@ final class DiskConfirmation {
       return createCheck().isConfirmedByOtherNodes()
           ? DiskStatus.CURRENT
           : new DiskStatus(
-              State.UNCONFIRMED, "most nodes of a shard have restarted, and " + e.getMessage());
+              State.UNCONFIRMED,
+              "most nodes of a shard have restarted or do not answer, and " + e.getMessage());
     }
     return evidence.admittedOrdinal() > identity.getOrdinal()
         ? new DiskStatus(State.OUTDATED, describeSeal(evidence.admittedOrdinal()))
@@ -148,14 +151,18 @@ final class DiskConfirmation {
         witness.readAdmittedOrdinal(), witness.readPositions(identity.getOrdinal()));
   }
 
-  private DiskCheck createCheck() {
+  private DiskCheck createCheck() throws IOException {
     Topology topology = SiteTopology.read(cluster.syncCatalog());
     Map<String, DiskReport> reports = fetchReports(/* isConfirmation= */ false);
     ShardPositions.Builder floors = ShardPositions.newBuilder();
     shards
         .listRecoveryFloors()
         .forEach((id, floor) -> floors.putShards(id, Positions.encode(floor)));
-    return new DiskCheck(cluster.nodeName(), topology, reports, floors.build());
+    return new DiskCheck(
+        cluster.nodeName(),
+        topology,
+        reports,
+        requireNonNull(startPositions).updateFloors(floors.build()));
   }
 
   private Map<String, DiskReport> fetchReports(boolean isConfirmation) {

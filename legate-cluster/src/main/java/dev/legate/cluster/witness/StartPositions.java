@@ -18,11 +18,14 @@ import java.util.List;
 final class StartPositions {
   private final Path file;
   private final ShardPositions positions;
+  private final FirstRecoveryFloors floors;
 
   /** Must run before the node opens its logs. */
   StartPositions(Path dataDirectory, NodeStore store) throws IOException {
     file = dataDirectory.resolve("unconfirmed-positions");
-    if (Files.notExists(file)) {
+    boolean isFirstRun = Files.notExists(file);
+    floors = new FirstRecoveryFloors(dataDirectory, isFirstRun);
+    if (isFirstRun) {
       DurableFiles.write(file, readLogEnds(dataDirectory, store).toByteArray());
     }
     positions = ShardPositions.parseFrom(Files.readAllBytes(file));
@@ -32,8 +35,15 @@ final class StartPositions {
     return positions;
   }
 
+  /** See {@link FirstRecoveryFloors#update}. */
+  ShardPositions updateFloors(ShardPositions current) throws IOException {
+    return floors.update(current);
+  }
+
   /** Makes the next start read the logs again. */
   void deleteFile() throws IOException {
+    // The floors go first, so that no later first run finds them.
+    floors.deleteFile();
     Files.deleteIfExists(file);
     DurableFiles.syncDirectory(file.toAbsolutePath().resolveSibling("."));
   }

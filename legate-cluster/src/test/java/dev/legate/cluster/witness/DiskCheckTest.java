@@ -76,9 +76,9 @@ class DiskCheckTest {
   }
 
   @Test
-  void onlyOneRestartedMemberNeedsNoWitness() {
+  void onlyARunningMajorityNeedsNoWitness() {
     assertThat(isConfirmed(Map.of("a", RESTARTED, "b", RUNNING, "c", RUNNING))).isTrue();
-    assertThat(isConfirmed(Map.of("a", RESTARTED, "c", RUNNING))).isTrue();
+    assertThat(isConfirmed(Map.of("a", RESTARTED, "c", RUNNING))).isFalse();
     assertThat(isConfirmed(Map.of("a", RESTARTED, "b", RESTARTED, "c", RUNNING))).isFalse();
     assertThat(isConfirmed(Map.of("a", RESTARTED, "d", RUNNING))).isFalse();
   }
