@@ -212,9 +212,13 @@ public final class PromotionDriver implements ProjectSweep.Operation {
     Promotion.Builder promotion =
         identity.getPromotion().toBuilder().clearSurvivors().clearSources();
     answers.forEach((name, answer) -> {
+      if (answer.getCopiesCount() == 0) {
+        // The site has stored no fence, so it would refuse the Promote. It is sealed, and rejoins.
+        return;
+      }
       if (PromotionSteps.isSurvivor(answer.getReport()) && !name.equals(formerPrimary)) {
         promotion.addSurvivors(name);
-      } else if (answer.getCopiesCount() > 0) {
+      } else {
         promotion.addSources(name);
       }
     });

@@ -342,7 +342,7 @@ public final class PromotionService {
     if (self.getState() == SiteReport.State.STARTING) {
       site.requireWritable();
     }
-    if (self.getState() == SiteReport.State.REJOINING || !cluster.catalog().exists()) {
+    if (!PromotionSteps.suppliesRecords(self, site.identity(), cluster.catalog())) {
       return response.build();
     }
     Term term = request.getRequester().toBuilder().setSite(candidate).build();

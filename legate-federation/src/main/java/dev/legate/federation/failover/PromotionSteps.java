@@ -8,6 +8,7 @@ import dev.legate.core.stream.Streams;
 import dev.legate.core.stream.VersionVectors;
 import dev.legate.federation.proto.CopyList;
 import dev.legate.federation.proto.ProjectCopy;
+import dev.legate.federation.proto.SiteIdentity;
 import dev.legate.federation.proto.SiteReport;
 import java.util.List;
 import java.util.Map;
@@ -17,11 +18,23 @@ import java.util.stream.Stream;
 public final class PromotionSteps {
   private PromotionSteps() {}
 
-  /** Returns whether the site of {@code report} keeps its incarnation through the promotion. */
+  /**
+   * Returns whether the fenced site of {@code report} keeps its incarnation through the promotion.
+   */
   public static boolean isSurvivor(SiteReport report) {
-    // A new site that has yet to receive the catalog continues too.
     return report.getState() == SiteReport.State.SERVING
         || (report.getState() == SiteReport.State.PROMOTING && report.getAdmitted());
+  }
+
+  /**
+   * Returns whether a site can store a fence and send its records to the candidate. Even when it is
+   * detached, a site follows the primary of its rejoin until its catalog admits it.
+   */
+  public static boolean suppliesRecords(
+      SiteReport report, SiteIdentity identity, ProjectView catalog) {
+    return report.getState() != SiteReport.State.REJOINING
+        && catalog.exists()
+        && (!identity.hasRejoin() || catalog.isAdmitted(identity.getFirstIncarnation()));
   }
 
   /**

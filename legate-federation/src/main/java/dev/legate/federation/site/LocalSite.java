@@ -70,6 +70,9 @@ public final class LocalSite {
   private volatile SiteReport loadedReport = SiteReport.getDefaultInstance();
   private volatile Topology topology;
 
+  /** The site has current disks and no catalog, so its primary is only the configured one. */
+  private volatile boolean awaitsCatalog;
+
   public LocalSite(SiteCluster cluster, FederationConfig config, Clock clock) {
     this.cluster = cluster;
 
@@ -105,6 +108,15 @@ public final class LocalSite {
     if (sender.equals(announced.getSite()) && Terms.isLaterHandover(announced, topology.term())) {
       synchronized (this) {
         topology = topology.followHandover(announced);
+      }
+    }
+  }
+
+  /** Follows a promoted primary, which cannot deliver the catalog until this site does. */
+  private void followPromotion(String sender, Term announced) {
+    if (awaitsCatalog && sender.equals(announced.getSite())) {
+      synchronized (this) {
+        topology = topology.followPromotion(announced);
       }
     }
   }
@@ -176,6 +188,7 @@ public final class LocalSite {
   private synchronized void loadReport(ProjectView catalog) {
     DiskStatus.State disks = cluster.witness().getDiskStatus().state();
     SiteIdentity identity = Identities.read(catalog);
+    awaitsCatalog = !catalog.exists() && selectState(disks, identity) == SiteReport.State.SERVING;
     loadedReport =
         SiteReport.newBuilder()
             .setState(selectState(disks, identity))
@@ -209,6 +222,7 @@ public final class LocalSite {
       reportsByPeer.put(peer, report);
       if (report.getAdmitted()) {
         followHandover(peer, report.getTerm());
+        followPromotion(peer, report.getTerm());
       }
     }
   }

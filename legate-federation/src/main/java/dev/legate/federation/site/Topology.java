@@ -62,6 +62,13 @@ public record Topology(
         : this;
   }
 
+  /** Follows {@code announced} if it is a later promotion. Only for a site without a catalog. */
+  Topology followPromotion(Term announced) {
+    return !isPrimary() && Terms.PROMOTION_ORDER.compare(announced, term) > 0
+        ? new Topology(site, announced, members, /* switchoverUnfinished= */ false)
+        : this;
+  }
+
   /** Returns whether this site is the primary of any project. */
   public boolean relaysRecords() {
     return isPrimary() || (switchoverUnfinished && site.equals(term.getFormerSite()));

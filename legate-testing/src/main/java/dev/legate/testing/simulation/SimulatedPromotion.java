@@ -126,11 +126,13 @@ record SimulatedPromotion(
     SiteIdentity.Builder identity = site.identity().toBuilder();
     Promotion.Builder promotion = identity.getPromotionBuilder().clearSurvivors().clearSources();
     for (SimulatedSite other : participants) {
-
+      if (!suppliesRecords(other)) {
+        continue;
+      }
       if (PromotionSteps.isSurvivor(other.getReport(site))
           && !other.name().equals(site.catalog().state().getPrimary())) {
         promotion.addSurvivors(other.name());
-      } else if (suppliesRecords(other)) {
+      } else {
         promotion.addSources(other.name());
       }
     }
@@ -220,8 +222,7 @@ record SimulatedPromotion(
   }
 
   private boolean suppliesRecords(SimulatedSite other) {
-    return other.getReport(site).getState() != SiteReport.State.REJOINING
-        && other.catalog().exists();
+    return PromotionSteps.suppliesRecords(other.getReport(site), other.identity(), other.catalog());
   }
 
   private List<SimulatedSite> listActiveSites(Set<String> lostSites) {

@@ -27,6 +27,11 @@ class SimulationTest {
   }
 
   @Test
+  void promotionEndsBesideASiteThatWasDetachedDuringItsRejoin() {
+    assertThat(Simulation.runWithFailovers(566)).isPositive();
+  }
+
+  @Test
   void keepsPromisesInAllShortSchedulesOfFailovers() {
     assertThat(ModelSearch.searchFailovers(2, 3)).isGreaterThan(1000);
     assertThat(ModelSearch.searchFailovers(3, 2)).isGreaterThan(1000);
