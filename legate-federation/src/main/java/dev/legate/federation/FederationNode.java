@@ -19,6 +19,7 @@ import dev.legate.federation.admin.SiteMembership;
 import dev.legate.federation.failover.Copies;
 import dev.legate.federation.failover.CopyReconciler;
 import dev.legate.federation.failover.DeliveredVectors;
+import dev.legate.federation.failover.MissingProjects;
 import dev.legate.federation.failover.OrphanedCopies;
 import dev.legate.federation.failover.PrimaryRelay;
 import dev.legate.federation.failover.PromotionDriver;
@@ -274,9 +275,10 @@ public final class FederationNode implements Federation, AutoCloseable {
     site.requireReadable();
   }
 
-  /** See {@link LocalSite#requireComplete}. */
+  /** See {@link LocalSite#requireComplete} and {@link MissingProjects#requireInitialCopy}. */
   public void requireComplete() {
     site.requireComplete();
+    MissingProjects.requireInitialCopy(cluster.catalog(), copies);
   }
 
   @Override

@@ -6,11 +6,13 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
 import dev.legate.core.ProjectView;
+import dev.legate.core.RefusedException;
 import dev.legate.core.catalog.CatalogNames;
 import dev.legate.core.catalog.CatalogView;
 import dev.legate.core.catalog.SubscriptionView;
 import dev.legate.core.proto.LogState.Erasure;
 import dev.legate.core.proto.Project;
+import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.proto.SiteState;
 import dev.legate.core.proto.SubscriptionMode;
 import dev.legate.federation.proto.ProjectCopy;
@@ -20,6 +22,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiPredicate;
+import java.util.function.Predicate;
 
 /** Finds the projects without which a site cannot become the primary. */
 public final class MissingProjects {
@@ -84,6 +87,35 @@ public final class MissingProjects {
     return new SubscriptionView(catalog).getMode(catalog.site(), project)
             != SubscriptionMode.READ_WRITE
         || isIncomplete(catalog, project, copy, /* skipsDeleted= */ true);
+  }
+
+  /** Refuses while a site that was added lacks a project from before its admission. */
+  public static void requireInitialCopy(ProjectView catalog, Copies copies) {
+    String site = catalog.site();
+    long admissionSequence =
+        catalog
+            .findSite(site)
+            .filter(member -> member.getIncarnation() == 0 && !catalog.isPrimary())
+            .map(SiteState::getAdmissionSequence)
+            .orElse(0L);
+    Predicate<Project> isAwaited =
+        project ->
+            project.getCreationVersion() < admissionSequence
+                && new SubscriptionView(catalog).getMode(site, project)
+                    == SubscriptionMode.READ_WRITE;
+    if (new CatalogView(catalog).streamProjectsById(CATALOG_ID).noneMatch(isAwaited)) {
+      return;
+    }
+    List<String> names =
+        listNames(
+            catalog,
+            copies,
+            (project, copy) -> isAwaited.test(project) && blocksPromotion(catalog, project, copy));
+    if (!names.isEmpty()) {
+      throw new RefusedException(
+          Code.UNAVAILABLE,
+          "%s has yet to receive %s; see `legate site status`".formatted(site, formatNames(names)));
+    }
   }
 
   /** Returns the sorted names of the projects whose copies at this site match {@code filter}. */

@@ -1,6 +1,7 @@
 package dev.legate.testing.federation;
 
 import static dev.legate.testing.federation.Conditions.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.legate.cli.client.RestClient;
@@ -61,10 +62,15 @@ class IncompleteProjectTest {
                   .contains("only a part of the project"));
       assertThatThrownBy(() -> austin.smartHttp(admin, project).listRefs())
           .hasMessageContaining("only a part of the project");
+      assertThat(austin.api(admin).send("POST", "/api/legate/v1/backups", null).body())
+          .contains("austin has yet to receive");
 
       cluster.setBandwidth(1_000_000_000);
       cluster.awaitConvergence();
       main.verifyContent(austin);
+      waitUntil(
+          "the plan of a backup",
+          () -> austin.api(admin).send("POST", "/api/legate/v1/backups", null).status() == 200);
     }
   }
 }
