@@ -34,7 +34,10 @@ public record CodeOwners(List<Rule> rules, List<String> errors, List<Rule> inval
 
   private static final Pattern ESCAPE = Pattern.compile("\\\\[^\\p{L}\\p{N}]");
 
-  /** Each describes the text of a pattern in which every escape is replaced by {@code _}. */
+  /**
+   * Each describes the text of a pattern in which every escape is replaced by NUL, which no file
+   * contains.
+   */
   private static final List<Mistake> MISTAKES =
       List.of(
           new Mistake("\\\\", "has a '\\' that escapes nothing; separate directories with '/'"),
@@ -49,7 +52,7 @@ public record CodeOwners(List<Rule> rules, List<String> errors, List<Rule> inval
               "has quotation marks; remove them, and write '\\ ' for a space in a name"),
           new Mistake(":$", "ends with ':'; separate it from the owners with a space only"),
           new Mistake(
-              "^\\^|\\$$|^\\.\\*_",
+              "^\\^|\\$$|^\\.\\*\\x00",
               "looks like a regular expression; use '*' for any text, or '\\' before a '^' or '$' in a name"),
           new Mistake("^~/", "starts with '~/'; start it with '/' for the root directory"),
           // Several scripts need the joiners U+200C and U+200D.
@@ -164,7 +167,7 @@ public record CodeOwners(List<Rule> rules, List<String> errors, List<Rule> inval
   /** Finds syntax of other tools. Taken literally, it would match none of the intended files. */
   private static Optional<String> findPatternError(List<String> tokens) {
     String pattern = tokens.getFirst();
-    String unescaped = ESCAPE.matcher(pattern).replaceAll("_");
+    String unescaped = ESCAPE.matcher(pattern).replaceAll("\0");
     for (Mistake mistake : MISTAKES) {
       if (mistake.syntax().matcher(unescaped).find()) {
         return Optional.of(mistake.message());

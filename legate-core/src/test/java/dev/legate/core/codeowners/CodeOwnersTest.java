@@ -62,6 +62,12 @@ class CodeOwnersTest {
   }
 
   @Test
+  void underscoreIsNotTakenForAnEscape() {
+    assertThat(parseText(".*_history @asha").errors()).isEmpty();
+    assertThat(parseText(".*\\.java @asha").errors()).hasSize(1);
+  }
+
+  @Test
   void composedAndDecomposedAccentsMatch() {
     assertThat(parseText("/café/ @asha").findRule("cafe\u0301/menu")).isPresent();
   }
