@@ -9,7 +9,6 @@ import dev.legate.core.proto.ReceivedStatuses;
 import dev.legate.core.proto.WriteStamp;
 import dev.legate.core.review.ReviewChanges;
 import dev.legate.core.review.StampOrder;
-import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
@@ -23,10 +22,11 @@ import java.util.stream.Stream;
  */
 public final class ConcurrentStatuses {
   /**
-   * Keyed by (commit, lowercase context, site, user ID). Has the user's latest status at that site
-   * if it fails, and is of format version 7 or later.
+   * Keyed by (commit, lowercase context, site, user ID). Has the user's latest status at that site,
+   * if it is of format version 7 or later. One that does not fail keeps only its order stamp.
    */
-  private static final Table<CommitStatus> FAILURES = Table.ofMessages(0x74, CommitStatus.parser());
+  private static final Table<CommitStatus> LATEST_STATUSES =
+      Table.ofMessages(0x74, CommitStatus.parser());
 
   private ConcurrentStatuses() {}
 
@@ -36,17 +36,21 @@ public final class ConcurrentStatuses {
     }
     WriteStamp stamp = ReviewChanges.getOrderStamp(status);
     Key key = createPrefix(status).add(stamp.getSite()).add(status.getCreator().getId());
-    Optional<CommitStatus> stored = context.tables().find(FAILURES, key);
-    boolean isFailing = RequiredStatuses.isFailing(status);
-    if (stored.isPresent() ? !precedes(status, stored.get()) : isFailing) {
-      context.tables().putOrDelete(FAILURES, key, status, isFailing);
+    Optional<CommitStatus> stored = context.tables().find(LATEST_STATUSES, key);
+    if (stored.isEmpty() || !precedes(status, stored.get())) {
+      // A check run can fail later under the same order stamp, so a success must list it too.
+      CommitStatus row =
+          RequiredStatuses.isFailing(status)
+              ? status
+              : CommitStatus.newBuilder().setState(status.getState()).setCreated(stamp).build();
+      context.tables().put(LATEST_STATUSES, key, row);
     }
   }
 
   static ReceivedStatuses describeReceived(Tables tables, CommitStatus success) {
     Map<String, WriteStamp> stampsBySite = new TreeMap<>();
-    for (CommitStatus failure : tables.list(FAILURES, createPrefix(success))) {
-      WriteStamp stamp = ReviewChanges.getOrderStamp(failure);
+    for (CommitStatus status : tables.list(LATEST_STATUSES, createPrefix(success))) {
+      WriteStamp stamp = ReviewChanges.getOrderStamp(status);
       stampsBySite.merge(stamp.getSite(), stamp, BinaryOperator.maxBy(StampOrder.ASCENDING));
     }
     return ReceivedStatuses.newBuilder().addAllStamps(stampsBySite.values()).build();
@@ -57,16 +61,18 @@ public final class ConcurrentStatuses {
     if (!success.hasReceived()) {
       return Stream.empty();
     }
-    List<WriteStamp> receivedStamps = success.getReceived().getStampsList();
-    return tables.list(FAILURES, createPrefix(success)).stream()
-        .filter(failure -> {
-          WriteStamp stamp = ReviewChanges.getOrderStamp(failure);
-          return !stamp.getSite().equals(success.getCreated().getSite())
-              && receivedStamps.stream()
-                  .noneMatch(received ->
-                      received.getSite().equals(stamp.getSite())
-                          && received.getLogicalTime() >= stamp.getLogicalTime());
-        });
+    return tables.list(LATEST_STATUSES, createPrefix(success)).stream()
+        .filter(status -> RequiredStatuses.isFailing(status) && !hasReceived(success, status));
+  }
+
+  /** Returns whether the site of {@code success} had {@code status} when it wrote the former. */
+  static boolean hasReceived(CommitStatus success, CommitStatus status) {
+    WriteStamp stamp = ReviewChanges.getOrderStamp(status);
+    return stamp.getSite().equals(success.getCreated().getSite())
+        || success.getReceived().getStampsList().stream()
+            .anyMatch(received ->
+                received.getSite().equals(stamp.getSite())
+                    && received.getLogicalTime() >= stamp.getLogicalTime());
   }
 
   private static boolean precedes(CommitStatus first, CommitStatus second) {

@@ -149,6 +149,10 @@ public final class RequiredStatuses {
     private final List<String> unknownNames;
 
     private final List<String> unconfirmedLogins = new ArrayList<>();
+
+    /** The successes that only withdraw the earlier statuses of their accounts. */
+    private final List<CommitStatus> withdrawals = new ArrayList<>();
+
     private @Nullable CommitStatus counted;
     private String ignoredLogin = "";
 
@@ -176,6 +180,7 @@ public final class RequiredStatuses {
       visitedLogins.addAll(logins);
       // A contributor's success only withdraws that contributor's own earlier statuses.
       if (!named && status.getState() == CommitStatus.State.SUCCESS) {
+        withdrawals.add(status);
         if (!Collections.disjoint(contributorLogins, logins)) {
           ignoredLogin = login;
           return false;
@@ -196,9 +201,16 @@ public final class RequiredStatuses {
             ConcurrentStatuses.streamUnknownFailures(tables, counted)
                 .filter(failure ->
                     reporters.isEmpty() || !Collections.disjoint(reporters, listLogins(failure)))
+                .filter(failure -> !isWithdrawn(failure))
                 .findFirst()
                 .orElse(counted);
       }
+    }
+
+    private boolean isWithdrawn(CommitStatus failure) {
+      return withdrawals.stream()
+          .filter(success -> listLogins(success).contains(failure.getCreator().getLogin()))
+          .anyMatch(success -> ConcurrentStatuses.hasReceived(success, failure));
     }
 
     private static List<String> listLogins(CommitStatus status) {
