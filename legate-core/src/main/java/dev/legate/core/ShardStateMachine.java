@@ -142,6 +142,9 @@ public final class ShardStateMachine {
         log.advancePruneEpoch(command.getPruneObjects());
       }
       case LOCAL_WRITE -> {
+        if (command.hasObjects()) {
+          return storeLocalObjects(tables, command);
+        }
         if (requests.admitLocalWrite(command)) {
           LocalView.write(tables, command.getLocalWrite());
         }
@@ -179,6 +182,21 @@ public final class ShardStateMachine {
     return accept(
         List.of(),
         command.hasPruneObjects() || command.hasPurgeProject() || command.hasEraseCopy());
+  }
+
+  /** Stores objects at this site only. No record refers to them, so the next prune drops them. */
+  private Outcome storeLocalObjects(MutableTables tables, Command command) {
+    checkArgument(
+        command.getLocalWrite().getMutationsCount() == 0,
+        "a local write with objects cannot have mutations");
+    ProjectView view = new ProjectView(tables, site);
+    if (!view.isServed()) {
+      throw new RefusedException(
+          Code.UNAVAILABLE, "%s has stopped serving the project; try again".formatted(site));
+    }
+    requireCurrentPruneEpoch(view.log(), command.getObjects());
+    new LogWriter(tables, site).countLocalPayload();
+    return accept(List.of(), /* storesObjects= */ true);
   }
 
   private Outcome writeRecord(MutableTables tables, Command command) {

@@ -104,7 +104,7 @@ final class PrunePlanner {
       }
     }
     watchStarter.run();
-    var _ = catchUp(inventory);
+    inventory = catchUp(inventory);
     List<ByteString> ids =
         unreachable.stream()
             .filter(id -> !reachable.contains(id))
@@ -117,6 +117,7 @@ final class PrunePlanner {
             PruneObjects.newBuilder()
                 .setExpectedLogPosition(markedPosition)
                 .setExpectedPruneEpoch(initial.log().getPruneEpoch())
+                .setExpectedLocalPayloadCount(inventory.log().getLocalPayloadCount())
                 .setPurgedPosition(purgedPosition)
                 .addAllObjectIds(ids)
                 .build());

@@ -14,6 +14,7 @@ import dev.legate.core.RefusedException;
 import dev.legate.core.kv.ScanOrder;
 import dev.legate.core.kv.Table;
 import dev.legate.core.proto.Command;
+import dev.legate.core.proto.LocalWrite;
 import dev.legate.core.proto.ObjectPayload;
 import dev.legate.core.proto.ProjectSnapshotChunk;
 import dev.legate.core.proto.ProjectSpec;
@@ -211,6 +212,22 @@ class PruneTest extends StoreFixture {
 
     assertThatThrownBy(() -> node.prune(plan)).isInstanceOf(RefusedException.class);
     node.verifyClone(tip);
+  }
+
+  @Test
+  void localObjectsRefuseAPlannedPruneAndTheNextOneDropsThem() throws IOException {
+    PruneObjects plan = planWithWatch();
+    ObjectId child = history.commitEdit();
+    node.execute(
+        Command.newBuilder()
+            .setLocalWrite(LocalWrite.getDefaultInstance())
+            .setObjects(node.ingest(history.createPack(child, Set.of(abandoned)), child)));
+
+    assertThatThrownBy(() -> node.prune(plan)).isInstanceOf(RefusedException.class);
+    node.verifyClone(child);
+
+    node.prune(planWithWatch());
+    assertThat(node.has(child)).isFalse();
   }
 
   @Test

@@ -254,6 +254,11 @@ public final class LogWriter {
     putState(state);
   }
 
+  public void countLocalPayload() {
+    LogState state = log.state();
+    putState(state.toBuilder().setLocalPayloadCount(state.getLocalPayloadCount() + 1));
+  }
+
   public void advancePruneEpoch(PruneObjects prune) {
     LogState state = log.state();
     if (prune.getStartsWatch()) {
@@ -264,6 +269,7 @@ public final class LogWriter {
     }
     if (!PruneWatches.isPlanCurrent(state, prune)
         || state.getPruneEpoch() != prune.getExpectedPruneEpoch()
+        || state.getLocalPayloadCount() != prune.getExpectedLocalPayloadCount()
         || state.getNextSnapshotChunk() > 0) {
       throw new RefusedException(
           Code.CONFLICT,

@@ -177,7 +177,8 @@ public final class FetchService {
       throws IOException {
     Map<String, ObjectId> refs = new TreeMap<>();
     for (String name : Set.copyOf(command.listValues("ref-prefix"))) {
-      MergePreviews.resolveRef(federation, project, name).ifPresent(id -> refs.put(name, id));
+      MergePreviews.resolveRef(cluster, federation, project, name)
+          .ifPresent(id -> refs.put(name, id));
     }
     return refs;
   }

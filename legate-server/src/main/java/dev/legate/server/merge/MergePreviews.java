@@ -4,8 +4,11 @@ import static dev.legate.core.RefusedException.requireAccepted;
 
 import com.google.common.primitives.Ints;
 import dev.legate.cluster.ProjectHandle;
+import dev.legate.cluster.SiteCluster;
+import dev.legate.core.OutcomeUnknownException;
 import dev.legate.core.RefusedException;
 import dev.legate.core.proto.Command;
+import dev.legate.core.proto.LocalWrite;
 import dev.legate.core.proto.Refusal.Code;
 import dev.legate.core.proto.Review;
 import dev.legate.core.proto.ReviewCommand;
@@ -41,7 +44,8 @@ public final class MergePreviews {
    * conflicts.
    */
   public static Optional<ObjectId> resolveRef(
-      Federation federation, ProjectHandle project, String refName) throws IOException {
+      SiteCluster cluster, Federation federation, ProjectHandle project, String refName)
+      throws IOException {
     Optional<Review> review =
         Optional.of(REF_NAME.matcher(refName))
             .filter(Matcher::matches)
@@ -53,7 +57,8 @@ public final class MergePreviews {
           review.flatMap(open -> snapshot.findBranchTip(open.getTargetBranch()));
       return targetId.isEmpty()
           ? Optional.empty()
-          : Optional.of(storeMerge(federation, snapshot, review.orElseThrow(), targetId.get()));
+          : Optional.of(
+              storeMerge(cluster, federation, snapshot, review.orElseThrow(), targetId.get()));
     } catch (MergeConflictException _) {
       return Optional.empty();
     } catch (RefusedException e) {
@@ -66,7 +71,11 @@ public final class MergePreviews {
   }
 
   private static ObjectId storeMerge(
-      Federation federation, ReviewSnapshot snapshot, Review review, ObjectId targetId)
+      SiteCluster cluster,
+      Federation federation,
+      ReviewSnapshot snapshot,
+      Review review,
+      ObjectId targetId)
       throws IOException, MergeConflictException {
     List<Review> stack = StackBuilder.listMembers(snapshot.reviews(), review);
     long timeMillis =
@@ -92,18 +101,39 @@ public final class MergePreviews {
       }
       ObjectId commitId = builder.getTipId();
       if (!snapshot.reader().has(commitId)) {
-        requireAccepted(
-            federation.execute(
-                Command.newBuilder()
-                    .setProjectId(snapshot.project().projectId())
-                    .setObjects(quarantine.payload(List.of(commitId)))
-                    .setReview(
-                        ReviewCommand.newBuilder()
-                            .setNumber(review.getNumber())
-                            .setStoreMergePreviewId(commitId.name()))
-                    .build()));
+        storeCommit(
+            cluster,
+            federation,
+            Command.newBuilder()
+                .setProjectId(snapshot.project().projectId())
+                .setObjects(quarantine.payload(List.of(commitId)))
+                .setReview(
+                    ReviewCommand.newBuilder()
+                        .setNumber(review.getNumber())
+                        .setStoreMergePreviewId(commitId.name()))
+                .build());
       }
       return commitId;
+    }
+  }
+
+  /** A read-only copy forwards {@code command}. If that fails, it stores the objects for itself. */
+  private static void storeCommit(SiteCluster cluster, Federation federation, Command command) {
+    long projectId = command.getProjectId();
+    try {
+      requireAccepted(federation.execute(command));
+    } catch (RefusedException | OutcomeUnknownException e) {
+      boolean isLinkFailure =
+          !(e instanceof RefusedException refusal)
+              || refusal.getCode() == Code.SITE_DISCONNECTED
+              || refusal.getCode() == Code.UNAVAILABLE;
+      if (!isLinkFailure || federation.writesProject(projectId)) {
+        throw e;
+      }
+      cluster.replicateFiles(projectId, command.getObjects());
+      requireAccepted(
+          cluster.submit(
+              command.toBuilder().setLocalWrite(LocalWrite.getDefaultInstance()).build()));
     }
   }
 }

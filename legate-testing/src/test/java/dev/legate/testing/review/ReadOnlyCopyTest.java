@@ -4,13 +4,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.ObjectArrays;
 import dev.legate.cli.client.RestClient;
+import dev.legate.testing.client.StockGit;
 import dev.legate.testing.cluster.TestCluster;
 import dev.legate.testing.cluster.TestProject;
 import dev.legate.testing.cluster.TestSite;
+import java.nio.file.Path;
 import java.util.Map;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 class ReadOnlyCopyTest {
   private static TestCluster cluster;
@@ -53,6 +56,29 @@ class ReadOnlyCopyTest {
                   .findValuesAsText("name"))
           .containsExactly("main");
     }
+  }
+
+  @Test
+  void mergeRefIsFetchedInACut(@TempDir Path directory) {
+    ReviewFixture fixture = new ReviewFixture(cluster, directory.resolve("fixture"));
+    runSiteCommand("subscribe", site.name(), fixture.project.fullName(), "--read-only");
+    String ref = "refs/pull/%d/merge".formatted(fixture.openReview(site, "work", "a.txt", "a\n"));
+    cluster.awaitConvergence();
+    StockGit reader =
+        StockGit.init(directory.resolve("reader"), site.remoteUrl(fixture.asha, fixture.project));
+
+    cluster.cutLinkAndAwaitDetection();
+    try {
+      reader.run("fetch", "origin", ref + ":preview");
+    } finally {
+      cluster.healLink();
+    }
+
+    reader.run("fsck", "--strict");
+    cluster.awaitConvergence();
+    fixture.git.run("fetch", fixture.primary.remoteUrl(fixture.asha, fixture.project), ref);
+    assertThat(reader.resolveRevision("preview"))
+        .isEqualTo(fixture.git.resolveRevision("FETCH_HEAD"));
   }
 
   private static void runSiteCommand(String... arguments) {
