@@ -59,7 +59,24 @@ These are kept:
 
 **`BackgroundShare` is deleted.** It was slower than a constant share in both groups, and its p99 no lower. At peak load utilization is above its limit of 50% for most of a drain. It was not compared at light load.
 
-FINAL
+## Before and after
+
+"Drain a backlog faster and in smaller bursts" and its parent ran alternately, with 20,000 updates and 2,400 MB. No request failed, and both sites had each update once and in order. Latencies are p99 in ms, connected / draining.
+
+| Three runs each | Before | After |
+|---|---|---|
+| Drain, s | 70, 68, 69 | 47, 48, 46 |
+| Share of the link, % | 28, 28, 28 | 40, 41, 41 |
+| Stock push at the primary | 93 / 196, 63 / 165, 62 / 106 | 54 / 178, 55 / 292, 64 / 138 |
+| The same at the replica | 119 / 180, 59 / 152, 66 / 102 | 62 / 145, 61 / 288, 62 / 168 |
+| Light push at the primary | 44 / 191, 26 / 108, 31 / 83 | 27 / 130, 25 / 228, 25 / 108 |
+| Lag of a project without backlog, draining | 259, 590, 260 | 400, 540, 300 |
+| Written by the replica's repacks, GB | 3.9, 3.9, 4.1 | 2.3, 2.5, 2.9 |
+| The primary's nodes, % busy | 53 to 59 | 58 to 67 |
+| Leaderships gained or lost, both sites | 0, 4, 0 | 0, 2, 4 |
+
+**The drain is 1.46 times as fast, but the p99 did not improve, and is probably worse:** it was higher in two pairs of three, and its medians rose by 8 and 11% for stock Git and by 20% for the light client. The single short runs above had promised a gain in both.
+In the last run the replica had pushes of 1.1 s in two seconds, and two changes of leaders. That was not diagnosed. The metric counts each change twice, so the earlier "6 to 16" were 3 to 8 changes.
 
 ## Wrong guesses
 
@@ -71,3 +88,15 @@ FINAL
 - **Slices of 4 MiB** without pauses were slower than those of 256 KiB (44 and 54%), and the log's sync rose to 127 ms of the slowest pushes.
 - **A delivery's message keeps its payloads' blobs alive.** Rows are parsed without aliasing, so it does not. The runs with A include a needless copy of the message.
 - **`PackCollector` should wait for the drain.** It reads every payload of a backlog, which was 6% of a sender's profile. But no run lasted long enough to show a gain, and a backlog can last for hours, so that is not kept.
+
+## What stands in the way
+
+| Miss | Cause | Measurement |
+|---|---|---|
+| The p99 is 2.1 to 5.3 times, not 1.5 | The first 10 to 20 s, in which the code is cold and both directions drain | 10 to 11 of 12 cores are busy for eight seconds, 2 to 3 of them in the compilers. Two later drains of warm JVMs with the earlier constants had 1.0 to 1.4 times. Other later drains had up to 5 times, in the log's sync. |
+| 41% of the link, not 90% | The gates, and behind them the processors and the one disk | Without pauses the drain reached 36% with G1 and 56% with ZGC, at 370 to 385 MB/s on the disk. 90% needs 400 MB/s for the three copies of both directions alone. |
+
+Next: a lower scheduling priority for the compiler's threads, and a higher `SweeperThreshold` against the code cache's remarks. Both were prepared and not run. If the p99 matters more than the rate, the feedback from utilization is the only variant that lowered it, in one run.
+
+**Not measured with these changes:** updates of 14 KB and of 12 MB, restarted JVMs, light load, loss with users, and separate machines. With the earlier constants, 6,000 updates of 14 KB took 9 s at a commit share of 0.2 and, on a disturbed host, of 0.5.
+Nothing was done about the last senders of [a large site](full-size.md#third-run), which get the same window whatever their backlog.
