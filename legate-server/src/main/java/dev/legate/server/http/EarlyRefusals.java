@@ -8,8 +8,6 @@ import io.micrometer.core.instrument.MeterRegistry;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntToDoubleFunction;
-import java.util.function.Supplier;
-import org.eclipse.jetty.http.HttpFields;
 import org.eclipse.jetty.http.HttpHeader;
 import org.eclipse.jetty.http.HttpStatus;
 import org.eclipse.jetty.io.Content;
@@ -17,7 +15,6 @@ import org.eclipse.jetty.server.Handler;
 import org.eclipse.jetty.server.Request;
 import org.eclipse.jetty.server.Response;
 import org.eclipse.jetty.util.Callback;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Refuses the first request of a fetch, which has no credentials yet, if it comes from one of the
@@ -25,12 +22,12 @@ import org.jspecify.annotations.Nullable;
  * quarter of a fetch, so at five times its capacity a node would do nothing else.
  */
 final class EarlyRefusals extends Handler.Wrapper {
-  static final String MESSAGE = RequestKind.FETCH.describeOverload() + "\n";
+  private static final String MESSAGE = RequestKind.FETCH.describeOverload() + "\n";
 
-  private static final double MIN_FILL = 0.1;
+  private static final double MIN_FILL = 0.25;
 
   /** Keeps the slots busy, and is too short for the queue to refuse anything itself. */
-  private static final double MAX_FILL = 0.3;
+  private static final double MAX_FILL = 0.6;
 
   private static final Duration BACKLOG_HOLD_TIME = Duration.ofMillis(500);
 
@@ -67,42 +64,27 @@ final class EarlyRefusals extends Handler.Wrapper {
     if (!isRefused(request)) {
       return super.handle(request, response, callback);
     }
+    refusals.increment();
     response.setStatus(HttpStatus.TOO_MANY_REQUESTS_429);
     response.getHeaders().put(HttpHeader.RETRY_AFTER, 1).put(HttpHeader.CONTENT_TYPE, "text/plain");
     Content.Sink.write(response, /* last= */ true, MESSAGE, callback);
     return true;
   }
 
-  /** Returns whether the queue was long a moment ago. Nothing is refused otherwise. */
-  boolean hasBacklog() {
+  private boolean isRefused(Request request) {
     if (backlogEnd.isExpired()) {
       challengeCount.set(0);
       return false;
     }
-    return true;
-  }
-
-  /** Counts a refusal or a challenge, so it must be called at most once for a request. */
-  boolean decideRefusal(@Nullable String query, HttpFields headers, Supplier<String> address) {
-    if (!"service=git-upload-pack".equals(query)
-        || headers.contains(HttpHeader.AUTHORIZATION)
-        || !addresses.contains(address.get())) {
+    if (!"service=git-upload-pack".equals(request.getHttpURI().getQuery())
+        || request.getHeaders().contains(HttpHeader.AUTHORIZATION)
+        || !addresses.contains(RequestOrigin.resolveAddress(request, config))) {
       return false;
     }
     if (queueFill.applyAsDouble(challengeCount.get()) >= MAX_FILL) {
-      refusals.increment();
       return true;
     }
     challengeCount.incrementAndGet();
     return false;
-  }
-
-  private boolean isRefused(Request request) {
-    return hasBacklog()
-        && !PrefixedEndPoint.wasScreened(request)
-        && decideRefusal(
-            request.getHttpURI().getQuery(),
-            request.getHeaders(),
-            () -> RequestOrigin.resolveAddress(request, config));
   }
 }

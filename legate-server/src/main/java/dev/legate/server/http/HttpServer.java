@@ -18,7 +18,6 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
@@ -42,7 +41,7 @@ public final class HttpServer implements AutoCloseable {
   private static final Duration MAINTENANCE_INTERVAL = Duration.ofSeconds(2);
   private static final Duration CROWDED_IDLE_TIMEOUT = Duration.ofSeconds(5);
   private static final int MAX_HEADER_BYTES = 16 << 10;
-  private static final int ACCEPT_QUEUE_SIZE = 4096;
+  private static final int ACCEPT_QUEUE_SIZE = 1024;
   private static final List<HandlerType> METHODS =
       List.of(
           HandlerType.GET,
@@ -55,7 +54,6 @@ public final class HttpServer implements AutoCloseable {
   private final ProxyReceiver receiver;
   private final AcceptedChannels acceptedChannels;
   private final AtomicInteger runningRequestCount = new AtomicInteger();
-  private final EarlyRefusals earlyRefusals;
   private final Javalin javalin;
   private final @Nullable HttpsCertificate certificate;
   private final PeriodicTask maintenance;
@@ -88,7 +86,7 @@ public final class HttpServer implements AutoCloseable {
     certificate = tls == null ? null : new HttpsCertificate(tls);
     maintenance =
         scheduler.createTask("http-maintenance", MAINTENANCE_INTERVAL, this::maintainConnector);
-    earlyRefusals =
+    EarlyRefusals earlyRefusals =
         new EarlyRefusals(
             config, count -> admission.computeQueueFill(RequestKind.FETCH, count), meters);
     Dispatcher dispatcher =
@@ -236,12 +234,7 @@ public final class HttpServer implements AutoCloseable {
   private ServerConnector createPublicConnector(Server server, HttpConfiguration http) {
     if (certificate == null) {
       return bind(
-          new HttpConnector(
-              server,
-              Optional.of(new ConnectionScreen(config, earlyRefusals)),
-              new HttpConnectionFactory(http)),
-          config.host(),
-          config.port());
+          new HttpConnector(server, new HttpConnectionFactory(http)), config.host(), config.port());
     }
     HttpConfiguration https = new HttpConfiguration(http);
     // Health checks address a node directly, under a name that the site's certificate lacks.
@@ -249,7 +242,6 @@ public final class HttpServer implements AutoCloseable {
     return bind(
         new HttpConnector(
             server,
-            /* screen= */ Optional.empty(),
             new SslConnectionFactory(certificate.getContextFactory(), "http/1.1"),
             new HttpConnectionFactory(https)),
         config.host(),

@@ -7,7 +7,6 @@ import jakarta.servlet.http.HttpServletRequest;
 import java.util.List;
 import java.util.Optional;
 import org.eclipse.jetty.ee10.servlet.ServletContextRequest;
-import org.eclipse.jetty.http.HttpFields;
 import org.eclipse.jetty.http.HttpHeader;
 import org.eclipse.jetty.server.Request;
 
@@ -44,20 +43,15 @@ record RequestOrigin(
   }
 
   static String resolveAddress(Request request, HttpConfig config) {
-    return findForwardedAddress(request.getHeaders(), config)
-        .orElseGet(() -> Request.getRemoteAddr(request));
-  }
-
-  static Optional<String> findForwardedAddress(HttpFields fields, HttpConfig config) {
     if (config.behindTlsProxy()) {
-      List<String> headers = fields.getValuesList(HttpHeader.X_FORWARDED_FOR);
+      List<String> headers = request.getHeaders().getValuesList(HttpHeader.X_FORWARDED_FOR);
       if (!headers.isEmpty()) {
         // The proxy appends the last entry. The client controls all earlier ones.
         String header = headers.getLast();
-        return Optional.of(header.substring(header.lastIndexOf(',') + 1).strip());
+        return header.substring(header.lastIndexOf(',') + 1).strip();
       }
     }
-    return Optional.empty();
+    return Request.getRemoteAddr(request);
   }
 
   private static String resolveBaseUrl(HttpServletRequest request, HttpConfig config) {

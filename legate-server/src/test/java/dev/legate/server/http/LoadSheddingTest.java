@@ -54,7 +54,7 @@ class LoadSheddingTest {
                 .contains("Retry-After: 1", "text/plain", "more fetches than it can serve"));
     assertThat(sendAfterRefusal(FETCH, "Authorization: Basic eDp5\r\n")).startsWith("HTTP/1.1 401");
     assertThat(sendAfterRefusal(FETCH.replace("upload", "receive"), "")).startsWith("HTTP/1.1 401");
-    waiterCount = 15;
+    waiterCount = 30;
     assertThat(sendAfterRefusal(FETCH, "")).startsWith("HTTP/1.1 401");
   }
 

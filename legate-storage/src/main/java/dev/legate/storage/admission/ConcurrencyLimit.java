@@ -1,8 +1,6 @@
 package dev.legate.storage.admission;
 
-import java.lang.management.ManagementFactory;
 import java.time.Duration;
-import jdk.management.VirtualThreadSchedulerMXBean;
 
 /** Decides how many requests of one kind may run at once, from the node's scheduling delay. */
 final class ConcurrencyLimit {
@@ -19,12 +17,6 @@ final class ConcurrencyLimit {
 
   private static final int SATURATED_DELAY_DIVISOR = 2;
 
-  private static final int MAX_RUNNABLE_THREADS_PER_PROCESSOR = 8;
-
-  private static final VirtualThreadSchedulerMXBean SCHEDULER =
-      ManagementFactory.getPlatformMXBean(VirtualThreadSchedulerMXBean.class);
-
-  private final long maxRunnableCount;
   private final Duration targetDelay;
   private final double targetUtilization;
   private final double initialLimit;
@@ -38,23 +30,10 @@ final class ConcurrencyLimit {
     initialLimit = kind.initialSlotsPerProcessor * processorCount;
     maxLimit = MAX_TO_INITIAL_RATIO * initialLimit;
     limit = initialLimit;
-    maxRunnableCount =
-        kind == RequestKind.FETCH
-            ? (long) MAX_RUNNABLE_THREADS_PER_PROCESSOR * processorCount
-            : Long.MAX_VALUE;
   }
 
   int getSlotCount() {
     return (int) limit;
-  }
-
-  /**
-   * A fetch that never blocks frees its slot before the next one runs, so no limit would bind, and
-   * the excess would wait for a carrier thread, in front of the pushes.
-   */
-  boolean admitsAnother(int holderCount) {
-    return holderCount < getSlotCount()
-        && (holderCount == 0 || SCHEDULER.getQueuedVirtualThreadCount() <= maxRunnableCount);
   }
 
   /** Returns whether a queue would persist, because the limit cannot grow much further. */

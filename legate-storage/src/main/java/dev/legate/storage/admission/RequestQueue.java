@@ -63,12 +63,7 @@ final class RequestQueue {
   private int startCount;
 
   /** The same for a sample interval, as a moving average. */
-  private volatile double meanStartCount;
-
-  /**
-   * The size of {@link #waitersByAge}, for the thread that accepts connections and must not wait.
-   */
-  private volatile int waiterCount;
+  private double meanStartCount;
 
   /** One request's claim, from its arrival until its release or refusal. */
   final class Slot {
@@ -128,14 +123,12 @@ final class RequestQueue {
   /** {@code isContinuation} says that an earlier request has begun the same Git command. */
   synchronized Slot enqueue(String user, boolean isContinuation) {
     Slot slot = new Slot(recordUsage(user), isContinuation);
-    if (waitersByAge.isEmpty() && limit.admitsAnother(holders.size())) {
+    if (holders.size() < limit.getSlotCount()) {
       decide(slot, /* granted= */ true);
     } else {
       waitersByAge.add(slot);
       waitersByRank.add(slot);
-      waiterCount = waitersByAge.size();
       sampleRequester.run();
-      grantSlots();
     }
     peakCount = Math.max(peakCount, holders.size() + waitersByAge.size());
     if (isOverloaded(MIN_OVERLOAD_AGE)) {
@@ -147,8 +140,7 @@ final class RequestQueue {
   synchronized void update(LoadSample sample) {
     // The first sample after an idle period would count all commands of that period.
     if (nanoClock.getAsLong() - sampleNanos <= 2 * sample.interval().toNanos()) {
-      double previous = meanStartCount;
-      meanStartCount = previous + SMOOTHING_FACTOR * (startCount - previous);
+      meanStartCount += SMOOTHING_FACTOR * (startCount - meanStartCount);
     }
     sampleNanos = nanoClock.getAsLong();
     startCount = 0;
@@ -173,12 +165,12 @@ final class RequestQueue {
     return limit.getSlotCount();
   }
 
-  int getWaiterCount() {
-    return waiterCount;
+  synchronized int getWaiterCount() {
+    return waitersByAge.size();
   }
 
   /** Returns the length at which the queue refuses requests if it persists. */
-  int getOverloadLength() {
+  synchronized int getOverloadLength() {
     return Math.max(minOverloadLength, (int) (OVERLOAD_SAMPLE_COUNT * meanStartCount));
   }
 
@@ -199,7 +191,7 @@ final class RequestQueue {
   }
 
   private void grantSlots() {
-    while (!waitersByRank.isEmpty() && limit.admitsAnother(holders.size())) {
+    while (holders.size() < limit.getSlotCount() && !waitersByRank.isEmpty()) {
       decide(waitersByRank.first(), /* granted= */ true);
     }
   }
@@ -207,7 +199,6 @@ final class RequestQueue {
   private void decide(Slot slot, boolean granted) {
     if (waitersByAge.remove(slot)) {
       waitersByRank.remove(slot);
-      waiterCount = waitersByAge.size();
     }
     if (granted) {
       holders.add(slot);
