@@ -142,7 +142,7 @@ public final class ShardStateMachine {
         log.advancePruneEpoch(command.getPruneObjects());
       }
       case LOCAL_WRITE -> {
-        if (command.hasObjects()) {
+        if (command.hasObjects() && command.getLocalWrite().getMutationsCount() == 0) {
           return storeLocalObjects(tables, command);
         }
         if (requests.admitLocalWrite(command)) {
@@ -186,9 +186,6 @@ public final class ShardStateMachine {
 
   /** Stores objects at this site only. No record refers to them, so the next prune drops them. */
   private Outcome storeLocalObjects(MutableTables tables, Command command) {
-    checkArgument(
-        command.getLocalWrite().getMutationsCount() == 0,
-        "a local write with objects cannot have mutations");
     ProjectView view = new ProjectView(tables, site);
     if (!view.isServed()) {
       throw new RefusedException(

@@ -53,6 +53,7 @@ class OrphanAuthorityTest {
   void revocationCountsWhateverTheCatalogVersionOfTheOtherHistory(int lostIncarnation) {
     promoteSite(lost, lostIncarnation, follower);
     rotateToken(kept);
+    long versionBeforeEdits = getVersion(lost);
     for (int index = 0; index < 5; index++) {
       String description = "Edit " + index;
       executeCommand(
@@ -61,11 +62,14 @@ class OrphanAuthorityTest {
               command.getUpdateProjectBuilder().setId(projectId).setDescription(description));
     }
     long revocationVersion = getVersion(kept);
-    assertThat(getVersion(lost)).isGreaterThan(revocationVersion);
+    assertThat(revocationVersion).isStrictlyBetween(versionBeforeEdits, getVersion(lost));
 
     TestRescues.rescueSite(lost, kept);
 
     for (TestSite origin : List.of(lost, follower)) {
+      assertThat(createAuthority(origin, versionBeforeEdits).getRole(projectId))
+          .as("%s before the edits", origin.name)
+          .isEqualTo(Role.NONE);
       OrphanAuthority authority = createAuthority(origin, getVersion(lost));
       assertThat(authority.getRole(projectId)).as(origin.name).isEqualTo(Role.NONE);
       assertThat(authority.getMissedRevocationVersion(projectId)).isEqualTo(revocationVersion);

@@ -151,7 +151,8 @@ public final class InstallationLoad implements Callable<Integer> {
                     "canned",
                     index ->
                         new Remote(
-                            List.of(url.resolve("/canned-%d.git".formatted(index))), writer)));
+                            List.of(url.resolve("/%s-%d.git".formatted(writer.login(), index))),
+                            writer)));
         startStockPushes("canned " + url.getAuthority(), git, samples);
       }
       logProgress("Started the load");
