@@ -63,7 +63,7 @@ In the fourth run, four fetches were refused before the cut. No other request fa
 design's limit, and the stock p99 was 84 / 309 there and 107 / 259 at the replica. The host was probably still starved.
 
 **So this design has no demonstrated gain.** It never ran alternately with the constant share: that comparison was lost to a time limit that we had set too low. At peak load the constant share gave 27% and 1.3 times with 10,000 updates, and
-20% and 1.4 to 1.6 times with 25,000 in an older build, so the rising share may have traded latency for rate there. Compare the two on a quiet machine at both loads, and delete `BackgroundShare` unless it wins. [It later lost at peak load](drain-bursts.md#changes).
+20% and 1.4 to 1.6 times with 25,000 in an older build, so the rising share may have traded latency for rate there. Compare the two on a quiet machine at both loads, and delete `BackgroundShare` unless it wins.
 
 ## The limit
 

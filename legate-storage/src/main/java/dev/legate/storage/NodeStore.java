@@ -83,7 +83,9 @@ public final class NodeStore implements AutoCloseable {
     var database = new Database(root.resolve(DATABASE_DIRECTORY), config.databaseCacheBytes());
     try {
       var format = new StoreFormat(database, root);
-      var background = new BackgroundWork(MonotonicClock.SYSTEM, config.backgroundShare());
+      var background =
+          new BackgroundWork(
+              MonotonicClock.SYSTEM, config.backgroundShare(), admission::hasIdleProcessors);
       background.registerGauges(meters);
       var disk = new Disk(root, config.minimumFreeBytes(), admission, background);
       disk.syncParents(root.resolve(DATABASE_DIRECTORY));

@@ -59,7 +59,7 @@ final class RepackDeferral {
     return Optional.of(
         manifest.getPacksCount() > MAX_PACK_COUNT
                 || manifest.getHotObjectCount() > MAX_HOT_OBJECT_COUNT
-                || (!hasBacklog && manifest.getHotBytes() > 4 * RepackPlan.MAX_HOT_BYTES)
+                || manifest.getHotBytes() > 4 * RepackPlan.MAX_HOT_BYTES
             ? new RepackPlan.Incremental(received)
             : new RepackPlan.None());
   }

@@ -14,8 +14,8 @@ import java.time.Duration;
  * @param repackObjectCount number of a project's hot objects that starts a repack
  * @param maintenanceBytesPerSecond budget shared by repacking and scrubbing
  * @param maintenanceProcessors processors that repacking may keep busy on average
- * @param backgroundShare fraction of the time in which backlog and repacks may sync on a node with
- *     users and busy processors
+ * @param backgroundShare fraction of the time in which backlog and repacks may sync or commit on a
+ *     node with users and busy processors
  * @param scrubInterval pause between two passes that verify every file and delete orphans
  * @param orphanGracePeriod time for which a file that no command has named is kept
  */

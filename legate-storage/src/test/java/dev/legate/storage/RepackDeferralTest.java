@@ -29,8 +29,7 @@ class RepackDeferralTest {
 
   @Test
   void backlogDefersEveryRepackButThatOfPrunedObjects() {
-    ObjectManifest manifest =
-        ObjectManifest.newBuilder().setHotObjectCount(600).setHotBytes(100 << 20).build();
+    ObjectManifest manifest = ObjectManifest.newBuilder().setHotObjectCount(600).build();
     ObjectManifest pruned = manifest.toBuilder().setTombstoneCount(1).build();
 
     assertThat(deferral.findInterimPlan(manifest, 1000, /* hasBacklog= */ true, 0))

@@ -2,9 +2,7 @@ package dev.legate.cluster.shard;
 
 import static com.google.common.base.Preconditions.checkState;
 
-import com.google.common.collect.HashMultimap;
 import com.google.common.collect.Iterables;
-import com.google.common.collect.SetMultimap;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.ByteString;
 import dev.legate.cluster.RecordListener;
@@ -194,13 +192,9 @@ public final class ShardApplier implements LogApplier {
             .filter(evaluation -> evaluation.outcome().storesObjects())
             .map(PendingWrite.Evaluation::command)
             .toList();
-    // The records of a backlog share a pack, and each check writes its modification time.
-    SetMultimap<Long, StoredFile> checkedFiles = HashMultimap.create();
     for (Command command : storingCommands) {
       for (StoredFile file : command.getObjects().getFilesList()) {
-        if (checkedFiles.put(command.getProjectId(), file)) {
-          files.ensurePresent(command.getProjectId(), file);
-        }
+        files.ensurePresent(command.getProjectId(), file);
       }
     }
     store.commit(write.getBuffer(), storingCommands, position);

@@ -445,9 +445,7 @@ public final class Links {
     }
     // Other replicas send no records, so they take no share of the window.
     if (site.topology().getNextHop(caller.site()).equals(caller.site())) {
-      reply.setWindowBytes(
-          windows.issueWindow(
-              sender, heartbeat.getSendingBulk(), cluster.getBackgroundWork().hasUsers()));
+      reply.setWindowBytes(windows.issueWindow(sender, heartbeat.getSendingBulk()));
     }
     return reply.build();
   }

@@ -15,26 +15,12 @@ final class WindowIssuer {
   /** A node that stalls can hold all that its senders have in flight, each byte twice. */
   private static final long BUDGET_BYTES = Runtime.getRuntime().maxMemory() / 8;
 
-  /**
-   * A node with users stores a backlog slower than the link delivers it. More bytes in flight would
-   * only arrive in bursts, and wait in the heap, where each collection copies them.
-   */
-  private static final long BUDGET_BYTES_WITH_USERS = 40 << 20;
-
-  /** Many senders spread their bytes over as many receivers, and so cause no queue with this. */
-  private static final long MIN_REDUCED_WINDOW_BYTES = 8 << 20;
-
   private final Map<NodeIdentity, Deadline> bulkSenders = new HashMap<>();
 
   /** Returns the bytes that {@code sender} may have in flight. */
-  synchronized long issueWindow(NodeIdentity sender, boolean sendingBulk, boolean hasUsers) {
+  synchronized long issueWindow(NodeIdentity sender, boolean sendingBulk) {
     bulkSenders.put(sender, Deadline.after(sendingBulk ? SENDER_TIMEOUT : Duration.ZERO));
     bulkSenders.values().removeIf(Deadline::isExpired);
-    int senderCount = Sets.union(bulkSenders.keySet(), Set.of(sender)).size();
-    long windowBytes = BUDGET_BYTES / senderCount;
-    return hasUsers
-        ? Math.min(
-            windowBytes, Math.max(MIN_REDUCED_WINDOW_BYTES, BUDGET_BYTES_WITH_USERS / senderCount))
-        : windowBytes;
+    return BUDGET_BYTES / Sets.union(bulkSenders.keySet(), Set.of(sender)).size();
   }
 }

@@ -34,7 +34,7 @@ public final class Replicator {
   private static final long MAX_LEAD_BYTES = 2 << 20;
 
   /** A faster link uses larger batches, of up to this many times the size of a part. */
-  private static final int MAX_PARTS_PER_REQUEST = 16;
+  private static final int MAX_PARTS_PER_REQUEST = 32;
 
   /** The default heap allocates arrays of two parts or more as humongous objects. */
   private static final double MAX_PARTS_PER_CHUNK = 1.875;

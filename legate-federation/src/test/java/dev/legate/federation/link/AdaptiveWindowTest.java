@@ -95,28 +95,11 @@ class AdaptiveWindowTest {
     WindowIssuer issuer = new WindowIssuer();
     NodeIdentity first = new NodeIdentity("bangalore", "bangalore-1");
     NodeIdentity second = new NodeIdentity("austin", "austin-1");
-    long totalBytes = issuer.issueWindow(first, /* sendingBulk= */ true, /* hasUsers= */ false);
+    long totalBytes = issuer.issueWindow(first, /* sendingBulk= */ true);
 
-    assertThat(issuer.issueWindow(second, /* sendingBulk= */ true, /* hasUsers= */ false))
-        .isEqualTo(totalBytes / 2);
-    assertThat(issuer.issueWindow(first, /* sendingBulk= */ false, /* hasUsers= */ false))
-        .isEqualTo(totalBytes / 2);
-    assertThat(issuer.issueWindow(second, /* sendingBulk= */ true, /* hasUsers= */ false))
-        .isEqualTo(totalBytes);
-  }
-
-  @Test
-  void receiverWithUsersReducesOnlyLargeWindows() {
-    WindowIssuer issuer = new WindowIssuer();
-    for (int senderCount = 1; senderCount <= 100; senderCount++) {
-      NodeIdentity sender = new NodeIdentity("bangalore", "bangalore-" + senderCount);
-      long fullBytes = issuer.issueWindow(sender, /* sendingBulk= */ true, /* hasUsers= */ false);
-
-      assertThat(issuer.issueWindow(sender, /* sendingBulk= */ true, /* hasUsers= */ true))
-          .isBetween(
-              Math.min(fullBytes, 8L << 20),
-              Math.min(fullBytes, Math.max(8L << 20, (40L << 20) / senderCount)));
-    }
+    assertThat(issuer.issueWindow(second, /* sendingBulk= */ true)).isEqualTo(totalBytes / 2);
+    assertThat(issuer.issueWindow(first, /* sendingBulk= */ false)).isEqualTo(totalBytes / 2);
+    assertThat(issuer.issueWindow(second, /* sendingBulk= */ true)).isEqualTo(totalBytes);
   }
 
   private static void runRoundTrips(AdaptiveWindow window, int count, long latencyMillis) {

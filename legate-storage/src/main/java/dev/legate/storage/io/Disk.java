@@ -49,9 +49,6 @@ public final class Disk {
   /** What a user's sync can wait behind: under a millisecond of a solid-state disk. */
   private static final long BACKGROUND_SYNC_INTERVAL_BYTES = 256 << 10;
 
-  /** The gate pauses for a multiple of each sync, whose fixed cost would limit a backlog's rate. */
-  private static final long BACKLOG_SYNC_INTERVAL_BYTES = 1 << 20;
-
   private static final Duration FREE_SPACE_MAX_AGE = Duration.ofMillis(250);
 
   /** Makes "check the time, then delete" atomic with respect to a new use of the same file. */
@@ -74,7 +71,7 @@ public final class Disk {
         root,
         minimumFreeBytes,
         admission,
-        new BackgroundWork(MonotonicClock.SYSTEM, /* timeShare= */ 1));
+        new BackgroundWork(MonotonicClock.SYSTEM, /* timeShare= */ 1, () -> false));
   }
 
   /** Deletes the temporary files of earlier runs, so the caller must own {@code root}. */
@@ -110,10 +107,9 @@ public final class Disk {
    * Returns how many bytes this thread may write to a file between two calls of {@link #syncFile}.
    */
   public long getSyncIntervalBytes() {
-    if (!BackgroundWork.isThreadMarked() || !background.hasUsers()) {
-      return SYNC_INTERVAL_BYTES;
-    }
-    return background.hasBacklog() ? BACKLOG_SYNC_INTERVAL_BYTES : BACKGROUND_SYNC_INTERVAL_BYTES;
+    return BackgroundWork.isThreadMarked() && background.hasUsers()
+        ? BACKGROUND_SYNC_INTERVAL_BYTES
+        : SYNC_INTERVAL_BYTES;
   }
 
   public void syncFile(FileChannel file, boolean metaData) throws IOException {

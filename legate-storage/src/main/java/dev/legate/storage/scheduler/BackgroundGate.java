@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.concurrent.locks.LockSupport;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.BooleanSupplier;
+import java.util.function.DoubleSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,7 +26,7 @@ public final class BackgroundGate {
 
   private final MonotonicClock clock;
   private final BooleanSupplier isEnabled;
-  private final double idleRatio;
+  private final DoubleSupplier idleRatio;
 
   /** Only the holder waits for {@link #openNanos}. */
   private final ReentrantLock queue = new ReentrantLock(/* fair= */ true);
@@ -35,7 +36,7 @@ public final class BackgroundGate {
   private long latestStepId;
 
   /** While {@code isEnabled} is false, every step is admitted at once. */
-  BackgroundGate(MonotonicClock clock, BooleanSupplier isEnabled, double idleRatio) {
+  BackgroundGate(MonotonicClock clock, BooleanSupplier isEnabled, DoubleSupplier idleRatio) {
     this.clock = clock;
     this.isEnabled = isEnabled;
     this.idleRatio = idleRatio;
@@ -76,7 +77,9 @@ public final class BackgroundGate {
       long nowNanos = clock.readNanos();
       openNanos =
           nowNanos
-              + (long) (idleRatio * Math.min(nowNanos - startNanos, MAX_EXCLUSIVE_TIME.toNanos()));
+              + (long)
+                  (idleRatio.getAsDouble()
+                      * Math.min(nowNanos - startNanos, MAX_EXCLUSIVE_TIME.toNanos()));
       LockSupport.unpark(firstWaiter);
     }
   }

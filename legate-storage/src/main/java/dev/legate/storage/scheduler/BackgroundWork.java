@@ -5,6 +5,7 @@ import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.time.Duration;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 
 /**
  * The gates through which one node passes backlog and repacks while it has users. Only the disk's
@@ -26,18 +27,21 @@ public final class BackgroundWork {
   private volatile long backlogEndNanos;
 
   /**
-   * While the node has users, syncs take {@code timeShare} of the time, and commits twice that,
-   * because a commit mostly waits for other nodes.
+   * While the node has users, syncs and commits each take {@code timeShare} of the time. During a
+   * backlog they take more for as long as {@code hasIdleProcessors} is true.
    */
-  public BackgroundWork(MonotonicClock clock, double timeShare) {
+  public BackgroundWork(MonotonicClock clock, double timeShare, BooleanSupplier hasIdleProcessors) {
+    var share =
+        new BackgroundShare(
+            clock, timeShare, () -> hasBacklog() && hasIdleProcessors.getAsBoolean());
     this.clock = clock;
     usersEndNanos = clock.readNanos();
     backlogEndNanos = clock.readNanos();
-    processorGate = new BackgroundGate(clock, this::hasUsers, /* idleRatio= */ 0);
-    packingGate = new BackgroundGate(clock, this::hasUsers, /* idleRatio= */ 0);
-    diskGate = new BackgroundGate(clock, this::hasUsers, computeIdleRatio(timeShare));
-    commitGate = new BackgroundGate(clock, this::hasUsers, computeIdleRatio(2 * timeShare));
-    sweepGate = new BackgroundGate(clock, this::hasUsers, /* idleRatio= */ 0);
+    processorGate = new BackgroundGate(clock, this::hasUsers, /* idleRatio= */ () -> 0);
+    packingGate = new BackgroundGate(clock, this::hasUsers, /* idleRatio= */ () -> 0);
+    diskGate = new BackgroundGate(clock, this::hasUsers, share::updateIdleRatio);
+    commitGate = new BackgroundGate(clock, this::hasUsers, share::updateIdleRatio);
+    sweepGate = new BackgroundGate(clock, this::hasUsers, /* idleRatio= */ () -> 0);
   }
 
   public void registerGauges(MeterRegistry meters) {
@@ -108,10 +112,6 @@ public final class BackgroundWork {
   /** Starts a sync, which waits only on a marked thread. */
   public Permit startSync() {
     return isThreadMarked() ? diskGate.acquirePermit() : () -> {};
-  }
-
-  private static double computeIdleRatio(double timeShare) {
-    return 1 / Math.min(1, timeShare) - 1;
   }
 
   private Permit startBacklogStep(BackgroundGate gate) {

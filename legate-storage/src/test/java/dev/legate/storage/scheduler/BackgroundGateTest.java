@@ -13,7 +13,8 @@ class BackgroundGateTest {
   private static final Duration TIMEOUT = Duration.ofMinutes(1);
 
   private final ManualClock clock = new ManualClock();
-  private final BackgroundGate gate = new BackgroundGate(clock, () -> true, /* idleRatio= */ 0.5);
+  private final BackgroundGate gate =
+      new BackgroundGate(clock, () -> true, /* idleRatio= */ () -> 0.5);
 
   @Test
   void admitsOneStepAndThenIdlesInProportionToItsDuration() {
@@ -44,7 +45,7 @@ class BackgroundGateTest {
 
   @Test
   void limitsStepsOnlyWhileTheNodeHasUsers() {
-    BackgroundWork work = new BackgroundWork(clock, /* timeShare= */ 0.2);
+    BackgroundWork work = new BackgroundWork(clock, /* timeShare= */ 0.2, () -> false);
     assertThat(startStep(work::startCommit)).succeedsWithin(TIMEOUT);
     assertThat(startStep(work::startCommit)).succeedsWithin(TIMEOUT);
 
@@ -60,7 +61,7 @@ class BackgroundGateTest {
 
   @Test
   void incomingBacklogDelaysNoOutgoingOne() {
-    BackgroundWork work = new BackgroundWork(clock, /* timeShare= */ 0.2);
+    BackgroundWork work = new BackgroundWork(clock, /* timeShare= */ 0.2, () -> false);
     work.recordUserWrite();
     assertThat(startStep(work::startProcessing)).succeedsWithin(TIMEOUT);
 
