@@ -32,6 +32,7 @@ import dev.legate.core.review.comment.LegacyDrafts;
 import dev.legate.core.review.comment.ThreadSummaries;
 import dev.legate.core.review.vote.LegacyVotes;
 import dev.legate.core.review.vote.RegisterRows;
+import dev.legate.core.status.CommitStatuses;
 import dev.legate.core.status.ConcurrentStatuses;
 import java.util.List;
 import java.util.Optional;
@@ -61,12 +62,6 @@ public final class ReviewChanges {
     return project.findSite(site).filter(SiteState::getRetired).isPresent()
         ? project.state().getPrimary()
         : site;
-  }
-
-  public static WriteStamp getOrderStamp(CommitStatus status) {
-    return status.getCheckRun().hasOrderStamp()
-        ? status.getCheckRun().getOrderStamp()
-        : status.getCreated();
   }
 
   void apply(ReviewChange change) {
@@ -208,7 +203,7 @@ public final class ReviewChanges {
   private void applyStatus(CommitStatus status) {
     tables.put(
         ReviewTables.STATUSES,
-        addStamp(Key.of(status.getCommitId()), getOrderStamp(status)),
+        addStamp(Key.of(status.getCommitId()), CommitStatuses.getOrderStamp(status)),
         status);
     ConcurrentStatuses.applyStatus(context, status);
     Key runKey = Key.of(status.getCheckRun().getId());

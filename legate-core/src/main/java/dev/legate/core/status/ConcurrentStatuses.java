@@ -7,7 +7,6 @@ import dev.legate.core.kv.Tables;
 import dev.legate.core.proto.CommitStatus;
 import dev.legate.core.proto.ReceivedStatuses;
 import dev.legate.core.proto.WriteStamp;
-import dev.legate.core.review.ReviewChanges;
 import dev.legate.core.review.StampOrder;
 import java.util.Locale;
 import java.util.Map;
@@ -34,13 +33,13 @@ public final class ConcurrentStatuses {
     if (context.record().getFormatVersion() < 7) {
       return;
     }
-    WriteStamp stamp = ReviewChanges.getOrderStamp(status);
+    WriteStamp stamp = CommitStatuses.getOrderStamp(status);
     Key key = createPrefix(status).add(stamp.getSite()).add(status.getCreator().getId());
     Optional<CommitStatus> stored = context.tables().find(LATEST_STATUSES, key);
     if (stored.isEmpty() || !precedes(status, stored.get())) {
       // A check run can fail later under the same order stamp, so a success must list it too.
       CommitStatus row =
-          RequiredStatuses.isFailing(status)
+          CommitStatuses.isFailing(status)
               ? status
               : CommitStatus.newBuilder().setState(status.getState()).setCreated(stamp).build();
       context.tables().put(LATEST_STATUSES, key, row);
@@ -50,7 +49,7 @@ public final class ConcurrentStatuses {
   static ReceivedStatuses describeReceived(Tables tables, CommitStatus success) {
     Map<String, WriteStamp> stampsBySite = new TreeMap<>();
     for (CommitStatus status : tables.list(LATEST_STATUSES, createPrefix(success))) {
-      WriteStamp stamp = ReviewChanges.getOrderStamp(status);
+      WriteStamp stamp = CommitStatuses.getOrderStamp(status);
       stampsBySite.merge(stamp.getSite(), stamp, BinaryOperator.maxBy(StampOrder.ASCENDING));
     }
     return ReceivedStatuses.newBuilder().addAllStamps(stampsBySite.values()).build();
@@ -62,12 +61,12 @@ public final class ConcurrentStatuses {
       return Stream.empty();
     }
     return tables.list(LATEST_STATUSES, createPrefix(success)).stream()
-        .filter(status -> RequiredStatuses.isFailing(status) && !hasReceived(success, status));
+        .filter(status -> CommitStatuses.isFailing(status) && !hasReceived(success, status));
   }
 
   /** Returns whether the site of {@code success} had {@code status} when it wrote the former. */
   static boolean hasReceived(CommitStatus success, CommitStatus status) {
-    WriteStamp stamp = ReviewChanges.getOrderStamp(status);
+    WriteStamp stamp = CommitStatuses.getOrderStamp(status);
     return stamp.getSite().equals(success.getCreated().getSite())
         || success.getReceived().getStampsList().stream()
             .anyMatch(received ->
@@ -77,7 +76,7 @@ public final class ConcurrentStatuses {
 
   private static boolean precedes(CommitStatus first, CommitStatus second) {
     return StampOrder.ASCENDING.compare(
-            ReviewChanges.getOrderStamp(first), ReviewChanges.getOrderStamp(second))
+            CommitStatuses.getOrderStamp(first), CommitStatuses.getOrderStamp(second))
         < 0;
   }
 

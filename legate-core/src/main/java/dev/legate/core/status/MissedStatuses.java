@@ -118,7 +118,7 @@ public final class MissedStatuses {
     commitIds.stream()
         .flatMap(commitId ->
             RequiredStatuses.listCounted(view, review, commitId, contributorLogins).stream())
-        .filter(isMissed.and(RequiredStatuses::isFailing))
+        .filter(isMissed.and(CommitStatuses::isFailing))
         .map(CommitStatus::getContext)
         .distinct()
         .filter(name ->

@@ -50,14 +50,10 @@ public final class RequiredStatuses {
   public static Optional<MergeBlocker> findFailure(
       ReviewView view, Review review, String commitId, VoteTally tally) {
     return evaluateRequirements(view, review, commitId, tally.getContributorLoginsList()).stream()
-        .filter(requirement -> requirement.counted != null && isFailing(requirement.counted))
+        .filter(requirement ->
+            requirement.counted != null && CommitStatuses.isFailing(requirement.counted))
         .findFirst()
         .flatMap(Requirement::findBlocker);
-  }
-
-  public static boolean isFailing(CommitStatus status) {
-    return status.getState() == CommitStatus.State.FAILURE
-        || status.getState() == CommitStatus.State.ERROR;
   }
 
   public static List<MergeBlocker> listBlockers(

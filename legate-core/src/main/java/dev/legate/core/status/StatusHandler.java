@@ -94,7 +94,7 @@ public final class StatusHandler {
           "only %s can update this check run".formatted(stored.getCreator().getLogin()));
     }
     CommitStatus.Builder status = stored.toBuilder();
-    status.getCheckRunBuilder().setOrderStamp(ReviewChanges.getOrderStamp(stored));
+    status.getCheckRunBuilder().setOrderStamp(CommitStatuses.getOrderStamp(stored));
     String owner =
         ReviewChanges.getSuccessor(context.view(), status.getCheckRun().getOrderStamp().getSite());
     if (!owner.equals(context.site())) {

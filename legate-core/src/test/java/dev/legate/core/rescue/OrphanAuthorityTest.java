@@ -53,7 +53,7 @@ class OrphanAuthorityTest {
   void revocationCountsWhateverTheCatalogVersionOfTheOtherHistory(int lostIncarnation) {
     promoteSite(lost, lostIncarnation, follower);
     rotateToken(kept);
-    long versionBeforeEdits = getVersion(lost);
+    long commonVersion = getVersion(founder);
     for (int index = 0; index < 5; index++) {
       String description = "Edit " + index;
       executeCommand(
@@ -62,13 +62,13 @@ class OrphanAuthorityTest {
               command.getUpdateProjectBuilder().setId(projectId).setDescription(description));
     }
     long revocationVersion = getVersion(kept);
-    assertThat(revocationVersion).isStrictlyBetween(versionBeforeEdits, getVersion(lost));
+    assertThat(revocationVersion).isStrictlyBetween(commonVersion, getVersion(lost));
 
     TestRescues.rescueSite(lost, kept);
 
     for (TestSite origin : List.of(lost, follower)) {
-      assertThat(createAuthority(origin, versionBeforeEdits).getRole(projectId))
-          .as("%s before the edits", origin.name)
+      assertThat(createAuthority(origin, commonVersion).getRole(projectId))
+          .as("%s before the promotion", origin.name)
           .isEqualTo(Role.NONE);
       OrphanAuthority authority = createAuthority(origin, getVersion(lost));
       assertThat(authority.getRole(projectId)).as(origin.name).isEqualTo(Role.NONE);

@@ -90,7 +90,7 @@ class AdministrationPageTest {
     cluster.cutLinkAndAwaitDetection();
     page.navigate("/-/users/" + name);
     assertThat(findButton(page, "Suspend at all sites")).isDisabled();
-    findButton(page, "Suspend at bangalore only").click();
+    submitForm(page, "Suspend at bangalore only");
     await().atMost(TestCluster.TIMEOUT).until(() -> !user.isAvailable("/api/v3/user"));
     page.navigate("/-/users?suspended=on&q=" + name);
     assertThat(page.locator(".item-list")).containsText("suspended at bangalore");

@@ -17,8 +17,8 @@ import dev.legate.core.review.ReviewEmitter;
 import dev.legate.core.review.ReviewView;
 import dev.legate.core.review.Reviews;
 import dev.legate.core.review.comment.Drafts;
+import dev.legate.core.status.CommitStatuses;
 import dev.legate.core.status.MissedStatuses;
-import dev.legate.core.status.RequiredStatuses;
 import dev.legate.core.stream.Streams;
 import java.util.Optional;
 import java.util.function.IntFunction;
@@ -175,7 +175,7 @@ public final class ReviewRescue {
   /** A failure only blocks merges, so it counts whoever reported it. */
   private void rescueStatus(ReviewChange change) {
     CommitStatus status = change.getStatus();
-    if (!rescue.hasRole(Grant.Role.WRITE) && !RequiredStatuses.isFailing(status)) {
+    if (!rescue.hasRole(Grant.Role.WRITE) && !CommitStatuses.isFailing(status)) {
       rescue.listUnappliedEdit(
           "status %s of commit %s".formatted(status.getContext(), status.getCommitId()));
     } else if (view.findStatus(status.getCommitId(), status.getId())
