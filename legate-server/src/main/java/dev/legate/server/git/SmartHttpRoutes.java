@@ -136,6 +136,7 @@ final class SmartHttpRoutes {
   private void renderPushError(RequestContext request, HttpError error) {
     if (error.status() != 504
         || getClient(request) == PushClient.UNIDENTIFIED
+        || request.findAccess().isEmpty()
         || federation.getSubscriptionMode(request.access().projectId())
             == SubscriptionMode.READ_WRITE) {
       Routes.renderTextError(request, error);

@@ -96,6 +96,11 @@ public final class RequestContext {
     return access;
   }
 
+  /** Returns empty if the route has no project rule, or its authorization has failed. */
+  public Optional<ProjectAccess> findAccess() {
+    return Optional.ofNullable(access);
+  }
+
   /**
    * For a handler that learns its project from the body: has a node that holds the project serve
    * the request and returns true, unless this node holds it or the request came from another node.
