@@ -39,6 +39,7 @@ Each file records one decision: the problem, the options with their numbers, and
 | [Isolating a backlog from users](backlog-isolation.md) | Its packs: [built by the sender](backlog-packs.md) |
 | [Packs that the sender builds](backlog-packs.md) | Its wait of live records: [reverted](link-bursts.md) |
 | [A drain's share of a lightly loaded node](drain-at-light-load.md) | |
+| [Bursts and cold code in a drain](drain-bursts.md) | Its changes are reverted |
 | [A link of real packets for the benchmarks](packet-link.md) | |
 | [Merges with many sites](merges-with-many-sites.md) | |
 | [Requests for projects that a site does not store](relayed-requests.md) | |
@@ -79,13 +80,16 @@ Each file records one decision: the problem, the options with their numbers, and
 | [Placement by disk space, requests and speed](placement.md) | |
 | [Moving projects between shards](project-moves.md) | Its forced recovery: [a salvaged backup](salvage.md) |
 | [Failover and scale-out](scale-out.md) | Its parts on Ratis: [our own Raft core](raft-core.md). Its figures: [full size](full-size.md) |
-| [Where the time goes at full size](full-size.md) | |
+| [Where the time goes at full size](full-size.md) | Its figures of pushes: the next entry |
+| [The slowest pushes at full size](push-tail.md) | |
+| [What a node spends on the size of its site](cost-of-many-nodes.md) | |
 | [Growing a site from 3 to 30 nodes](growth.md) | |
 | [One scheduler, and no service locator](scheduler.md) | |
 | [One memory budget for each node](admission.md) | |
 | [Keeping small pushes fast beside heavy users](isolation.md) | [Shedding load](overload.md) |
 | [Shedding load by scheduling delay](overload.md) | Its limits and figures: [saturation](limits-at-saturation.md) |
 | [Limits on requests at saturation](limits-at-saturation.md) | |
+| [Where a storm of fetches spends its time](fetch-storm.md) | |
 | [Two regressions against format 5](fetch-regression.md) | |
 | [Start-up](start-up.md) | |
 | [JVM options](jvm-options.md) | |

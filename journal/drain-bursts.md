@@ -1,5 +1,8 @@
 # Bursts and cold code in a drain
 
+**The changes below are reverted,** because live pushes come before the drain's rate. "Drain a backlog faster and in smaller bursts" has them, and "Revert the drain's new limits" removes them, so `BackgroundShare` is back.
+[On 60 machines](push-tail.md#after) they left the drain's rate as it was.
+
 ## Problem
 
 At peak load [a drain](drain-at-light-load.md) used 30% of the link and doubled a stock push's p99. The goals are 90% and 1.5 times. Nobody had measured which gate binds, or looked at a drain second by second.

@@ -9,7 +9,7 @@ What is open today, worst first in each section. All were found by models. "Read
 [These](final-checker-runs.md#on-the-final-code) are undiagnosed, and have no test.
 
 - **With five sites and changing subscriptions, a rejoin did not end** within eight minutes, although all links were up. Two defects with that symptom are fixed, and a shorter run has passed since.
-- The simulator's `runWithFailovers(566)` never finishes a promotion's collection from a detached site with a later term. It is the only failure in the seeds 200 to 2199.
+- During a drain under faults, merges, pins and grants at a replica answered 504 "no progress for 20 s" 27 times, while the link was up. One forwarded push waited 58 s for its refusal.
 - With five nodes, one node failed local writes in a cut just after its site's rejoin had ended. The check of merges in a cut also reports those while the only replica is rejoining.
 
 ## Further tests that are expected to fail
@@ -52,7 +52,7 @@ All were read.
   becomes a rescue ref. A project whose ID was reused can lose its saved rows before the renumbered copy has arrived.
 - Two sites' clocks decide the flag of a write that a lost primary never checked. A rescue by rows after a rollback that the witness missed takes trimmed records for shared ones,
   and so can miss their revocations.
-- The witness misses a rollback of the last 200 ms before a crash of the whole site, or of a time in which it could not be written. An old node
+- The witness misses a rollback of the last 200 ms before a crash of the whole site if they issued no number, and any of a time in which it could not be written. An old node
   that reaches neither the witness nor any other node still acknowledges writes.
 - A rejoin does not take recently active projects first. A project with orphans that is older than `cluster.payloadRetention` [is sent again whole](rejoin-time.md), except its blobs.
   A relayed request can wait for about 30 s around its project's admission. One outbox of 7 MB hardly shrank for a minute of a rejoin, undiagnosed.
@@ -62,6 +62,9 @@ All were read.
 - The simulator [missed 3 of 10 planted bugs](rescue.md#the-simulator) of a failover in 40 seeds.
 - A hook of format 5 gets, after a restore, the events between the backup and its activation.
 - A restore ends the site's requests to merge when ready, without an event or a notice.
+- A site that has yet to receive the catalog answers `/readyz` with 200 and tokens with 401. `site promote` does not print that it has sealed such a site. The check of a backup during `site add` omits read-only subscriptions.
+- A witness whose syncs take 200 ms cut a site's writes to a third, and stalled reads for up to 1.7 s. After a rejoin, a hook's first event can wait for 60 s.
+- Read: a rejoin does not drop a lost pack while the copy has an unfinished snapshot.
 - After a rejoin, a branch that its user created at the former primary or through the relay belongs to the new primary until it is pushed again, so a cut refuses it.
 - Not run: the relay with several nodes, and a salvage of damaged files.
 - A promoted primary's number span overlaps format 5's numbers in a project that had used 45 overflow blocks, or had imported such numbers.
@@ -73,7 +76,7 @@ All were read.
 ## Many sites
 
 - **No 20-minute run of the history checker has passed with five sites, with five nodes or with short retention.** [The runs](final-checker-runs.md) found defects that are fixed. The last ones found those above.
-- Webhooks that a relayed request created stay at the former primary after a switchover. A relayed `gerrit query` prints the primary's URLs. Five relayed requests once waited for 20 s and failed during an `unsubscribe`.
+- Webhooks that a relayed request created stay at the former primary after a switchover. A relayed `gerrit query` prints the primary's URLs.
 - A switchover waited over three minutes for one project's backlog, with short retention under link faults. Undiagnosed; its target's commits still pass the commit gate.
 - Read: a search can miss a site's own write while an admission crosses an `unsubscribe`.
 - [A site that starts or stops relaying](bugs/push-copy-across-relay.md#limits) forgets its refusals of pushes, and a rejoining one its own pushes, so a delayed copy can take effect.
@@ -84,6 +87,7 @@ All were read.
 - At a site with subscriptions, the dashboard takes a round trip. Its audit log, organization webhooks and `gerrit stream-events` cover only stored projects.
 - No tunnel came up over two links with round trips of 700 ms each; undiagnosed.
 - A node that reaches the primary only through a neighbor refuses relayed requests. A tunnel's second hop does not use BBR, and a carrier does not limit the sum of its tunnels.
+- A merge commit that a read-only copy stored in a cut is dropped by the next prune, so a fetch that spans that prune must be repeated.
 - A site without patterns still joins each project as a writer at `site add`, so there are two ways to join.
 
 ## Organizations and the directory
@@ -109,6 +113,7 @@ All were read.
 - Webhook events that are rebuilt or repeated can name the stored branch where the original named the claimed one, with another delivery ID.
 - A review's page shows the stored name to its creator too, until the claim. A shared account that creates one name at two sites sees a different
   branch at each.
+- Read: an atomic push that creates a branch under a borrowed name leaves it with the lender.
 - A site plans all of a project's pending claims at each new one. Not measured beyond a few hundred.
 - About 700 lines of guards and barriers remain only to revoke stored delegations.
 - [Tags, locks and credentials](working-day-in-a-cut.md#limits) lists further limits.
@@ -141,7 +146,7 @@ These were seen in a browser on format 6, have no test, and were not tried again
 - In a cut, a replica disables the forms for tokens and keys, although the server allows them.
 - "Resolve the thread" is ignored if a reply arrived while the user typed. "Update from main" discards a typed title, and a comment a typed label.
 - After a cut interrupts a merge, the replica says "Cannot merge yet" for a merged review, and promises that a veto will count.
-- The Branches page lists a provisional branch twice, and deleting the apparent duplicate deletes it. After a collision, the review names neither the other branch nor its creator.
+- After a collision, the review names neither the other branch nor its creator.
 - The Files tab shows no new votes or statuses. An open stack goes stale, and a reopened review gets no merge button.
 - During a rejoin, pages name the wrong site and the primary's SSH port.
 - The dashboard shows an approval beside the same user's veto. Merge when ready ends without a timeline entry. "Delete rule" on an outdated page deletes a newer rule.
@@ -181,14 +186,14 @@ These were seen in a browser on format 6, have no test, and were not tried again
 
 - [At peak load](drain-at-light-load.md) a drain uses 30% of the link, about as much as format 5's, and doubles a stock push's p99 (the light client's: 3 to 4 times). That is one undisturbed run; one of three gave no result within 290 s on a starved host.
   A MB costs the primary 32 to 50 ms of CPU time. 25,000 small updates drain in nearly twice format 5's time. Not measured: 12 MB updates, new JVMs, small nodes and snapshots.
-- `BackgroundShare`, which raises a backlog's share while processors are idle, has no demonstrated gain, and may raise the p99 at peak load. Compare it with a constant share, and delete it unless it wins.
-- The two drains of 3 GB at peak load changed leaders 6 and 16 times, and a project without backlog lagged by 0.4 s at p99. Neither was diagnosed.
+- [Other limits of a drain](drain-bursts.md) reached 41% of the link with a worse p99, and are reverted. `BackgroundShare` lost to a constant share in single runs at peak load, and was not compared at light load.
+- A drain at peak load changes up to two leaders, once with pushes of 1.1 s, and a project without backlog lags by 0.3 to 0.6 s at p99. Neither was diagnosed.
 - Deltas, commits, trees and batches under 128 KiB of a backlog still pass through the Raft log. Live records have no batch for each shard.
 - A push at saturation costs 1.4 times less CPU time than in format 5, not 2.5, and on four cores with colder JVMs no less. [The profile is flat](one-log-for-a-node.md#a-last-profile). Its median there is 53 ms instead of 33.
   The highest rate with a p99 under 100 ms was not held for ten minutes, nor compared with the peers again.
   A stock push's latency beside the peers, reads on 24 cores and a node's faults [have no usable run](earlier-figures.md#runs-that-gave-no-usable-figure) on the final build; on a starved host most of 5,000 reads a second failed. A push of 10 MB takes the server [about 100 ms](large-pushes.md).
-- [On 60 machines](full-size.md#third-run), a push's p99 is 162 ms, and 2.2 to 2.5 times as high during a drain. A returning site failed pushes for 35 s, its rejoin's progress stood still for 70 s, and `site verify` took over 100 s.
-  On noisier machines p99 was 424 ms, and 8 s at 2,200 pushes a second, where one node was overloaded.
+- [On 60 machines](push-tail.md#what-stands-in-the-way), a push's p99 is 1.5 to 2.1 times its limit, and twice that during a drain. Whether avoiding nodes that stall lowers a saturated site's capacity is not known.
+  [Earlier](full-size.md#third-run), a returning site failed pushes for 35 s, its rejoin's progress stood still for 70 s, and `site verify` took over 100 s.
   A catalog write takes 47 to 108 ms at a node without a vote, and the status is refused while a project moves.
 - [A site that grows](growth.md) from 3 to 12 and 30 nodes gains 2.2 to 3.1 and 3.4 to 5.1 times. If it is saturated, its rate first falls for two minutes. A read that waits at a node whose shard moves away can be refused after 12 s.
 - With users, a disk with slow syncs drains slowly: 5 MB/s at 10 ms. A node that serves only fetches drains unthrottled. A long drain postpones repacks.
@@ -202,6 +207,10 @@ These were seen in a browser on format 6, have no test, and were not tried again
 - At most 5.7 million objects a day are pruned from a project.
 - [Under overload](limits-at-saturation.md), push p99 rises 8 times in a first storm of fetches, with half the capacity served, 2.5 times beside 200 clones, and 14 times if pushes alone exceed the capacity. A clone can wait 4.5 s for its refusal.
   Clones that have started and SSH handshakes are not shed.
+- [A storm of fetches](fetch-storm.md) is served at 26 to 50% of the capacity, and raises push p99 6 to 12 times. Cheaper refusals doubled the first and worsened the second.
+- [An idle node of 30](cost-of-many-nodes.md) costs about 1.5 times a node of three. 30 nodes that start at once on a starved machine replace their calls by TLS handshakes, and were not ready in four minutes.
+- A cluster that once could not start a thread stayed degraded until it was stopped. Read: `PeerClient` keeps a handshake whose thread never started, and the error also ends `PeerServer`'s acceptor.
+- Each comment indexes its whole review again. The throughput of new reviews was not measured since they wait for the witness.
 - A restarted site with 14,000 projects is normal after 9 s with four cores a node, in one run. [Two cores](start-up.md#a-site-that-restarts-under-load) and format 5 were not measured with that benchmark.
 - For 30 s after a machine has failed silently, a restart of a second node stops the site. A node that is cut off silently passes `/readyz` for 1.5 s.
   Behind the example HAProxy, a pause of 1.3 s closes all of a node's connections.
@@ -255,5 +264,6 @@ These were seen in a browser on format 6, have no test, and were not tried again
 - [A node exited once during the fault test](bugs/node-exited-during-fault-test.md); [a hangup from the shell](test-time.md#a-failure-that-the-harness-caused) may explain it.
 - Each kind of change that brings objects must be listed in `Records.listTipIds`, and no test enforces that.
 - The history checker does not cover the merge queue. The Raft and import-list parsers are not fuzzed. No fault run has passed on a 2-vCPU VM.
+- No test of their own: an avoided node's handover and `/readyz`, the outcome of a relayed SSH push after a node's failure, the error of a push whose second attempt is not authorized, a rollback while the witness is bypassed, and the fewer polls of the catalog's voters.
 - No test of their own: suspended connections, BBR and its warning, the refusal of an SSH command under overload, SSH fetches from a read copy, `ChunkCopier`, delayed acknowledgements, the directory sync after a log truncation, HAProxy's overload settings,
   the alert rules, and the banner for a third site.

@@ -94,3 +94,34 @@ client's own of 200.
 - **We first meant to withdraw such a node.** But a withdrawal cancels proxied requests, replaces read copies, and pauses the node's webhooks and email, which is too much for an event that happens every few seconds. Avoidance is a separate, weaker state.
 - **Withdrawing for stolen time [had lost](full-size.md#second-run).** That rule had no bound on the number of nodes, and its clients ignored `/readyz`, so it moved leaders but no requests.
 - Our first HAProxy file gave both sites one map of projects, so that they overwrote each other's entries, and each request of a push went to another node. A real balancer serves one site. Those minutes are left out.
+
+## After
+
+`27b4e5c1`, one run by the first run's method, with stock Git in 32 projects instead of 8. It also has [fewer connections](cost-of-many-nodes.md), and [limits of a drain](drain-bursts.md) that were reverted afterwards.
+These hosts withheld less time, so **the two tables do not compare the builds**; the second run does.
+
+| Phase | Limit: p50, p99 | Bangalore: p50, p90, p99 | Frankfurt | Pushes at each | Bangalore's machines | Frankfurt's |
+|---|---|---|---|---|---|---|
+| Connected, 118 s | 37, 51 | 44, 55, 79 | 45, 56, 90 | 2,350 | 35%, 2%, 4%; 31 | 27%, 2%, 4%; 11 |
+| Cut, while 25,000 more pushes bring 3 GB in 24 to 31 s | 36, 42 | 53, 110, 212 | 44, 52, 68 | 480 | 65%, 3%, 12%; 142 | 24%, 1%, 2%; 9 |
+| The rest of the cut, 52 s | 36, 42 | 42, 53, 90 | 43, 53, 71 | 1,030 | 31%, 3%, 3%; 32 | 22%, 1%, 2%; 8 |
+| The first 42 s of the drain | 36, 44 | 44, 63, 152 | 47, 74, 210 | 850 | 46%, 2%, 5%; 63 | 45%, 3%, 6%; 61 |
+| 2,200 pushes a second at Bangalore, 40 s | 35, 39 | 49, 124, 357 | 43, 56, 99 | 800 | 67%, 3%, 10%; 71 | 40%, 3%, 8%; 24 |
+
+The drain of 58,000 records and 3.1 GB ended after 31 s at half of the senders, after 43 s at 90%, and after 45 s at the last. Those that ended after 38 s had 97 to 226 MB, against a median of 97.
+While connected, some thread waited for a processor 15% of the time at Bangalore, and for the disk 2%. Each node there proxied 16 requests a second, so HAProxy's fallback has removed the cost of avoiding at this load.
+No push failed, and both sites had every acknowledged one. Bangalore refused 3% of the fetches in the cut's first 25 s, 0.6% in the drain, and 4% with 2,200 pushes a second. No node's RSS exceeded 1.9 GiB.
+
+## What stands in the way
+
+| Goal | Result | Cause, and its measurement |
+|---|---|---|
+| A p99 within twice the limit, connected | Met: 1.5 and 1.8 times. In the second run 1.5 to 2.2, and five of six rounds were within it | |
+| The same in a cut | 2.1 times at Bangalore, and 1.7 at Frankfurt | Bangalore's slowest advertisements spent 20 of 35 ms in the barrier. Its slowest last requests spent 20 of 69 ms in the commit, and 20 before it, where a large pack is read. Stalls shorter than the second that their detection takes still hit. |
+| In a drain, 1.5 times the p99 while connected | Missed: 1.9 and 2.3 times | At Frankfurt the slowest last requests spent 141 of 243 ms in the commit, while the node's apply threads were busy for 197. One node had 48 of those 84. Backlog and pushes share a shard's log and apply thread. |
+| A drain at 65% of the link on 4-core nodes | Missed: 55%, and 67% between its 6th and 39th second | The first six seconds carry almost nothing. The senders with the largest backlogs end last, because each gets the same window. |
+| Ten times the pushes | The p99 is 4.5 times as high | The median machine computed for 67% of the time, and some thread waited for a processor for 50%. Each node proxied 123 requests a second. Whether avoiding lowers the capacity is **not known**: no run saturated the site. |
+
+Also seen, and not changed: with 180 comments a second on 250 reviews, the search index took 17% of one node's samples, because each comment indexes its whole review again.
+Most shards of a new site are on the same three nodes as five others, so an avoided node's load falls on two nodes. Where both of a node's partners were avoided, it had a third of the site's slowest requests.
+The handover of an avoided node's shards, and its `/readyz`, ran only in these runs. No test on processes covers them.
