@@ -117,9 +117,9 @@ No push failed, and both sites had every acknowledged one. Bangalore refused 3% 
 | Goal | Result | Cause, and its measurement |
 |---|---|---|
 | A p99 within twice the limit, connected | Met: 1.5 and 1.8 times. In the second run 1.5 to 2.2, and five of six rounds were within it | |
-| The same in a cut | 2.1 times at Bangalore, and 1.7 at Frankfurt | Bangalore's slowest advertisements spent 20 of 35 ms in the barrier. Its slowest last requests spent 20 of 69 ms in the commit, and 20 before it, where a large pack is read. Stalls shorter than the second that their detection takes still hit. |
+| The same in a cut | 2.1 times at Bangalore, and 1.7 at Frankfurt | Bangalore's slowest advertisements spent 20 of 35 ms in the barrier. Its slowest last requests spent 20 of 69 ms in the commit, and 20 in reading and checking the pack. A stall is also detected only after a second. |
 | In a drain, 1.5 times the p99 while connected | Missed: 1.9 and 2.3 times | At Frankfurt the slowest last requests spent 141 of 243 ms in the commit, while the node's apply threads were busy for 197. One node had 48 of those 84. Backlog and pushes share a shard's log and apply thread. |
-| A drain at 65% of the link on 4-core nodes | Missed: 55%, and 67% between its 6th and 39th second | The first six seconds carry almost nothing. The senders with the largest backlogs end last, because each gets the same window. |
+| A drain at 65% of the link on 4-core nodes | Missed: 55%, and 66% between its 6th and 39th second | The first six seconds carry almost nothing. The senders with the largest backlogs end last, because each gets the same window. |
 | Ten times the pushes | The p99 is 4.5 times as high | The median machine computed for 67% of the time, and some thread waited for a processor for 50%. Each node proxied 123 requests a second. Whether avoiding lowers the capacity is **not known**: no run saturated the site. |
 
 Also seen, and not changed: with 180 comments a second on 250 reviews, the search index took 17% of one node's samples, because each comment indexes its whole review again.
