@@ -64,6 +64,9 @@ final class OutgoingCall {
   private int earlyRecordCount;
   private CallRequest request;
 
+  /** The route of the latest send, if that got no answer. */
+  private Optional<Route> unansweredRoute = Optional.empty();
+
   /** The callee runs {@code request} after the records of {@code log} that it depends on. */
   OutgoingCall(
       LocalSite site,
@@ -114,12 +117,13 @@ final class OutgoingCall {
    * @param isFinal selects the refusals that the caller only reports, without reading their cause
    */
   CallResponse sendRequest(List<StoredFile> files, Predicate<Refusal> isFinal) {
-    if (progressDeadline.isExpired()) {
+    if (progressDeadline.isExpired() && !awaitRelay(files)) {
       throw new RefusedException(
           Code.UNAVAILABLE,
           "the request to %s made no progress for %d s"
               .formatted(callee, config.progressTimeout().toSeconds()));
     }
+    unansweredRoute = Optional.empty();
     Route route = transport.openRoute(callee, projectId);
     connected = route.link()::isConnected;
     if (request.getAfter().equals(log.getApplied())) {
@@ -224,10 +228,10 @@ final class OutgoingCall {
       possiblyExecuted = true;
       return route.send(SiteCalls.CALL, request);
     } catch (RpcException e) {
-      awaitRelay(route, files);
+      unansweredRoute = Optional.of(route);
       throw backOff(possiblyExecuted && e.isPossiblyDelivered());
     } catch (OutcomeUnknownException e) {
-      awaitRelay(route, files);
+      unansweredRoute = Optional.of(route);
       throw backOff(possiblyExecuted);
     } catch (UncheckedIOException e) {
       if (possiblyExecuted) {
@@ -243,17 +247,23 @@ final class OutgoingCall {
     }
   }
 
-  /** The primary passes the call on to another replica within its RPC, which that can outlast. */
-  private void awaitRelay(Route route, List<StoredFile> files) {
-    if (site.topology().isPrimary() || !progressDeadline.isExpired()) {
-      return;
+  /**
+   * The primary passes the call on to another replica within its RPC, which that can outlast.
+   * Returns whether that has made progress.
+   */
+  private boolean awaitRelay(List<StoredFile> files) {
+    if (site.topology().isPrimary() || unansweredRoute.isEmpty()) {
+      return false;
     }
+    Route route = unansweredRoute.get();
+    long initialProgress = mostRelayProgress;
     for (long progress;
         (progress = RelayProgress.readProgress(route, requestId, files)) > mostRelayProgress; ) {
       mostRelayProgress = progress;
       recordProgress();
       Blocking.sleep(config.progressTimeout().dividedBy(4));
     }
+    return mostRelayProgress > initialProgress;
   }
 
   private static RefusedException backOff(boolean possiblyExecuted) {
