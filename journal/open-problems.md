@@ -186,6 +186,7 @@ These were seen in a browser on format 6, have no test, and were not tried again
 
 - [At peak load](drain-at-light-load.md) a drain uses 30% of the link, about as much as format 5's, and doubles a stock push's p99 (the light client's: 3 to 4 times). That is one undisturbed run; one of three gave no result within 290 s on a starved host.
   A MB costs the primary 32 to 50 ms of CPU time. 25,000 small updates drain in nearly twice format 5's time. Not measured: 12 MB updates, new JVMs, small nodes and snapshots.
+- A drain of 1 GB at peak load takes [1.3 times as long](push-tail.md#beside-the-release-on-one-machine) as in format 6.
 - [Other limits of a drain](drain-bursts.md) reached 41% of the link with a worse p99, and are reverted. `BackgroundShare` lost to a constant share in single runs at peak load, and was not compared at light load.
 - A drain at peak load changes up to two leaders, once with pushes of 1.1 s, and a project without backlog lags by 0.3 to 0.6 s at p99. Neither was diagnosed.
 - Deltas, commits, trees and batches under 128 KiB of a backlog still pass through the Raft log. Live records have no batch for each shard.

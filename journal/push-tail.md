@@ -112,6 +112,27 @@ The drain of 58,000 records and 3.1 GB ended after 31 s at half of the senders, 
 While connected, some thread waited for a processor 15% of the time at Bangalore, and for the disk 2%. Each node there proxied 16 requests a second, so HAProxy's fallback has removed the cost of avoiding at this load.
 No push failed, and both sites had every acknowledged one. Bangalore refused 3% of the fetches in the cut's first 25 s, 0.6% in the drain, and 4% with 2,200 pushes a second. No node's RSS exceeded 1.9 GiB.
 
+## Beside the release, on one machine
+
+`037ceef9` and `de5177a4` ran alternately on a 32-core VM that ran nothing else, each with its own benchmark code. Sites of three nodes avoid no node, so this shows what all other changes since the release cost or gain.
+
+```sh
+scripts/benchmark latency --servers legate --cores 12 --warm-up 8000 --pushes 300
+scripts/benchmark backlog --cores 12 --megabits 1000 --git-rate 15 --projects 100 --updates 8000 --megabytes 960 --duration 8s
+```
+
+The host starved the first pair: its latency runs exceeded their limit of 90 s, and ours ended with a failed push, perhaps because of that limit. No other request failed. A p99 of the second command is of about 120 pushes, at Frankfurt / Bangalore.
+
+| | The release | This build |
+|---|---|---|
+| A push with the link, p50 and p99 | No result; 37.6, 54.5; 41.7, 56.4 | No result; 40.2, 59.3; 35.9, 48.8 |
+| p99, connected | 294 / 244, 51 / 60, 50 / 55 | 331 / 249, 47 / 51, 58 / 54 |
+| p99 in a cut | 143 / 125, 56 / 48, 60 / 50 | 68 / 76, 49 / 49, 54 / 53 |
+| p99 in the drain | 642 / 472, 208 / 164, 87 / 68 | 298 / 210, 98 / 95, 116 / 104 |
+| The drain's share of the link, % | 30, 51, 52 | 24, 37, 39 |
+
+A single push is as fast as in the release. **The drain takes about 1.3 times as long,** presumably because of [its gates](backlog-isolation.md), and its p99 was lower in only two pairs of three.
+
 ## What stands in the way
 
 | Goal | Result | Cause, and its measurement |
